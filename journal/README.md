@@ -439,6 +439,8 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [A thief with a host's key could leave, become an owner, and move the funds](bug-new-stolen-key-becomes-an-owner.md) |
 | new | [One slow disk let one validator hold every epoch open](bug-new-late-votes-hold-an-epoch.md) |
 | new | [The votes whose delay caused a keeper's word were not excused](bug-new-votes-before-the-word.md) |
+| new | [Of several ballots that a keeper held across the deadline, only the first were excused](bug-new-a-second-held-ballot-lost-its-pay.md) |
+| new | [A receipt with index 0 changed when its ballot was repeated](bug-new-a-receipt-with-index-0-changed.md) |
 | new | [A plain debit while the recall read was paid twice](bug-new-debit-during-the-recall.md) |
 | new | [A former host's key could become an owner once the record had forgotten it](bug-new-former-host-is-forgotten.md) |
 | new | [A credit to a leaked key reached whoever had adopted it](bug-new-credit-reached-an-adopter.md) |

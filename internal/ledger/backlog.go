@@ -107,9 +107,9 @@ func (s *state) firstLate(b *ballot) iter.Seq2[int, lateSlot] {
 	}
 }
 
-// newlyDelayed counts those, if a keeper has given its word by now.
+// newlyDelayed counts those, which a keeper's word may yet excuse. A slot has only one, so they fill the log no more than timely votes.
 func (s *state) newlyDelayed(b *ballot) (votes int) {
-	if s.summary.GetBackloggedAt() == 0 {
+	if s.rules() < protocol.Version4 {
 		return 0
 	}
 	for range s.firstLate(b) {

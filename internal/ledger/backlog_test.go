@@ -173,3 +173,31 @@ func TestTheLateVotesThatCauseAKeepersWordCostNoPay(t *testing.T) {
 		equal(t, "it is paid in full", n.Hosts[0].In(n.Settle()).GetPayout().GetReward() == full, backlog)
 	}
 }
+
+func TestALateBallotIsExcusedAfterRefusalsHaveFilledTheRecord(t *testing.T) {
+	for _, backlog := range []bool{false, true} {
+		n, queue := sealedQueue(t, 3)
+		n.Log(queue[:2]...) // the third keeps the epoch open
+		n.Rule()
+		h := n.Hosts[0]
+		votes := h.Votes(first, n.Honest)
+		n.RunTo(n.Open().Summary().GetDeadline() + 1000)
+		indexOf := func(from, to int) uint64 {
+			result := h.Cast(h.BallotOf(first, votes[from:to]...))
+			accept(t, result)
+			return result.Receipt.GetIndex()
+		}
+		last := len(votes) - 1
+		for to := last; to > last-5; to-- {
+			indexOf(0, to)
+		}
+		equal(t, "a ballot of slots that were late already is logged", indexOf(1, last) != 0, false)
+		index := indexOf(last, last+1)
+		equal(t, "a ballot of another slot is logged", index != 0, true)
+		if backlog {
+			report(n)
+		}
+		equal(t, "the index of its repeat", indexOf(last, last+1), index)
+		equal(t, "it is paid in full", h.In(n.Settle()).GetPayout().GetReward() == full, backlog)
+	}
+}

@@ -35,11 +35,11 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
     if (court.sealed.books.rules >= 4) return;
   }
   const committeeOf = ({ claim }: Vote) => court.trials[claim]?.[round.number === 1 ? "first" : "second"];
-  const { books, deadlines } = court.sealed;
+  const { books } = court.sealed;
   const delayed = votes.filter(
     (vote) => books.rules >= 4 && vote.fate === Fate.LATE && !committeeOf(vote)?.delayed.has(vote.slot),
   );
-  const taken = court.sealed.takeBallot(hash, row, round.number, votes, deadlines.backloggedAt ? delayed.length : 0);
+  const taken = court.sealed.takeBallot(hash, row, round.number, votes, delayed.length);
   if (!taken) return;
 
   const key = round.key(ballot.validator);

@@ -159,7 +159,7 @@ func (j *judge) count(e *epoch, entry *pb.Entry, ballot *pb.Ballot, refused map[
 		fate := e.fate(entry, key, p, tag)
 		receipt.Fates = append(receipt.Fates, fate)
 		if _, again := e.delayed[p]; fate == pb.Fate_FATE_LATE && entry.GetBatch().GetVersion() >= 4 && !again {
-			late[p], noted = bytes.Equal(tag, e.tag(p, &e.claims[p.claim].opened)), noted || e.backlogged
+			late[p], noted = bytes.Equal(tag, e.tag(p, &e.claims[p.claim].opened)), true
 		}
 		if fate != pb.Fate_FATE_COUNTED {
 			refused[key]++
