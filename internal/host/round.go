@@ -146,6 +146,10 @@ func (r *round) close() {
 		return
 	}
 	r.stop()
+	// These may have waited for a slow keeper's receipt, and its word of a backlog excuses only votes that are sent.
+	if len(r.box.tasks) > 0 {
+		r.startBallot()
+	}
 	if undone, _ := r.queue.paid(); undone > 0 {
 		r.log.Warn("the deadline passed with checks undone", "checks", undone, "advice", adviceLate)
 	}
