@@ -471,3 +471,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |
 |  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
 |  | [A starved keeper held claims past the seal (open)](bug-new-a-starved-keeper-held-claims.md) |
+|  | [Votes that waited for a held ballot were never sent](bug-new-votes-behind-a-held-ballot.md) |
