@@ -3,10 +3,12 @@ package operator
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -21,11 +23,15 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	if _, err := o.give(ctx, now, proposal); err != nil {
 		return nil, err
 	}
-	handover, err := o.collectDeals(ctx, current, proposal)
+	var handover *pb.Handover
+	err := throughAnElection(ctx, func() (err error) {
+		handover, err = o.collectDeals(ctx, current, proposal)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := o.prepare(ctx, current, handover); err != nil {
+	if err := throughAnElection(ctx, func() error { return o.prepare(ctx, current, handover) }); err != nil {
 		return nil, err
 	}
 	if now, err = o.settings(ctx); err != nil {
@@ -36,6 +42,16 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	}
 	_, err = o.give(ctx, now, &pb.Order{Roster: handover.GetRoster()})
 	return handover.GetRoster(), err
+}
+
+// throughAnElection repeats a step for a few seconds while too few keepers take it, since one that is between leaders refuses it.
+func throughAnElection(ctx context.Context, step func() error) error {
+	const limit, pause = 3 * time.Second, 250 * time.Millisecond
+	err := step()
+	for end := time.Now().Add(limit); pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE && time.Now().Before(end) && wake.Sleep(ctx, pause, nil); {
+		err = step()
+	}
+	return err
 }
 
 func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *pb.Order) (*pb.Handover, error) {
