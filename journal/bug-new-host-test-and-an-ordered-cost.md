@@ -8,4 +8,4 @@
 
 **Test.** `TestAHostsSelfTestConvertsItsWeightToAnOrderedCost`.
 
-**Still open.** It takes the table's units from the epoch before, which is wrong for a table that stood through a change. That has no test yet.
+**A suspicion.** By reading, it takes the table's units from the epoch before, which is wrong for a table that stood through a change. A test with two empty epochs after a change of cost gave the right forecast in all ten runs, so we could not show it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -28,28 +29,35 @@ func TestAHostStaysShortOfFundsBetweenEpochs(t *testing.T) {
 	})
 }
 
+// limitedByFunds returns a record whose host 1 has stopped after an epoch in which its funds limited a greedy plan, and how to start it again.
+func limitedByFunds(t *testing.T) (r *record, greedy Plan, restake, dir func(*Config)) {
+	t.Helper()
+	r = tunedRecord(t, func(p *pb.Params) { p.PeriodMs = (10 * time.Minute).Milliseconds() }, testScore)
+	poor := r.net.NewHost("poor")
+	r.net.Hosts = append(r.net.Hosts, poor)
+	r.write(func() {
+		credit := protocol.Stake(r.net.View().Summary().GetParams(), 20*testScore)
+		if err := r.net.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: poor.Public(), Credit: credit}}}).Err; err != nil {
+			t.Error(err)
+		}
+	})
+	greedy, restake = Plan{Target: 100 * testScore}, func(c *Config) { c.Restake = true }
+	dir = onDisk(memdisk.New())
+	r.start(0, honest)
+	h := r.start(1, greedy, restake, dir)
+	r.settle()
+	time.Sleep(time.Minute)
+	if !h.Status().ShortOfFunds {
+		t.Fatal("a host whose funds limited its score is not short of them")
+	}
+	h.stop()
+	return r, greedy, restake, dir
+}
+
 func TestARestartKeepsWhetherFundsLimitedTheScore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := tunedRecord(t, func(p *pb.Params) { p.PeriodMs = (10 * time.Minute).Milliseconds() }, testScore)
-		poor := r.net.NewHost("poor")
-		r.net.Hosts = append(r.net.Hosts, poor)
-		r.write(func() {
-			credit := protocol.Stake(r.net.View().Summary().GetParams(), 20*testScore)
-			if err := r.net.Order(&pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: poor.Public(), Credit: credit}}}).Err; err != nil {
-				t.Error(err)
-			}
-		})
-		greedy, restake := Plan{Target: 100 * testScore}, func(c *Config) { c.Restake = true }
-		dir := onDisk(memdisk.New())
-		r.start(0, honest)
+		r, greedy, restake, dir := limitedByFunds(t)
 		h := r.start(1, greedy, restake, dir)
-		r.settle()
-		time.Sleep(time.Minute)
-		if !h.Status().ShortOfFunds {
-			t.Fatal("a host whose funds limited its score is not short of them")
-		}
-		h.stop()
-		h = r.start(1, greedy, restake, dir)
 		time.Sleep(time.Minute)
 		if !h.Status().ShortOfFunds {
 			t.Error("after a restart, a host whose funds limited its last score is not short of them")
@@ -63,5 +71,14 @@ func TestARestartKeepsWhetherFundsLimitedTheScore(t *testing.T) {
 		if h.Status().ShortOfFunds {
 			t.Error("after a restart, a host whose last score was all that it wanted is short of funds")
 		}
+	})
+}
+
+func TestKnownIssueLowerMaxScoreLeavesTheAlert(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _, restake, dir := limitedByFunds(t)
+		h := r.start(1, honest, restake, dir)
+		time.Sleep(time.Minute)
+		knownbug.Want(t, !h.Status().ShortOfFunds, "a host whose funds cover its new target is short of them until the next seal")
 	})
 }
