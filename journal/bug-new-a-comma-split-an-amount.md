@@ -16,4 +16,6 @@
 
 **A third.** The next independent test found that one ordinary row let the remark or a decimal pass again, and that `500,12,101` was refused, though no country groups digits so. Both are mended. A hand-made file with the columns `epoch` and `host` is still taken for the product's own.
 
+**A fourth.** That change let `b,2,500` pass beside `a,900,12 GPU hours`, which the next test found. A plain number and one with a remark now count as different.
+
 **Cost.** An honest `b,2,500` needs a space after its comma, or quotes.

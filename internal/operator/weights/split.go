@@ -12,23 +12,29 @@ var grouped = regexp.MustCompile(`^(\+?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.
 
 var beginsWithNumber = regexp.MustCompile(`^\d+(\.\d+)?($| )`)
 
+// numberAt is a cell that begins with a number. A plain one has only digits.
+type numberAt struct {
+	cell  int
+	plain bool
+}
+
 // splits finds a number such as 2,500 that was typed without quotes, and so fills two cells. A row that can be read
 // both ways stands only if the others show that its cells are meant: some cannot be, and all have numbers in the same columns.
 type splits struct {
 	// doubt is about the first row that can be read both ways.
 	doubt error
 	// numeric says which cells of the first row are numbers, and mixed whether a later row differs in that.
-	numeric         []int
+	numeric         []numberAt
 	mixed, anyClear bool
 	rows            int
 }
 
 // add takes a row's cells, and its text as it is in the file.
 func (s *splits) add(line int, cells []string, text string, positions map[string]int) {
-	var numeric []int
+	var numeric []numberAt
 	for i, cell := range cells {
 		if name, named := positions["name"]; beginsWithNumber.MatchString(cell) && (!named || i != name) {
-			numeric = append(numeric, i)
+			numeric = append(numeric, numberAt{i, strings.Trim(cell, "0123456789") == ""})
 		}
 	}
 	if s.rows++; s.rows == 1 {

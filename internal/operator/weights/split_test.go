@@ -23,6 +23,7 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,N,note\na,900\nb,2,500 (March bonus)":            "line 3: 2,500 may be",
 		"name,N,note\na,900\nb,2,500.00":                       "line 3: 2,500.00 may be",
 		"name,N,hours,invoice\na,500,12,101\nb,700,24,102":     "",
+		"name,N,note\na,900,12 GPU hours\nb,2,500":             "line 3: 2,500 may be",
 		"name,N,note\nb,2,500th job":                           "",
 		"name,N,note\nb,2, 500":                                "",
 		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                "",
