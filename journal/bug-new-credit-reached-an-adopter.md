@@ -17,6 +17,6 @@ The refusal voids any earlier try. A repeat of a credit that was carried out sti
 
 **Tests.** `TestACreditDoesNotReachWhoeverAdoptedALeakedKey`, `TestATryThatIsOnItsWayIsVoidOnceItsRepeatIsRefusedForAMachine` and `TestAMachineIsCreditedUnderItsNameAndAnOldCreditRepeats` in `internal/operator`.
 
-**Cost.** One read for each key in a new credit. A machine with no name is credited through its owner.
+**Cost.** One read for each key past the first 10,000 rows of a new credit. At first it was [every key](bug-new-credits-by-key-became-slow.md). A machine with no name is credited through its owner.
 
 **The gap after the read.** An adoption between that read and the order still got the credit. So the command also sets `names_machines`, a signed flag of version 4, and the rules then make the same check and refuse the order for good. The flag is no part of the content, so an earlier credit still repeats. An order without it is carried out as before, so a program that signs its own must set it. See `TestACreditThatAnAdoptionOvertakesIsRefused`, and `TestAnOrderThatNamesMachinesCreditsNoOther` in `internal/ledger`.

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -82,6 +83,21 @@ func TestACreditThatAnAdoptionOvertakesIsRefused(t *testing.T) {
 		err := m.transfer("invoice", weights.Amount{Key: leaked.Public(), Amount: 5000}, Credit)
 		if got := m.account(leaked.Public()).GetBalance(); got > 0 || pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 			t.Errorf("the credit gives %v, and the thief's machine has %d", err, got)
+		}
+	})
+}
+
+func TestOnlyTheLaterPartsOfACreditLookForMachinesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		leaked, honest := m.n.NewHost("leaked"), m.n.Hosts[1].Public()
+		m.adoptUnapproved(leaked)
+		before, reads := m.account(honest).GetBalance(), 0
+		m.beforeRead = func(string) { reads++ }
+		rows := append(slices.Repeat([]weights.Amount{{Key: honest, Amount: 1}}, protocol.MaxTransfers), weights.Amount{Key: leaked.Public(), Amount: 1})
+		_, err := m.operator().Transfer(t.Context(), "long", rows, Credit)
+		if moved := m.account(honest).GetBalance() - before; pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY || moved != 0 || reads != 1 {
+			t.Errorf("it gives %v, after it has moved %d and read %d accounts", err, moved, reads)
 		}
 	})
 }

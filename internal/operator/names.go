@@ -65,13 +65,17 @@ func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Tra
 
 // findHosts gives a new order's rows their keys. An earlier try may be carried out meanwhile, and a name pass on after it.
 // It reports whether that may have happened, and the order must then be made again as a repeat.
-func (o Operator) findHosts(ctx context.Context, order *pb.Order) (overtaken bool, err error) {
+func (o Operator) findHosts(ctx context.Context, order *pb.Order, first bool) (overtaken bool, err error) {
 	given := order.GetTransfers()
 	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
 	if order.Transfers, err = o.withKeys(ctx, given); err != nil {
 		return false, err
 	}
-	if err := o.refuseUnnamedMachines(ctx, given, order.GetTransfers()); err != nil || !byName {
+	// The keepers refuse a first part themselves, before anything has moved.
+	if !first || !order.GetNamesMachines() {
+		err = o.refuseUnnamedMachines(ctx, given, order.GetTransfers())
+	}
+	if err != nil || !byName {
 		return false, err
 	}
 	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})

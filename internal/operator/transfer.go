@@ -80,7 +80,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 			err = o.makeRepeat(ctx, order, now.GetOrder())
 		} else if err = o.refuseTooSoon(ctx, order, now); err == nil {
 			var overtaken bool
-			if overtaken, err = o.findHosts(ctx, order); overtaken {
+			if overtaken, err = o.findHosts(ctx, order, before == 0); overtaken {
 				return o.makeParts(ctx, id, rows, direction)
 			}
 		}
