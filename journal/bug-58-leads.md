@@ -30,6 +30,12 @@ Our guess had been the download of the module. In these runs it was the check's 
 
 We stopped the leader of three 400 times while three hosts worked: three times in four by SIGKILL, and otherwise by SIGTERM. It was started again at once, before the old process had ended, or after up to 1.5 s. Every start succeeded, and all keepers were well within 1.3 s. No host lost pay in 13 epochs. **Not reproduced, and still unexplained.** Our ports lay outside the range for outgoing connections, so [the earlier guess](fault-check.md#the-keeper-that-needed-a-second-start) was not tested again.
 
+### Four paused hosts ended
+
+A model's independent test of cffa072 paused seven of ten hosts at random for 170 s. Its check then flagged four of the seven, which means that they had ended or logged a panic. No host had logged a warning, no bond burnt, and both verifiers agreed on all 25 epochs. The logs were not kept.
+
+We suspected [the ballot that a closing round sends](bug-new-votes-behind-a-held-ballot.md). Two more runs at b8890c3, and one from before that change, had no such host. **Not reproduced, and still unexplained.** A signal from outside, on a machine that other tests shared, is not ruled out.
+
 ### Causes that were only inferred
 
 | event | tried | result |
