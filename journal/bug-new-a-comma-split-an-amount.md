@@ -1,21 +1,23 @@
 # A typed 2,500 credited 2
 
-**Found by** a model's independent test of the operator's tools.
+**Found by** a model's independent test of the operator's tools, and again by each of four independent tests of its fixes.
 
 **How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.
 
 **Cause.** A comma in a number was caught only when the row grew wider than the header. A column that rows may leave empty hid it.
 
-**Fix.** A row is in doubt if it is still whole, and has other figures, once two such cells are joined. It stands only if the other rows show that its cells are meant: one is not in doubt, and all have numbers in the same columns. So a column of invoice numbers passes, and a lone numeric note does not.
+**Fix.** A row is refused if it is still whole, and has other figures, once two such cells are joined. Each row is judged alone. Only a full row under the 19 titles that begin exported results is exempt.
 
-**A wrong guess.** One plain amount of four digits seemed proof that the typist groups no digits. But people mix `1000` and `2,500` in one file.
+**Wrong guesses.** Four fixes tried to tell from the rest of the file what was meant.
 
-**Test.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers. The other CSV readers take only files that programs wrote.
+| taken for proof | what still credited 2 |
+| --- | --- |
+| another amount has four plain digits | `1000` and `2,500` in one file |
+| keys stand under `host`, or also a column is `epoch` | any hand-made file with those titles |
+| another row is clear, and all have numbers in the same columns | `b,2,500` below `a,900,12 GPU hours`, and at last below `a,900,5000` |
 
-**A second fix.** A model's independent test of this fix still credited 2 with `b,2,500 (March bonus)`, and with keys under `host`, since any such file was taken for the product's own. `b,1,00,000` credited 1. A remark and groups of two digits are now seen, and only a file with the column `epoch` is exempt.
+No such proof exists: `a,7000,499` above `b,2,500` is the same text whether b has an invoice 500 or none. A unit after the number, a currency sign before it, and `KEY,2,500` under `key,amount,name` also passed, and are now refused.
 
-**A third.** The next independent test found that one ordinary row let the remark or a decimal pass again, and that `500,12,101` was refused, though no country groups digits so. Both are mended. A hand-made file with the columns `epoch` and `host` is still taken for the product's own.
+**Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Three rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
 
-**A fourth.** That change let `b,2,500` pass beside `a,900,12 GPU hours`, which the next test found. A plain number and one with a remark now count as different.
-
-**Cost.** An honest `b,2,500` needs a space after its comma, or quotes.
+**Cost.** An honest `b,2,500`, which the last release read, needs a space after its comma, quotes or semicolons. That holds for a spreadsheet's export too, and for results from which columns were deleted.

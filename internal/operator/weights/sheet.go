@@ -41,7 +41,7 @@ func scan(r io.Reader, l layout, add func(record, int) error) (Ignored, error) {
 		case errors.Is(err, io.EOF) && rows == 0:
 			return Ignored{}, errors.New("there are no hosts below the header")
 		case errors.Is(err, io.EOF):
-			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, sheet.splits.check()
+			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, nil
 		case err != nil:
 			return Ignored{}, err
 		}
@@ -59,9 +59,8 @@ type sheet struct {
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
 	escaped   bool           // as in a layout
-	own       bool           // the product wrote it
+	results   bool           // it has the header of exported results
 	text      string         // that the reader reads
-	splits    splits
 }
 
 func openSheet(r io.Reader, l layout) (*sheet, error) {
@@ -101,7 +100,7 @@ func (s *sheet) findKeysUnderHost(h header, rows string) {
 	first, _, _ := trial.next() // the row's own turn reports any error
 	if key, _ := parseKey(first.key); key != nil {
 		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
-		s.escaped, s.own = true, slices.Contains(h, "epoch")
+		s.escaped, s.results = true, strings.HasPrefix(strings.Join(h, ","), resultsHeader)
 	}
 }
 
@@ -138,8 +137,10 @@ func (s *sheet) next() (record, int, error) {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
-		if s.reader.Comma == ',' && !s.own {
-			s.splits.add(line, cells, s.text[from:s.reader.InputOffset()], s.positions)
+		if exported := s.results && len(cells) == s.width; s.reader.Comma == ',' && !exported {
+			if err := checkUnsplit(cells, s.text[from:s.reader.InputOffset()], s.positions); err != nil {
+				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
+			}
 		}
 		cell := func(name string) string {
 			if i, found := s.positions[name]; found && i < len(cells) {

@@ -1,12 +1,14 @@
 package results
 
 import (
+	"crypto/ed25519"
 	"encoding/csv"
 	"errors"
 	"regexp"
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -27,6 +29,18 @@ func TestANameStaysTextInCSV(t *testing.T) {
 		if err != nil || rows[0][2] != "name" || rows[1][2] != want {
 			t.Errorf("%q became %q: %v", name, rows, err)
 		}
+	}
+}
+
+func TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber(t *testing.T) {
+	var out strings.Builder
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))[ed25519.SeedSize:]
+	host := &pb.HostRecord{Key: key, Name: "a", Seat: &pb.Seat{Weight: 256}, Claim: &pb.ClaimRecord{Score: 500}}
+	if err := WriteCSV(&out, only(host, nil)); err != nil {
+		t.Fatal(err)
+	}
+	if rows, err := weights.Read(strings.NewReader(out.String())); err != nil || rows[0].Weight != 256 {
+		t.Errorf("%q gives %v, %v", &out, rows, err)
 	}
 }
 
