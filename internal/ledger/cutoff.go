@@ -26,7 +26,7 @@ const (
 	someParamsSubject = "some params"
 	// debitSubject is cut off by a plain debit, which takes the deposit in place of earnings that are not recalled yet.
 	debitSubject = "debit"
-	// lossSubject is cut off by a settlement that does so for a fee or a burn.
+	// lossSubject is cut off by the settlement of an epoch in which a fee or a burn does so.
 	lossSubject = "loss"
 )
 
@@ -134,7 +134,7 @@ func errVoid(o dated, c *pb.Cutoff) error {
 	case c.GetSubject() == debitSubject:
 		cause, remedy = "an account was debited", "work out the recall again, while no debit is given"
 	case c.GetSubject() == lossSubject:
-		cause, remedy = "a settlement took a fee or a burn from a deposit", "run `assay hold`, let the open epoch settle, and work out the recall again"
+		cause, remedy = "an epoch settled that took a fee or a burn from a deposit", "run `assay hold`, let the open epoch settle, and work out the recall again"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
 		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "opened "):

@@ -80,7 +80,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o, past.GetShort())
-	l.recall(o.GetRecall())
+	l.recall(o)
 	if o.PaymentsKey != nil {
 		l.paymentsKey = o.GetPaymentsKey()
 	}

@@ -220,6 +220,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	if o.Allowance != nil {
 		l.setAllowance(owner, machine, o.GetAllowance())
 	}
+	l.noteUncoveredFee(owner, fee)
 	owner.change(func(h *holding) { l.chargeEarnings(h, fee) })
 	l.noteEarners(owner, machine)
 }

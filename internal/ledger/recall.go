@@ -27,8 +27,28 @@ func checkRecallShape(r *pb.Recall) error {
 	return nil
 }
 
+// An uncoveredFee is what the deposit paid of an owner's fee, at an index of the log.
+type uncoveredFee struct{ index, amount uint64 }
+
+// noteUncoveredFee comes before an owner's earnings are charged.
+func (l *Ledger) noteUncoveredFee(owner *account, fee uint64) {
+	if earnings := owner.read().earnings; fee > earnings && l.rules() >= protocol.Version4 {
+		owner.changeTies(func(t *ties) { t.uncoveredFees = append(t.uncoveredFees, uncoveredFee{l.index, fee - earnings}) })
+	}
+}
+
+// lessUnseenFees takes from a recalled amount the fees that would have come out of it, and that its order cannot know of.
+// A settlement since such a fee has made the order void.
+func (t *ties) lessUnseenFees(amount, seenIndex uint64) uint64 {
+	for i := len(t.uncoveredFees) - 1; i >= 0 && t.uncoveredFees[i].index > seenIndex; i-- {
+		amount -= min(amount, t.uncoveredFees[i].amount)
+	}
+	return amount
+}
+
 // recall skips a key that has no account, and an ID that is kept.
-func (l *Ledger) recall(r *pb.Recall) {
+func (l *Ledger) recall(order *pb.Order) {
+	r := order.GetRecall()
 	if r == nil {
 		return
 	}
@@ -42,7 +62,8 @@ func (l *Ledger) recall(r *pb.Recall) {
 				a = l.bank.of(owner)
 			}
 			l.remember(a)
-			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(e.GetAmount(), maxSupply), 0) })
+			amount := a.readTies().lessUnseenFees(e.GetAmount(), order.GetSeenIndex())
+			a.change(func(h *holding) { h.earnings = netEarnings(h.earnings, min(amount, maxSupply), 0) })
 			changed = append(changed, a)
 		}
 	}

@@ -66,3 +66,29 @@ func TestOnlyASettlementThatTakesFromADepositVoidsARecall(t *testing.T) {
 	accept(t, n.Post(drafted("over a loss")))
 	equal(t, "earnings", n.AccountOf(host.Public()).GetEarnings(), 1)
 }
+
+func TestARecallPaysTheOwnersFeesThatItHasNotSeen(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+	owner, host, fee := n.NewOwner("acme", 100_000), n.Hosts[0].Public(), n.Genesis.GetParams().GetFee()
+	drafted := func(id string, amount uint64) *pb.Command {
+		rows := []*pb.RecalledEarnings{{Host: owner.Public(), Amount: amount}, {Host: host, Amount: 1}}
+		return signedNow(n, n.Operator, &pb.Order{Id: id, Recall: &pb.Recall{Earnings: rows}})
+	}
+	payFee := func(machine string) { accept(t, owner.Give(owner.Adoption(n.NewHost(machine), 0))) }
+	payFee("seen")
+	small, large, late := drafted("small", fee-1), drafted("large", fee+7), drafted("late", fee)
+	payFee("unseen")
+	accept(t, n.Post(small))
+	accept(t, n.Post(large))
+	equal(t, "the owner's earnings", n.AccountOf(owner.Public()).GetEarnings(), 7)
+	equal(t, "another's", n.AccountOf(host).GetEarnings(), 2)
+	partly := drafted("partly covered", fee)
+	payFee("partly covered")
+	accept(t, n.Post(partly))
+	equal(t, "the owner's earnings after a fee that they partly cover", n.AccountOf(owner.Public()).GetEarnings(), 7)
+	n.Settle()
+	wantRefusal(t, n.Post(late), conflict)
+	next := drafted("over the next epoch", 1)
+	n.Settle()
+	accept(t, n.Post(next))
+}

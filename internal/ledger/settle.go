@@ -55,7 +55,7 @@ func (l *Ledger) settle() (Record, error) {
 		}
 	}
 	l.sweepMachines(accounts)
-	if slices.ContainsFunc(l.bank.all, func(a *account) bool { return a.uncoveredLoss > 0 }) {
+	if slices.ContainsFunc(l.bank.all, func(a *account) bool { return a.uncoveredLoss > 0 || len(a.readTies().uncoveredFees) > 0 }) {
 		l.cutOff(lossSubject)
 	}
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})

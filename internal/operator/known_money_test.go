@@ -28,24 +28,3 @@ func TestKnownIssueLostPayoutLacksAnOldFee(t *testing.T) {
 		knownbug.Want(t, err == nil, "once all else is made good, the lost payout gives: %v", err)
 	})
 }
-
-func TestKnownIssueOwnersFeeDuringARecall(t *testing.T) {
-	// left returns the earnings of an owner that adopts a host before the recall, or while its order is on its way.
-	left := func(during bool) (earnings uint64) {
-		synctest.Test(t, func(t *testing.T) {
-			m := newModel(t, 1, protocol.Version2)
-			m.playEpoch()
-			m.playEpoch()
-			m.upgrade(protocol.Version)
-			adopt := func() { m.adopt(m.n.Hosts[0]) }
-			if !during {
-				adopt()
-			}
-			m.recall(-1, adopt)
-			earnings = m.account(m.owner.Public()).GetEarnings()
-		})
-		return earnings
-	}
-	got, want := left(true), left(false)
-	knownbug.Want(t, got == want, "the owner has earnings of %d, and %d if it adopts before the recall", got, want)
-}

@@ -4,7 +4,9 @@ import (
 	"encoding/hex"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -224,5 +226,60 @@ func TestABurnDuringARecallComesOutOfEarnings(t *testing.T) {
 	}
 	if got, want := left(true), left(false); got != want {
 		t.Errorf("the host has earnings of %d, and %d if it is caught before the recall", got, want)
+	}
+}
+
+func TestAnOwnersFeeDuringARecallComesOutOfEarnings(t *testing.T) {
+	// left returns the earnings of an owner that adopts a host, and then pays fees as arrange has it.
+	left := func(arrange func(m *model, payFee func())) (earnings, fees uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			m := newModel(t, 1, protocol.Version2)
+			m.playEpoch()
+			m.playEpoch()
+			m.upgrade(protocol.Version)
+			arrange(m, func() {
+				m.adopt(m.n.Hosts[0])
+				m.must(m.owner.Give(m.owner.Adoption(m.n.NewHost(m.newID()), 0)).Err)
+				fees += m.old.GetParams().GetFee()
+			})
+			_, err := m.operator().Recall(t.Context())
+			m.must(err)
+			earnings = m.account(m.owner.Public()).GetEarnings()
+		})
+		return earnings, fees
+	}
+	beforeEachOrder := func(m *model, do func()) {
+		m.aroundOrder = func(post func()) error {
+			do()
+			post()
+			return nil
+		}
+	}
+	// The owner is read after its recall is dated, so the reading and the rules both count this fee.
+	beforeItIsRead := func(m *model, payFee func()) {
+		payFee()
+		var once sync.Once
+		m.beforeRead = func(string) { once.Do(payFee) }
+	}
+	earnings, fees := left(func(_ *model, payFee func()) { payFee() })
+	for when, arrange := range map[string]func(m *model, payFee func()){
+		"before each order": beforeEachOrder,
+		"before it is read": beforeItIsRead,
+		"at both times": func(m *model, payFee func()) {
+			beforeItIsRead(m, payFee)
+			beforeEachOrder(m, payFee)
+		},
+		"before a settlement": func(m *model, payFee func()) {
+			beforeEachOrder(m, func() {
+				m.aroundOrder = nil
+				payFee()
+				ended, _ := m.n.Settle().(*ledger.View)
+				m.settled = append(m.settled, settledEpoch{ended.After(), slices.Concat(slices.Collect(ended.Booked())...)})
+			})
+		},
+	} {
+		if got, paid := left(arrange); got == 0 || got+paid != earnings+fees {
+			t.Errorf("fees of %d %s leave earnings of %d, and %d before the recall leave %d", paid, when, got, fees, earnings)
+		}
 	}
 }

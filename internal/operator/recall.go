@@ -53,14 +53,13 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 		return count, err
 	}
 	run, read := &recalling{Operator: o}, statementsRead{}
-	for try := 1; ; try++ {
-		if err := run.date(ctx); err != nil {
-			return count, err
-		}
-		if err = run.earnings(ctx, read, &count); err == nil {
-			break
-		}
-		if try == recallTries || !run.overtakenBySettlement(ctx, err) {
+	if err := run.pass(ctx, read, &count); err != nil {
+		return count, err
+	}
+	// The rules take an owner's latest fees from its row, though the reading may have counted them. The next pass gives that back.
+	for last, pass := count, 1; last.Accounts > 0 && pass < recallPasses; pass++ {
+		last = Recalled{}
+		if err := run.pass(ctx, read, &last); err != nil {
 			return count, err
 		}
 	}
@@ -84,12 +83,27 @@ func (o Operator) Recall(ctx context.Context) (count Recalled, _ error) {
 // recallTries bounds how often a recall reads again after a settlement. It then reads only the later epochs.
 const recallTries = 10
 
+// recallPasses lets the last pass find nothing: each leaves at most half of what an owner lacks, as the fees that it counts twice are spent.
+const recallPasses = 64
+
 // recalling gives the parts of a recall.
 type recalling struct {
 	Operator
 	next int
 	// before dates the orders.
 	before *pb.GetSettingsResponse
+}
+
+// pass gives the earnings that accounts lack.
+func (r *recalling) pass(ctx context.Context, read statementsRead, count *Recalled) error {
+	for try := 1; ; try++ {
+		if err := r.date(ctx); err != nil {
+			return err
+		}
+		if err := r.earnings(ctx, read, count); err == nil || try == recallTries || !r.overtakenBySettlement(ctx, err) {
+			return err
+		}
+	}
 }
 
 // date comes before the statements are read, so a debit or a loss that those lack makes the orders of earnings void.

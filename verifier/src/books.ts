@@ -49,6 +49,8 @@ export class Books {
   readonly leaving = new Set<string>();
   /** What an upgrade to rules 3 has paid each account, by key in hex. */
   readonly backPay = new Map<string, bigint>();
+  /** What owners' earnings did not cover of their fees in this epoch. The owner is a key in hex. */
+  readonly uncoveredFees: { owner: string; index: bigint; amount: bigint }[] = [];
   /** The version of the rules in force. */
   rules: number;
   params: pb.Params;

@@ -73,15 +73,18 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   books.paymentsKey = order.paymentsKey ?? books.paymentsKey;
   const past = { id: order.id, short, contentHash: orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
-  if (order.recall) recall(books, order.recall);
+  if (order.recall) recall(books, order.recall, order.seenIndex);
   return true;
 }
 
-function recall(books: Books, { earnings, orders }: pb.Recall): void {
+function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex: bigint): void {
   for (const { host, amount } of earnings) {
     const owner = books.accounts.get(hex(host))?.owner;
     const account = books.accounts.get(hex(owner?.length ? owner : host));
-    if (account) account.earnings = inRange(account.earnings + amount);
+    if (!account) continue;
+    const unseen = books.uncoveredFees.filter((fee) => fee.owner === hex(account.key) && fee.index > seenIndex);
+    const rest = unseen.reduce((left, fee) => left - least(left, fee.amount), amount);
+    account.earnings = inRange(account.earnings + rest);
   }
   for (const past of orders) if (!books.orders.has(past.id)) books.orders.set(past.id, past);
 }

@@ -97,6 +97,9 @@ export class Owners {
       machine.allowance = order.allowance;
       sweep(books, machine);
     }
+    if (books.rules >= 4 && fee > owner.earnings) {
+      books.uncoveredFees.push({ owner: hex(owner.key), index: books.index, amount: fee - owner.earnings });
+    }
     owner.earnings = books.rules < 4 ? least(owner.earnings, owner.balance) : inRange(owner.earnings - fee);
     return true;
   }

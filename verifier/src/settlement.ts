@@ -82,6 +82,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     if (payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n)) account.weightedEpoch = books.epoch + 1n;
   }
   sweepAll(books);
+  if (books.uncoveredFees.length > 0) cutOff(books, "loss");
   const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }
