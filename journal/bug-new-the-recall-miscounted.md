@@ -14,8 +14,10 @@
 
 **A burn between the reading and the order** came out of the deposit, as the earnings were not there yet, and so did a fee that no reward covered. A settlement with such a loss now makes the recall void, [as a plain debit does](bug-new-debit-during-the-recall.md). The command keeps what it has read, adds the later epochs and orders again, up to 10 times. That costs one cutoff in a checkpoint. If even that short reading outlasts an epoch, the recall needs `assay hold`. See `TestABurnDuringARecallComesOutOfEarnings`, and `TestOnlyASettlementThatTakesFromADepositVoidsARecall` in `internal/ledger`.
 
-**What is left.** An owner's fee in that moment still comes out of its deposit: `TestKnownIssueOwnersFeeDuringARecall`. A build in which such a fee set the cutoff too passed that test. But an owner that adopted a new key during each try then made all 10 fail. That stops every payout, even under a hold, so it was dropped. To void that owner's row alone was not tried.
+**An owner's fee in that moment** came out of its deposit too, and its earnings stayed that much too high. A build in which such a fee voided the order let an owner that adopted a new key during each try stop every payout, even under a hold. To void its row alone would leave a busy owner with nothing recalled. So the rules now take from a row the fees that the deposit paid since the order's `seen_index`, and the settlement of an epoch with such a fee voids the order. A fee that the reading counted too is then taken twice, so the command reads again until nothing lacks. See `TestAnOwnersFeeDuringARecallComesOutOfEarnings`, and `TestARecallPaysTheOwnersFeesThatItHasNotSeen` in `internal/ledger`. On the real programs, an adoption while a proxy held the order left 19,610 before the fix and the right 19,415 after it, and both verifiers agreed with that epoch.
 
-The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. A build in which the repeated debit first recalled any gap up to the account's fees in epoch 1 passed that test. But it cannot tell that gap from a lost credit that is not made good yet. A payout that came before a lost credit of 200 was taken, and the 200 were then payable again, where now it is only refused. So it was dropped. The payments key could not give that order either.
+**What is left.** The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. A build in which the repeated debit first recalled any gap up to the account's fees in epoch 1 passed that test. But it cannot tell that gap from a lost credit that is not made good yet. A payout that came before a lost credit of 200 was taken, and the 200 were then payable again, where now it is only refused. So it was dropped. The payments key could not give that order either.
 
-**Cost.** One or two more reads for a credit of earnings, and one rule of version 4.
+A second build took the gap from the deposit with a plain debit, which that key can give, and only if the gap was exactly the account's fees. It passed that test too, and was dropped for the same reason: `TestALostPayoutThatComesBeforeALostCreditOfOneFeeIsRefused` failed. Its history has the same backup and the same repeated orders, and a receipt with the same gap. Only the lost record says under which rules the fee was paid. A receipt that held each account's total might tell them apart, but that is a new format, and was not built.
+
+**Cost.** One or two more reads for a credit of earnings, and two rules of version 4. A recall that gives earnings reads every account, and the open epoch's lines, at least twice. A host that is adopted during either reading can make it ask for a repeat.
