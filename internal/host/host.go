@@ -41,7 +41,7 @@ type Host struct {
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
-	// lastScore is that of the last claim that was sealed. Of an earlier process's, it says only whether that was limited.
+	// lastScore is that of the last claim that was sealed. An earlier process's is known only if it was limited.
 	lastScore atomic.Pointer[pastScore]
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool

@@ -2,6 +2,7 @@ package host
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -13,7 +14,7 @@ const (
 	fallParts = 4
 	// limitedFile is in a host's folder while its last sealed score is limited, so that a restart clears no alert.
 	limitedFile = "limited"
-	limitedText = "The funds limited this host's last sealed score.\n"
+	limitedText = "The funds limited this host's last sealed score to %d.\n"
 )
 
 // pastScore is a sealed score, with the hash of the settings that it was made under.
@@ -31,8 +32,8 @@ func (c *claimant) explainLowScore(v *view) {
 	now := &pastScore{score: v.standing.GetScore(), params: protocol.ParamsHash(p)}
 	now.limited = now.score < c.plan.Target && now.score >= protocol.Affordable(p, stakeable)
 	before := c.host.lastScore.Swap(now)
-	if dir := c.host.config.Dir; dir != nil && (before == nil || before.limited != now.limited) {
-		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, now.limited) })
+	if dir := c.host.config.Dir; dir != nil && (before == nil || before.limited != now.limited || now.limited && before.score != now.score) {
+		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, now) })
 	}
 	switch {
 	case now.score >= c.plan.Target:
@@ -48,9 +49,9 @@ func (c *claimant) explainLowScore(v *view) {
 	}
 }
 
-func saveLimited(dir disk.FS, limited bool) error {
-	if limited {
-		return disk.WriteFile(dir, limitedFile, []byte(limitedText))
+func saveLimited(dir disk.FS, last *pastScore) error {
+	if last.limited {
+		return disk.WriteFile(dir, limitedFile, fmt.Appendf(nil, limitedText, last.score))
 	}
 	return removeMarker(dir, limitedFile)
 }
@@ -58,9 +59,16 @@ func saveLimited(dir disk.FS, limited bool) error {
 // recallLimited takes up what an earlier process knew, unless this one has seen a seal. It may hang with the disk.
 func (h *Host) recallLimited() {
 	names, err := h.config.Dir.List()
-	if err == nil {
-		h.lastScore.CompareAndSwap(nil, &pastScore{limited: slices.Contains(names, limitedFile)})
+	if err != nil {
+		return
 	}
+	last := &pastScore{limited: slices.Contains(names, limitedFile)}
+	if last.limited {
+		// A marker whose score cannot be read counts for any target.
+		text, _ := disk.ReadFile(h.config.Dir, limitedFile)
+		_, _ = fmt.Sscanf(string(text), limitedText, &last.score)
+	}
+	h.lastScore.CompareAndSwap(nil, last)
 }
 
 // shortOfFunds reports whether more funds would let the host claim more.
@@ -71,5 +79,6 @@ func (t *term) shortOfFunds(v *view) bool {
 		return false
 	}
 	last := t.host.lastScore.Load()
-	return last != nil && last.limited || protocol.Affordable(p, capital(p, v.standing.GetAccount(), config.Restake)) < least
+	wantsMore := last != nil && last.limited && last.score < t.target
+	return wantsMore || protocol.Affordable(p, capital(p, v.standing.GetAccount(), config.Restake)) < least
 }

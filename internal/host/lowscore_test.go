@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -74,11 +74,31 @@ func TestARestartKeepsWhetherFundsLimitedTheScore(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLowerMaxScoreLeavesTheAlert(t *testing.T) {
+func TestARestartWithATargetThatFundsCoveredEndsTheShortage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, _, restake, dir := limitedByFunds(t)
-		h := r.start(1, honest, restake, dir)
+		r, greedy, restake, dir := limitedByFunds(t)
+		for _, plan := range []Plan{honest, {Target: greedy.Target / 2}, greedy} {
+			h := r.start(1, plan, restake, dir)
+			time.Sleep(time.Minute)
+			if short := h.Status().ShortOfFunds; short != (plan.Target > honest.Target) {
+				t.Errorf("with a target of %d, the host is short of funds: %t", plan.Target, short)
+			}
+			h.stop()
+		}
+	})
+}
+
+func TestAMarkerWithNoScoreKeepsTheShortage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, greedy, restake, _ := limitedByFunds(t)
+		dir := memdisk.New()
+		if err := disk.WriteFile(dir, limitedFile, []byte("The funds limited this host's last sealed score.\n")); err != nil {
+			t.Fatal(err)
+		}
+		h := r.start(1, greedy, restake, onDisk(dir))
 		time.Sleep(time.Minute)
-		knownbug.Want(t, !h.Status().ShortOfFunds, "a host whose funds cover its new target is short of them until the next seal")
+		if !h.Status().ShortOfFunds {
+			t.Error("the marker is ignored")
+		}
 	})
 }
