@@ -33,6 +33,8 @@ type posts struct {
 	inherited bool
 	// inheritedScore is that of such a post, once the record shows it.
 	inheritedScore uint64
+	// inheritedUnits is how many outputs an earlier process saved, and so may have claimed.
+	inheritedUnits uint64
 }
 
 // post is one try at putting a score on the record.
@@ -172,7 +174,7 @@ func (c *claimant) finish(p post) {
 		c.log.Info("claimed", "score", p.score)
 	case reason == pb.Reason_REASON_CONFLICT:
 		// An earlier process's post shows twice, in either order: as this refusal, and as the record's score.
-		if !c.inherited && p.score > c.inheritedScore {
+		if !c.inherited && p.score > c.inheritedScore && p.score >= c.inheritedUnits {
 			c.host.noticeTwin(c.epoch.GetNumber(), "a claim conflicts with one on the record")
 		}
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
@@ -208,8 +210,8 @@ func (c *claimant) noteScore(v *view) {
 
 // noteForeignClaim deals with a claim by the key that this process did not send.
 func (c *claimant) noteForeignClaim(score uint64) {
-	if c.inherited {
-		c.inherited, c.inheritedScore = false, score
+	if c.inherited || score <= c.inheritedUnits {
+		c.inherited, c.inheritedScore, c.inheritedUnits = false, score, 0
 		return
 	}
 	c.host.noticeTwin(c.epoch.GetNumber(), "the record holds a higher claim than this process has sent")

@@ -60,7 +60,9 @@ func (c *claimant) restore() []byte {
 // adopt takes over saved outputs, unless work has overtaken them.
 func (c *claimant) adopt(outputs []byte) {
 	c.restoring = nil
-	if units := uint64(len(outputs)) / puzzle.OutputSize; units > c.work.units() {
+	units := uint64(len(outputs)) / puzzle.OutputSize
+	c.inheritedUnits = units
+	if units > c.work.units() {
 		c.work.outputs, c.saved = outputs, units
 		c.units.Store(units)
 		c.log.Info("read the saved outputs", "units", units)
