@@ -48,6 +48,8 @@ type modelKeeper struct {
 	beforeRead func(host string)
 	// aroundOrder, if set, decides whether and when each order is posted. Its error is the answer.
 	aroundOrder func(post func()) error
+	// dealer, if set, takes part in a change of keepers.
+	dealer *dealer
 }
 
 func answerOf(err error) error {

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
@@ -50,6 +51,9 @@ func throughAnElection(ctx context.Context, step func() error) error {
 	err := step()
 	for end := time.Now().Add(limit); pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE && time.Now().Before(end) && wake.Sleep(ctx, pause, nil); {
 		err = step()
+	}
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("nothing was changed: %w", ctx.Err())
 	}
 	return err
 }

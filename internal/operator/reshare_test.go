@@ -1,11 +1,20 @@
 package operator
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAStepOfAChangeOutlastsAnElectionButNoOutage(t *testing.T) {
@@ -34,4 +43,78 @@ func TestAStepOfAChangeOutlastsAnElectionButNoOutage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnInterruptedStepOfAChangeSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second/3, interrupt)
+		if err := throughAnElection(ctx, func() error { return tooFew("deal", 1, 2, nil) }); !errors.Is(err, context.Canceled) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}
+
+// dealer is a lone keeper's part in a change. It is between leaders for 2 s from the first call of each step.
+type dealer struct {
+	identity            *keys.Identity
+	commits             [][]byte
+	share               beacon.Share
+	dealing, confirming time.Time
+}
+
+func electing(since *time.Time) error {
+	if since.IsZero() {
+		*since = time.Now()
+	}
+	if time.Since(*since) < 2*time.Second {
+		return answerOf(pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no leader"))
+	}
+	return nil
+}
+
+func (k *modelKeeper) Reshare(_ context.Context, r *pb.ReshareRequest) (*pb.ReshareResponse, error) {
+	if err := electing(&k.dealer.dealing); err != nil {
+		return nil, err
+	}
+	deal, err := keys.Ceremony(r.GetRoster(), k.dealer.commits).Reshare(k.dealer.share, rand.Reader)
+	return &pb.ReshareResponse{Deal: deal}, err
+}
+
+func (k *modelKeeper) Prepare(_ context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {
+	if err := electing(&k.dealer.confirming); err != nil {
+		return nil, err
+	}
+	share, err := k.dealer.identity.Open(r.GetHandover())
+	if err != nil {
+		return nil, err
+	}
+	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: r.GetHandover().GetRoster().GetCommits()}.Confirm(share)}, nil
+}
+
+func TestAChangeOutlastsAnElectionAtEachStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t, 1, protocol.Version)
+		var keepers []*pb.Keeper
+		for id := uint64(1); id <= 2; id++ {
+			keepers = append(keepers, &pb.Keeper{
+				Id: id, Key: pkitest.KeyOf(id), Identity: keys.CeremonyIdentity(pkitest.SigningKey(id)).Public(),
+				Address: fmt.Sprintf("k%d.invalid:7400", id), PeerAddress: fmt.Sprintf("k%d.invalid:7401", id),
+			})
+		}
+		group, shares, err := beacon.Deal([]uint64{1}, rand.Reader)
+		m.must(err)
+		authority, err := pki.NewAuthority("test")
+		m.must(err)
+		signing := pkitest.SigningKey(1)
+		m.dealer = &dealer{identity: &keys.Identity{Identity: pkitest.Identity(authority, 1, signing), Signing: signing}, commits: group.Commits, share: shares[0]}
+		orders := 0
+		m.aroundOrder = func(func()) error { orders++; return nil }
+		// The model's settings have no roster, and so generation 0.
+		now := &pb.GetSettingsResponse{Roster: &pb.Roster{Keepers: keepers[:1], Commits: group.Commits}}
+		roster, err := m.operator().orderKeepers(t.Context(), now, keepers)
+		if err != nil || len(roster.GetKeepers()) != 2 || orders != 2 {
+			t.Errorf("it gave %v, %v, after %d orders", roster, err, orders)
+		}
+	})
 }
