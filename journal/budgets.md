@@ -30,7 +30,7 @@ case for requests of unstated length.
 - **Connections use the same budget,** so the peer port, metrics and the explorer needed no rule of their own.
   A keeper's connection leaves the peer port's budget once its certificate is checked.
 
-`TestRequestsThatSendNoBodyTakeNoRoomFromHosts` sends 15,200 bodiless posts from the hosts' own address. The lanes
+A test, now the case "no body" of `TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut` with 7,600 posts, sent 15,200 bodiless posts from the hosts' own address. The lanes
 stay at 0, and every opening and ballot is accepted at its first try.
 
 ## Handshakes

@@ -12,4 +12,4 @@
 
 **Cost.** A script that backs up a stopped network of several keepers now sees exit 3. The folder is as complete as before, and can found a network.
 
-`TestANetworkFoundedOnAModule...` backed up a network that had stopped. It now expects exit 3 with that reason, and still founds two networks from the folder.
+`TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored` backed up a network that had stopped. It now expects exit 3 with that reason, and still founds two networks from the folder.

@@ -8,6 +8,6 @@
 
 **Fix.** Every read of a `View` that an order can change takes it: lists, a host's standing, lines, and the preview of any post but a ballot.
 
-**Tests.** `TestAListingShowsNoPartOfAnOrder` in `internal/ledger`, [since replaced](bug-new-a-list-held-up-the-log.md). As a known issue it gave the order a minute to get in between two accounts. Now the order waits for the list, so that is 200 ms.
+**Tests.** One in `internal/ledger`, [since replaced](bug-new-a-list-held-up-the-log.md) by `TestAListingShowsNoPartOfAnOrderAndHoldsNoneUp`. As a known issue it gave the order a minute to get in between two accounts. Now the order waits for the list, so that is 200 ms.
 
 **Cost.** Those reads wait while an order is applied, and an order waits for a page that is being built. [Two pages](bug-19d-pages-around-an-order.md) were mended later.

@@ -25,7 +25,7 @@ for ever. A validator's worker ended. The rules had no ending for an opened clai
   stack, against 1 to 5 ms in an interpreter, and one fake used up the validator's window. A sample now goes to the interpreter first, and one that goes too deep there is
   confirmed by the engine that confirmed the last such unit. Always asking wazero's interpreter broke the script's control: with small frames it is the one that fails slowly.
 - Even then the script failed on a busy machine, with 47 of 131 cast: some 360 samples of fakes took 5 ms each. A validator now stops checking a claim at a sample that fails,
-  since no true claim can be opened with one (`TestACheckEndsAtASampleThatFailed`).
+  since no true claim can be opened with one. That was later undone: see `TestACheckThatMeetsAFailedSampleIsSetAsideAndThenFinished`.
 - The test network's own checker of the promises knew nothing of giving up, and reported P3 and P8 as broken. The test that showed this passed, as it did not look at them. It does now.
 
 **Cost.** A new field and rule. One dishonest keeper can give up any claim that is still open at the time of abandonment. A fake whose samples take over 10 s keeps its bond,

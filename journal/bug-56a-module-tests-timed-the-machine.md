@@ -2,7 +2,7 @@
 
 **Found by** a model's independent review of the design and code, which ran the tests under load.
 
-**How it showed.** `TestANetworkFoundedOnAModule...` and `TestANetworkChangesToAModule...` in `internal/lab/testnet/run` want every honest
+**How it showed.** `TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored` and `TestANetworkChangesToAModuleAndGetsOverABrokenOne` in `internal/lab/testnet/run` want every honest
 claim to pass. On four cores with 2, 4 or 6 spinning threads on each, they failed in 14 and 9 of 18 runs at 12f23fd. Claims were upheld
 by the keepers and not passed, or a host missed the seal.
 

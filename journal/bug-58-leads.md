@@ -172,7 +172,7 @@ We matched each to the page of its fix, and did not run it again.
 | `host test` does not convert weights to an ordered cost | the command, on a keeper in a test | Fixed, [its page](bug-new-host-test-and-an-ordered-cost.md). |
 | A lost adoption needs the machine's first key | the rules, in a test | **Open**, [its page](bug-new-lost-adoption-needs-the-first-key.md). |
 | An earlier process's claim lands after a restart, and raises `AssayHostKeyElsewhere` | hosts in virtual time | Fixed, [its page](bug-new-own-late-claim-taken-for-a-twin.md). |
-| A restart with `--max-score` does not clear `AssayHostLowFunds` while the network is held | a host in virtual time | [**Open**](bug-new-a-lower-target-leaves-the-alert.md). |
+| A restart with `--max-score` does not clear `AssayHostLowFunds` while the network is held | a host in virtual time | Fixed, [its page](bug-new-a-lower-target-leaves-the-alert.md). |
 | A keeper was never ready again after two pauses, with record time an hour ahead | a short reading of record time's code | **Still unexplained.** We found no wait without a bound there. No log was kept, and 45 runs did not repeat it. |
 
 ## Not tried

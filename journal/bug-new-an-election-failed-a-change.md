@@ -8,6 +8,8 @@
 
 **Fix.** Each is repeated for 3 s while too few keepers take it. We left the test as it was.
 
-**Test.** `TestAStepOfAChangeOutlastsAnElectionButNoOutage` covers the repeating alone, in virtual time. No test forces an election at that moment.
+**Test.** `TestAStepOfAChangeOutlastsAnElectionButNoOutage` covers the repeating alone, in virtual time. `TestAChangeOutlastsAnElectionAtEachStep` has a keeper refuse each step for 2 s, and fails if either is not repeated.
+
+**A flaw of the fix.** An interruption gave the last refusal. It is now reported as such: `TestAnInterruptedStepOfAChangeSaysSo`.
 
 **Cost.** A change for which too few keepers run is refused 3 s later. Keepers may deal more than once for one proposal.

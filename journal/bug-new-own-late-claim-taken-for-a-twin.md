@@ -10,4 +10,11 @@
 
 **Test.** `TestAnEarlierProcessWhoseClaimLandsLateIsNoTwin`.
 
-**Still open.** A higher claim that lands after the new process's own was taken still raises the alert: `TestKnownIssueOwnHigherClaimLandsLate`.
+**A second fix.** A higher claim that landed after the new process's own was taken still raised the alert. A process saves its outputs as it claims, so the new one now excuses one claim that the saved outputs cover.
+`TestALateClaimThatTheSavedOutputsCoverIsNoTwin` shows that, and `TestAClaimBeyondTheSavedOutputsIsATwin` the opposite.
+
+**Cost.** In the epoch of a restart, one claim of a real second process is excused too, if the saved outputs cover it.
+
+**Still open.** The alert is still false if the earlier process's outputs were lost, as when it is killed before they are written: `TestKnownIssueOwnHigherClaimLandsLate`.
+Two processes with one key sign the same claim, so the record cannot tell them apart, and only the folder can. To excuse any one claim would hide a second process that posts once.
+To save before each post would let a slow disk cost the claim, which is worse than a false alert.

@@ -8,4 +8,4 @@
 
 **Fix.** Only `init` has that guard. In a credit or debit a subtotal has no account, so the order is refused for that.
 
-**Test.** The amounts in `TestSubtotalsUnderAnyName...`. **Cost.** None.
+**Test.** The amounts in `TestSubtotalsUnderAnyNameAreRefusedIfEveryGroupHasOneOrTheyAreNamedUnlikeHosts`. **Cost.** None.

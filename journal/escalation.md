@@ -58,7 +58,7 @@ The price is second-round checks that are wasted when first-round votes were onl
 
 ## Skipping it
 
-With over a third silent, a larger committee is only more certain to fail, so it is not called. Turnout is counted on claims that are not false. Otherwise a cartel could abstain on honest claims, vote on its own fakes, and make turnout look healthy. In `TestVotesOnFakesDoNotHideACartelsSilence`, 49% does that with 10 fakes beside one honest claim. Turnout is 96% over all claims and 51% on the honest one. With false claims counted, the committee was called and could not succeed.
+With over a third silent, a larger committee is only more certain to fail, so it is not called. Turnout is counted on claims that are not false. Otherwise a cartel could abstain on honest claims, vote on its own fakes, and make turnout look healthy. In a test that went with those rules, 49% does that with 10 fakes beside one honest claim. Turnout is 96% over all claims and 51% on the honest one. With false claims counted, the committee was called and could not succeed.
 
 A cartel can still force the skip, by opening many true claims just before the midpoint. That moves work to the keepers, as its abstaining would, and changes no outcome.
 

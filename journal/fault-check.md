@@ -32,7 +32,7 @@ The history does not show that balances add up (the ledger checks that itself at
 
 1. **One flipped bit could block a refill for ever.** With a damaged openings file at the leader, an empty keeper asked the leader
    for it every 1.6 s, and refused it each time. Three other keepers had it whole. The leader halts only when it reads the file
-   itself, which nothing makes it do. The refill now turns to the other keepers (`TestRefillPassesOverDamageAtTheLeader`, which
+   itself, which nothing makes it do. The refill now turns to the other keepers (`TestRefillPassesOverBadFilesAtTheLeader`, which
    hangs without the fix). Having the leader verify what it serves would also work, but costs an election and a second refill.
 2. **A stopped record with no reason given.** After most clocks are set back, record time stands still and no phase ends. Every keeper
    showed as ready, with nothing to wait for. The status now says how far ahead the last stamp is.
@@ -47,7 +47,7 @@ Each was judged by breaking the code that it guards.
 
 | test | change | result |
 | --- | --- | --- |
-| `TestOnlyMembersOfTheSameAuthorityCanJoin` | finds the TLS alert with `errors.As`, not a type assertion | As strict. It still demands a remote alert, and fails with the member check off or certificates unverified. |
+| `TestOnlyMembersWithTheirOwnKeyCanJoin` | finds the TLS alert with `errors.As`, not a type assertion | As strict. It still demands a remote alert, and fails with the member check off or certificates unverified. |
 | the oversized claim in `TestGRPCClientsAndReflectionWork` | split into stated and unstated length, before its first commit | The first form cannot be compared. This one fails with either of the two size guards off. |
 | P8's "too little was observed" | excuses a run in which nobody was to claim | Too wide: it also excused one with only `inflate` hosts, and had no test. Both are mended. A run of only fakes is still excused, since the history does not say which have funds. |
 

@@ -13,12 +13,12 @@ Rules 2 [deferred pay](pay.md) so that a key could not be paid without serving, 
 
 | fault under rules 2 | now | test in `internal/lab/tournament` |
 | --- | --- | --- |
-| A flood of just under a tenth an epoch took the whole table in seven epochs, with no alert. | At that rate it alerts in its first epoch, and heals. | `TestACreepingFlood...` |
-| Unopened fakes then kept its victims out, for a small fee. | Each such epoch costs the cartel more than all its pay. | `TestLockingOut...`, `TestCrowdingOut...` |
-| Changes of key kept the table in other units, and one flood in epoch 41 took 80%. | Under 56%: weights are scaled once. | `TestChangingKeys...` |
+| A flood of just under a tenth an epoch took the whole table in seven epochs, with no alert. | At that rate it alerts in its first epoch, and heals. | `TestACreepingFloodMovesAFifthOfTheWayAlertsAndHeals` |
+| Unopened fakes then kept its victims out, for a small fee. | Each such epoch costs the cartel more than all its pay. | `TestLockingOutAFloodsVictimsCostsMoreThanTheCartelEarnsAndTheyComeBack`, `TestCrowdingOutANewcomerCostsACartelMoreThanItEarns` |
+| Changes of key kept the table in other units, and one flood in epoch 41 took 80%. | Under 56%: weights are scaled once. | `TestChangingKeysDoesNotKeepTheWeightsInUnknownUnits` |
 | One outage an epoch paid 1.25 times as much an hour, and three 1.76 times. | 1.0003 and 1.0007 | `TestOutagesPayNothing` |
 | Unpaid reward vanished with an absence or a goodbye. | Nothing is owed later. | `TestNothingIsOwedLater` |
-| When every validator left, they held 26% six epochs on. | They hold none once someone scores. | `TestWhenEveryValidatorLeaves...` |
+| When every validator left, they held 26% six epochs on. | They hold none once someone scores. | `TestWhenEveryValidatorLeavesTheyHoldNoWeightOnceSomeoneScores` |
 
 The old tournament missed them for two reasons. It compared a cartel with honest play *under the same outages*, so pay that outages gave everyone cancelled out. And its floods had one size. It now compares pay an hour with a calm network's, and has floods that grow.
 

@@ -19,7 +19,7 @@ The first version did not achieve that. It ran rulings first in, first out. The 
 | first in, first out | 21 |
 | confirmations first (`Task.Confirms`) | **2** |
 
-At production cost, an accuser with a seat on each of 100,000 committees would have cost 100,001 samples, or 530 core-seconds, before the first of them was void. `TestAFalseAccuserCostsKeepersOneRulingHoweverManyClaimsItAccuses` holds the figure at 2.
+At production cost, an accuser with a seat on each of 100,000 committees would have cost 100,001 samples, or 530 core-seconds, before the first of them was void. A test, which went with those rules, held the figure at 2.
 
 ## What a review found
 
@@ -39,7 +39,7 @@ Before the fixes, 205 of 1,000 seeds failed: 84 never settled, and the rest puni
 
     go test ./internal/ledger -run RulesHold -seeds 1000
 
-**Does the property test see anything?** With one keeper's word enough to punish, 121 of 150 seeds fail. With settlement no longer waiting for disputes, none does: that needs a captured committee, hidden padding and slow keepers at once. `TestAClaimRuledFalseAfterItPassedIsForfeit` builds that case directly.
+**Does the property test see anything?** With one keeper's word enough to punish, 121 of 150 seeds fail. With settlement no longer waiting for disputes, none does: that needs a captured committee, hidden padding and slow keepers at once. A test, which went with those rules, built that case directly.
 
 For the junk we first thought of refusing any ballot with more votes than its validator has duties. That still lets a key with 4,096 duties send 4,096 full ballots. Refusing every ballot with a bad vote is simpler still, but an honest host that restarts may repeat a few votes, and should not lose the rest. Ballots of one vote each stay legal, so we cut what each leaves in memory from 292 bytes to 183 (heap growth over 120,282 of them).
 
