@@ -28,3 +28,20 @@ The same row comes back, for the host with no debit too, if both hosts share a c
 
 Two cases fill a log with orders of 10,000 rows, and come near their time limits on a busy machine: `known_k46_missing_newest_segment` and `deaf_follower_pins_the_log`.
 Both passed, the second in 179 and 199 s of its 200, and both controls once ran out of time. That control took 132 s at 12f23fd. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bug-new-one-keeper-forges-an-order.md).
+
+## A second reading of the later changes to tests
+
+A model that wrote none of them read each change to an existing test or rig from 7eba269 to d760ce4. No check went slack.
+
+| change | verdict |
+| --- | --- |
+| `TestAKeeperThatIsDownConfirmsNoBackup` wants a stopped lone keeper's backup to be unconfirmed, where it wanted success | Stricter, and it still wants 0 while the keeper runs. Real processes gave 0 and then 3. |
+| `TestHostRaisesToWhatADebitNearTheSealLeaves` | Stricter: the old case stays, and must keep 99% and not 95%. |
+| Four tests call `Answer` and not `Status` | As strict. It asks again only if no status came, and the first that comes is judged. |
+| `limitedByFunds` | As strict: the same steps and checks, moved. |
+| Tests of owners' repeats, runners' latency, split amounts, late ballots and credits | Cases were only added. |
+| The fault check's judge counts each slot's first late vote as logged, with no keeper's word | It follows the changed rule, which `TestALateBallotIsExcusedAfterRefusalsHaveFilledTheRecord` pins. |
+| The soak reserves open files (075ebc8) | Schedules, seeds and bars are the same, but fewer starts overlap, so the load is lighter. With 20,000 files, seeds 1 to 8 began three at once, and all eight were under way after 58 s. They took at most 6,526 files in samples 4 s apart. `--load` adds load. |
+
+In that soak, at a load of 260 to 590 on 32 cores, all eight kept every promise, and seven passed. Seed 7 failed: 187 honest claims missed the seal of epoch 1, and nobody was punished.
+Claims had almost stopped a second before its first fault. We guess that a process of hosts was starved, and have not shown it. One replay of that seed alone, at a load of about 300, passed.
