@@ -2,7 +2,7 @@
 
 The list of bugs at 12f23fd set some entries aside as limits, and the list of promises marked 28 as weaker than the first design. For each that can
 lose data or give a wrong answer we asked whether any fix exists. This page keeps the two answers apart: a limit that nobody could remove, and one
-that we did not. Nothing here was run; the arguments are from the code and the model of faults. K and X numbers are those lists'.
+that we did not. But for one run near the end, the arguments are from the code and the model of faults. K and X numbers are those lists'.
 
 ## No fix is possible
 
@@ -24,6 +24,7 @@ that we did not. Nothing here was run; the arguments are from the code and the m
 | With nearly half of the weight absent when the weights are scaled, a cartel can shrink the table. | Its token claims beside a few honest hosts write the same log as an honest half beside a few fast ones. [A rule only chooses how few it believes](bug-new-one-small-key-raises-the-floor.md). |
 | Old epochs keep their old rules (X38). | They are settled, and a verdict may not change. |
 | Keepers that are short of cores start the next epoch late (K20, X14, X15, X63), and outages stretch a phase (X16). | With silent validators the samples have to be run by someone. The alternatives are to accept unchecked claims or to drop honest ones. Nothing is lost and no answer is wrong. |
+| Keepers that are too small for their network lose some hosts their pay (K3). | Each post costs a keeper some work, so for any keeper there is a network that it cannot serve in time. The epoch can wait or go on without those posts. It [waits for openings and votes](bug-27e-keepers-that-slow-down.md), but only so long, since one slow keeper could otherwise hold it for good. The seal does not wait for a queue, which anyone can fill with claims. [Below](#the-goal-of-54000-openings) is the run that this came from. |
 
 ## A fix exists, and we did not make it
 
@@ -39,6 +40,18 @@ Each needs a theft, a lying keeper or an attacker with over half the weight, whi
 | Key folders are not backed up (K24). | A backup with a majority of shares would be a copy of the group key. We prefer the loss of a network that can be founded again. |
 | Proofs are deleted after 48 epochs (X9). | Keep more; it is a setting, and a matter of disk. |
 | Tree nodes are 16 bytes (K54). | Wider nodes, in a new format of openings. A collision costs about 2^64 hashes and buys one guess at a 4-byte output, so we know of no way to gain by it. |
+
+## The goal of 54,000 openings
+
+[One case](overload.md#later-60000-hosts-on-four-threads) puts 60,000 hosts, their relays and five keepers on four threads, and has two goals at the midpoint. The latest run was at `d760ce4`, on a machine at a load of about 100.
+
+| goal | result | what it shows |
+| --- | --- | --- |
+| at most 500 committed entries wait to be applied | met, with 220 | Keepers do not collapse under their clients, which was the bug. |
+| 54,000 claims are opened | **missed**, with 26,717 | How fast that machine is: 740 openings a second, where the goal takes 1,500. |
+
+The case stops at the midpoint, where nothing is lost yet: an opening after it costs its host nothing. What such hosts did lose was [bug 27d](bug-27d-overload.md), whose fix has tests of its own.
+So we count the miss as a limit of capacity, and it has no test that is expected to fail. The run has never been profiled, so some of its time may be waste. Nor has it been played to its end since keepers began to report a backlog.
 
 ## Neither loss nor a wrong answer
 
