@@ -19,6 +19,8 @@ const (
 	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper, or half its patience if that is less.
 	// All keepers feed one log, so as a rule the others are as busy.
 	overloadLimit = 4 * time.Second
+	// overloadDoublings is how often that time doubles in a run of short calls which no endpoint serves.
+	overloadDoublings = 4
 )
 
 // Pause waits for half to all of d, so that clients which failed together do not return
@@ -103,8 +105,16 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		}
 		failed.unpaused = 0
 		if err := failed.pause(ctx, err); err != nil {
+			c.noteCutShort(e, err)
 			return err
 		}
+	}
+}
+
+// noteCutShort lets calls add up whose deadlines are too short for any one of them to leave an overloaded endpoint.
+func (c *Client) noteCutShort(e *endpoint, err error) {
+	if c.only == 0 && errors.Is(err, context.DeadlineExceeded) {
+		c.route.leaveIfLongOverloaded(e)
 	}
 }
 
@@ -136,6 +146,7 @@ func (c *Client) next() *endpoint {
 func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *failures) (atOnce bool) {
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED:
+		c.route.noteOverload(e)
 		if time.Now().After(failed.leaveAt) {
 			failed.overloadMoves++
 			failed.leaveAt = time.Now().Add(overloadLimit << failed.overloadMoves)

@@ -40,6 +40,10 @@ type route struct {
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
 	stay      time.Duration
 	refusedAt time.Time
+	// overloadedAt is when home first refused a call as overloaded, and overloadMoves how many
+	// endpoints have been left for that as calls ran out of time. An answer resets both.
+	overloadedAt  time.Time
+	overloadMoves int
 	// atHome ends when the client leaves its home.
 	atHome    context.Context
 	leaveHome context.CancelFunc
@@ -114,6 +118,7 @@ func (r *route) noteAnswer(e *endpoint) {
 	defer r.mu.Unlock()
 	if r.home == e {
 		r.stay, r.refusedAt = 0, time.Time{}
+		r.overloadedAt, r.overloadMoves = time.Time{}, 0
 	}
 }
 
@@ -125,6 +130,28 @@ func (r *route) noteRefusal(e *endpoint) (mayLeave bool) {
 		r.refusedAt = time.Now()
 	}
 	return time.Since(r.refusedAt) >= r.stay
+}
+
+// noteOverload notes that an endpoint has had no room for a call.
+func (r *route) noteOverload(e *endpoint) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home == e && r.overloadedAt.IsZero() {
+		r.overloadedAt = time.Now()
+	}
+}
+
+// leaveIfLongOverloaded holds a run of short calls to the limits of one long one, for an endpoint that has had room for none.
+func (r *route) leaveIfLongOverloaded(e *endpoint) {
+	r.mu.Lock()
+	due := r.home == e && !r.overloadedAt.IsZero() && time.Since(r.overloadedAt) >= overloadLimit<<r.overloadMoves
+	if due {
+		r.overloadedAt, r.overloadMoves = time.Time{}, min(r.overloadMoves+1, overloadDoublings)
+	}
+	r.mu.Unlock()
+	if due {
+		r.leave(e)
+	}
 }
 
 // leave moves to the next endpoint, unless another call has left e already.
@@ -153,7 +180,7 @@ func (r *route) setHome(e *endpoint) {
 		r.leaveHome()
 		r.home.release()
 	}
-	r.home = e
+	r.home, r.overloadedAt = e, time.Time{}
 	r.atHome, r.leaveHome = context.WithCancel(context.Background())
 }
 

@@ -472,7 +472,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
 |  | [A starved keeper held claims past the seal (open)](bug-new-a-starved-keeper-held-claims.md) |
 |  | [Votes that waited for a held ballot were never sent](bug-new-votes-behind-a-held-ballot.md) |
-|  | [A client with short deadlines never leaves an overloaded keeper](bug-new-short-calls-stay-in-an-overload.md) |
+|  | [A client with short deadlines never left an overloaded keeper](bug-new-short-calls-stay-in-an-overload.md) |
 |  | [An election of 15 ms failed a change of keepers](bug-new-an-election-failed-a-change.md) |
 |  | [A lower `--max-score` leaves the alert for low funds on](bug-new-a-lower-target-leaves-the-alert.md) |
 |  | [Credits by key became so slow that a fault test ran out of time](bug-new-credits-by-key-became-slow.md) |

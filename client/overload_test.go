@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestShortCallsLeaveAnOverloadedServer(t *testing.T) {
+	for name, relays := range map[string]bool{"keepers": false, "relays": true} {
+		for _, deadline := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
+			t.Run(name+" "+deadline.String(), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					network, mocks := startServers(t, 3, relays)
+					c, preferred := newClient(t, network, mocks, Options{})
+					preferred[0].onClaim = overload
+					start := time.Now()
+					for claimWithin(t, c, deadline) != nil {
+						if time.Since(start) > overloadLimit+deadline {
+							t.Fatal("the client has stayed")
+						}
+					}
+					if took := time.Since(start); took < overloadLimit {
+						t.Errorf("it left after %v", took)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestShortCallsMoveEverMoreRarelyWhenAllAreOverloaded(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		for _, m := range mocks {
+			m.onClaim = overload
+		}
+		c, _ := newClient(t, network, mocks, Options{})
+		moves := 0
+		for range 50 { // too short a time for it to go back to its first choice
+			home := c.route.current()
+			if _ = claimWithin(t, c, time.Second); !c.route.isHome(home) {
+				moves++
+			}
+		}
+		if moves != 3 {
+			t.Errorf("it moved %d times, and not after 4, 8 and 16 s", moves)
+		}
+	})
+}
+
+func TestShortCallsStayWithAKeeperThatHasRoomForSome(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].onClaim = func(ctx context.Context) error {
+			if preferred[0].claims.Load()%4 == 0 {
+				return nil
+			}
+			return overload(ctx)
+		}
+		for range 100 {
+			_ = claimWithin(t, c, time.Second/2)
+		}
+		if got := total(preferred[1:], claimsOf); got != 0 {
+			t.Errorf("other keepers got %d calls", got)
+		}
+	})
+}
