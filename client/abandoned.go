@@ -33,7 +33,12 @@ func (a *attempt) compare(ctx context.Context) error {
 		cancel()
 	})()
 	start := time.Now()
+	// A handshake may wait in a queue, so only a probe shows how fast the keeper runs.
+	overdue := !a.stream && start.After(a.start.Add(a.wait)) && a.lane().connected()
 	err := route.leaveIfSilent(longer, a.lane)
+	if overdue && !errors.Is(err, errSilent) && a.leaveIfStarved(start) {
+		return errLate
+	}
 	switch {
 	case ctx.Err() != nil && e.cluster.closed.Load():
 		e.closeIfIdle() // Close took the probe for a call

@@ -50,6 +50,8 @@ type attempt struct {
 	upload time.Duration
 	// stream is set if the answer may go on for ever.
 	stream bool
+	// wasConnected is set if the request did not have to wait for a dial.
+	wasConnected bool
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
 	overHTTP atomic.Bool
 
@@ -72,7 +74,7 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 	e.use()
 	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, upload: uploadTime(request), stream: stream}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
-	a.caller = ctx
+	a.caller, a.wasConnected = ctx, e.connected()
 	c.cluster.catchUp(e)
 	if e.relay {
 		a.patience = c.signed.patienceFor(request)
@@ -82,7 +84,7 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 		a.stopLeaving = c.route.afterLeaving(e, func() { a.cancel(errLeft) })
 	}
 	due := lateAfter
-	if wait > 0 && e.connected() {
+	if wait > 0 && a.wasConnected {
 		due += wait
 	}
 	a.lateAt = a.start.Add(due)

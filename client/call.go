@@ -37,5 +37,6 @@ func callOnce[R proto.Message](ctx context.Context, c *Client, e *endpoint, requ
 	if err != nil {
 		return none, err
 	}
+	a.noteAnswerTime()
 	return response, nil
 }

@@ -20,7 +20,7 @@ const (
 	// An endpoint that turns out to be only slow gets no rival for trustFactor times as long as it took, up to longestTrust.
 	trustFactor  = 8
 	longestTrust = 15 * time.Second
-	// A relay that is late is left only for one that connects and answers in one part in fasterFactor of that time.
+	// An endpoint that is slow is left only for one that connects and answers in one part in fasterFactor of that time.
 	fasterFactor = 3
 )
 
@@ -35,9 +35,13 @@ func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 	e := own().endpoint
 	start, rivals := time.Now(), r.others(e)
 	heard := func() bool { return own().heardSince(start) }
+	firstRivalAfter := r.firstRivalAfter()
 	defer func() {
-		if heard() {
-			r.noteSlowAnswer(time.Since(start))
+		if took := time.Since(start); heard() {
+			r.noteSlowAnswer(took)
+			if took-firstRivalAfter >= took/fasterFactor {
+				r.raced.Store(true) // a rival has had as long as leaveIfStarved would give it
+			}
 		}
 	}()
 	examined := make(chan error, 1)
@@ -45,7 +49,7 @@ func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 
 	answered, down := make(chan *endpoint, len(rivals)), make(chan struct{}, len(rivals))
 	gap := r.cluster.slowdown() * headStart
-	next := time.NewTimer(r.firstRivalAfter())
+	next := time.NewTimer(firstRivalAfter)
 	defer next.Stop()
 	for asked := 0; ; {
 		select {
@@ -56,8 +60,7 @@ func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 				return nil
 			}
 			r.move(e, winner)
-			e.silentAt.Store(new(time.Now()))
-			own().hangUp(start) // this ends its other calls, long polls too
+			own().desert(start)
 			return errSilent
 		case due := <-next.C:
 			awaitOwnBacklog(ctx, due)
@@ -81,6 +84,12 @@ func (r *route) leaveIfSilent(ctx context.Context, own func() lane) error {
 			asked++
 		}
 	}
+}
+
+// desert ends the calls of a lane that a rival has beaten since a time, long polls too, and has its endpoint passed over.
+func (l lane) desert(since time.Time) {
+	l.endpoint.silentAt.Store(new(time.Now()))
+	l.hangUp(since)
 }
 
 // firstRivalAfter returns the head start. It is longer for a client that has just moved or

@@ -5,22 +5,23 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// The keeper answers each probe before a rival is asked, so it counts as slow and not as silent.
-func TestKnownIssueStarvedKeeperHoldsAClaim(t *testing.T) {
+// The keeper learns of the challenge in one burst and passes it on in the next. Both polls end within their wait, so neither is late.
+func TestKnownIssueStarvedKeeperHoldsAChallenge(t *testing.T) {
 	const work = 5 * time.Second
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		c, preferred := newClient(t, network, mocks, Options{})
-		starved := preferred[0]
-		starved.onClaim = answerAfter(work)
-		starved.delay.Store(int64(800 * time.Millisecond))
+		settle(t, c)
+		preferred[0].delay.Store(int64(1800 * time.Millisecond))
 		start := time.Now()
-		if err := claim(t, c); err != nil {
-			t.Fatal(err)
+		for range 2 {
+			must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 2000}))
 		}
+		must[any](t)(nil, claim(t, c))
 		took := time.Since(start)
-		knownbug.Want(t, took < work, "a claim took %v, and four idle keepers got it %d times", took, total(preferred[1:], claimsOf))
+		knownbug.Want(t, took < work, "beside four idle keepers, the claim was taken %v after the challenge", took)
 	})
 }

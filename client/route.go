@@ -29,6 +29,8 @@ type route struct {
 	cluster *cluster
 	spread  []byte
 	debt    atomic.Pointer[debt]
+	// raced is set once rivals have been asked about a slow keeper, until a call gets a prompt answer.
+	raced atomic.Bool
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.

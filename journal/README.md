@@ -470,7 +470,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A restarted host took its own late claim for another process's](bug-new-own-late-claim-taken-for-a-twin.md) |
 |  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |
 |  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
-|  | [A starved keeper held claims past the seal (open)](bug-new-a-starved-keeper-held-claims.md) |
+|  | [A starved keeper held claims past the seal (partly open)](bug-new-a-starved-keeper-held-claims.md) |
 |  | [Votes that waited for a held ballot were never sent](bug-new-votes-behind-a-held-ballot.md) |
 |  | [A client with short deadlines never left an overloaded keeper](bug-new-short-calls-stay-in-an-overload.md) |
 |  | [An election of 15 ms failed a change of keepers](bug-new-an-election-failed-a-change.md) |

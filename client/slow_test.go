@@ -1,0 +1,93 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// settle makes a client's first call, and waits until its check of the roster has left no other connection.
+func settle(t *testing.T, c *Client) {
+	must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+	time.Sleep(2 * silenceLimit)
+}
+
+// The keeper answers each probe before it could count as silent.
+func TestStarvedKeeperHoldsNoClaim(t *testing.T) {
+	const work = 5 * time.Second
+	for starved := 1; starved <= 2; starved++ {
+		t.Run(fmt.Sprint(starved, " starved"), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 5)
+				c, preferred := newClient(t, network, mocks, Options{})
+				for _, m := range preferred[:starved] {
+					m.onClaim = answerAfter(work)
+					m.delay.Store(int64(800 * time.Millisecond))
+				}
+				start := time.Now()
+				if err := claim(t, c); err != nil || time.Since(start) >= work || total(preferred[1:], claimsOf) != 1 {
+					t.Errorf("a claim took %v, and the other keepers got it %d times: %v", time.Since(start), total(preferred[1:], claimsOf), err)
+				}
+			})
+		})
+	}
+}
+
+func TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		preferred[0].delay.Store(int64(1800 * time.Millisecond))
+		must[any](t)(nil, claim(t, c))
+		time.Sleep(100 * time.Millisecond)
+		if err := claim(t, c); err != nil || preferred[0].claims.Load() != 1 || preferred[1].claims.Load() != 1 {
+			t.Errorf("it got %d claims, and the next keeper %d: %v", preferred[0].claims.Load(), preferred[1].claims.Load(), err)
+		}
+	})
+}
+
+func TestKeepersThatAreAllSlowAreRacedOnceInEachSpell(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		for spell := range 2 {
+			dials := total(mocks, dialsOf)
+			for _, m := range mocks {
+				m.delay.Store(int64(1800 * time.Millisecond))
+			}
+			for range 20 {
+				must[any](t)(nil, claim(t, c))
+			}
+			time.Sleep(silenceLimit)
+			if dials = total(mocks, dialsOf) - dials; dials != slowRivals || total(preferred[1:], claimsOf) != 0 {
+				t.Errorf("spell %d took %d dials, and other keepers got %d claims", spell, dials, total(preferred[1:], claimsOf))
+			}
+			preferred[0].delay.Store(0)
+			must[any](t)(nil, claim(t, c))
+		}
+	})
+}
+
+// The poll is answered before it is late enough for a probe.
+func TestStarvedKeeperIsLeftAfterALatePoll(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		for _, test := range []struct {
+			delay time.Duration
+			home  *mock
+		}{{2300 * time.Millisecond, preferred[0]}, {2800 * time.Millisecond, preferred[1]}} {
+			preferred[0].delay.Store(int64(test.delay))
+			must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 2000}))
+			time.Sleep(100 * time.Millisecond)
+			if home := c.route.current(); home.id != test.home.id {
+				t.Errorf("after a poll of %v the client is at keeper %d", test.delay, home.id)
+			}
+		}
+	})
+}
