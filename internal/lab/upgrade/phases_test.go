@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -27,9 +28,17 @@ var phases = map[string]string{
 	"validation": "validation", "voting": "validation", "escalation": "escalation", "undecided": "escalation",
 }
 
-// runBeside starts a subtest at once. These networks mostly wait, so t.Parallel's limit of one a core would be too low.
+// room has a place for each network that runs beside the others. These mostly wait, so t.Parallel's limit of one a core
+// would be too low. But their keepers beat in real time, and all of them at once would starve each other on a small machine.
+var room = make(chan struct{}, 4*runtime.GOMAXPROCS(0))
+
+// runBeside starts a subtest as soon as there is room for it.
 func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*testing.T)) {
-	running.Go(func() { t.Run(name, test) })
+	running.Go(func() {
+		room <- struct{}{}
+		defer func() { <-room }()
+		t.Run(name, test)
+	})
 }
 
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
