@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,12 +102,13 @@ func TestCloseEndsTheComparisonOfAnAbandonedCall(t *testing.T) {
 				time.AfterFunc(closeAfter, c.Close)
 				start := time.Now()
 				_ = claimWithin(t, c, time.Second/2)
+				// A call that is under way at Close goes on to the second relay, or further if Close gets to that one after it.
+				rivals := slices.DeleteFunc(preferred[2:], func(m *mock) bool { return m.id == c.route.current().id })
 				time.Sleep(closeAfter - time.Since(start))
 				synctest.Wait()
-				// A call that is under way at Close goes on to the second relay.
-				dials := total(preferred[2:], dialsOf)
+				dials := total(rivals, dialsOf)
 				time.Sleep(time.Minute)
-				if dials = total(preferred[2:], dialsOf) - dials; dials > 0 {
+				if dials = total(rivals, dialsOf) - dials; dials > 0 {
 					t.Errorf("rivals got %d dials after Close", dials)
 				}
 			})
