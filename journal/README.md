@@ -408,6 +408,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [After each start, the first look-up of an old epoch read every later one](bug-new-first-look-up-walks-the-archive.md) |
 | new | [`host leave` said "has left" of a machine that had said no goodbye](bug-new-left-with-no-goodbye.md) |
 | new | [Tests that failed by chance](bug-new-tests-that-failed-by-chance.md) |
+| new | [The upgrade tests starved each other](bug-new-upgrade-tests-starved-each-other.md) |
 |  | [Undoing a transfer wiped the host's unpaid earnings](bug-new-undoing-a-transfer-wipes-earnings.md) |
 |  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](bug-new-upgrade-burnt-bonds-on-a-module.md) |
 |  | [`assay watch` accused an honest keeper when the last relay was removed](bug-new-watch-accuses-an-honest-keeper.md) |

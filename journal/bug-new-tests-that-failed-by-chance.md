@@ -9,6 +9,7 @@ In each the test raced the system, and the system was right. No limit, workload 
 | `TestAnOpenEpochFinishesAfterAnUpgrade` | It took the first status under the new rules for the upgraded epoch, which could have settled by then. | It reads that epoch by its number, and checks its rules. |
 | `TestAReleasedBackupRestoresAKeeper` | It asked a keeper that was still starting, once. | It waits for the keeper's first answer. |
 | `TestAnOpenEpochFinishesAfterAnUpgrade`, again | It hung once, with its process paused at random. A keeper takes the others' clocks to have run on since their last beat, so a stall of 2 s moves record time although the test's clock stands still. A claim then opened after the midpoint, and the test waited for a committee that it cannot have. Moving the clock that far hangs it the same way. | It waits for such a claim's acceptance. Every other must still pass with all its votes, and all hosts must get full pay. |
+| `TestCloseEndsTheComparisonOfAnAbandonedCall` | It took a call that is under way at `Close` to end at the second relay. About once in 600 runs, `Close` got to that relay after the call had, and the call went on to the third. Its dial counted as a rival's. | The relay at which the call ended is no rival. It still fails if a comparison ignores `Close`. |
 
 A model's review found three more races by reading. None of them showed in repeated runs on an overloaded machine, even with the process paused at random.
 
