@@ -10,6 +10,7 @@ In each the test raced the system, and the system was right. No limit, workload 
 | `TestAReleasedBackupRestoresAKeeper` | It asked a keeper that was still starting, once. | It waits for the keeper's first answer. |
 | `TestAnOpenEpochFinishesAfterAnUpgrade`, again | It hung once, with its process paused at random. A keeper takes the others' clocks to have run on since their last beat, so a stall of 2 s moves record time although the test's clock stands still. A claim then opened after the midpoint, and the test waited for a committee that it cannot have. Moving the clock that far hangs it the same way. | It waits for such a claim's acceptance. Every other must still pass with all its votes, and all hosts must get full pay. |
 | `TestCloseEndsTheComparisonOfAnAbandonedCall` | It took a call that is under way at `Close` to end at the second relay. About once in 600 runs, `Close` got to that relay after the call had, and the call went on to the third. Its dial counted as a rival's. | The relay at which the call ended is no rival. It still fails if a comparison ignores `Close`. |
+| `TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut` | Its flood is meant for four connections, but Go's transport dialled up to 21,000. With its room for 4,369 full, the keeper dropped the address's longest idle one, as documented. That was the hosts', and in 2 runs of 32 a post with no retry was just going out on it. Our first guess, an eviction for stalling, was wrong. | Each flooder has one connection at a time, and sends the same posts. 73 runs of 73 passed. The test no longer floods with connections by accident. |
 
 A model's review found three more races by reading. None of them showed in repeated runs on an overloaded machine, even with the process paused at random.
 

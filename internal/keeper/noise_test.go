@@ -101,6 +101,8 @@ func TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut(t *testing.T) {
 			start := make([]byte, flood.sent)
 			for range flood.connections {
 				noisy, url := web(t, c, true)
+				// Otherwise posts may each dial, and thousands of connections displace the hosts' idle one, as docs/limits.md says.
+				noisy.Transport.(*http.Transport).MaxConnsPerHost = 1
 				fetch(noisy, url+"/livez", "")
 				for range flood.posts {
 					for _, path := range []string{api.NodeServicePostBallotProcedure, api.NodeServicePostOpeningProcedure} {
