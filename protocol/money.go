@@ -15,6 +15,8 @@ const (
 	unopenedFeeDivisor = 10
 	// A capped pace is above its key's weight by at most this part.
 	cappedGainDivisor = 10
+	// A raise may lower its pace by this part.
+	paceNoiseDivisor = 100
 )
 
 // Bond returns the bond of a score or a weight.
@@ -37,6 +39,9 @@ func Pace(e *pb.Epoch, score uint64, unusedOvertimeMs int64) uint64 {
 	workedMs := uint64(e.GetSealAt() - e.GetWorkAt() - unusedOvertimeMs)
 	return max(MulDiv(score, uint64(e.GetParams().GetWorkMs()), workedMs), min(score, 1))
 }
+
+// LowersPace reports whether a raise would take over a hundredth from the pace that is held. Less is a steady host's noise.
+func LowersPace(raised, held uint64) bool { return raised < held-held/paceNoiseDivisor }
 
 // ClaimPace returns the pace of a sealed claim, if it is accepted.
 func ClaimPace(e *pb.Epoch, c *pb.ClaimRecord) uint64 {

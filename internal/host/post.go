@@ -103,7 +103,6 @@ func paceNow(v *view, score uint64) uint64 {
 
 // lowersPace reports whether a raise would cost pay, as the host has not worked through all the time that outages added.
 func (c *claimant) lowersPace(v *view, score uint64) bool {
-	const noiseDivisor = 100
 	held := c.acceptedPace
 	switch {
 	case v.standing.GetScore() == c.score.Load():
@@ -111,7 +110,7 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 	case v.clock.now() > v.epoch.GetSealAt():
 		held = c.score.Load() // the news that the seal has moved will say when the claim was logged
 	}
-	return protocol.RulesOf(v.epoch) >= protocol.Version4 && !v.epoch.GetWideOpenings() && paceNow(v, score) < held-held/noiseDivisor
+	return protocol.RulesOf(v.epoch) >= protocol.Version4 && !v.epoch.GetWideOpenings() && protocol.LowersPace(paceNow(v, score), held)
 }
 
 // begin claims a score in the background, so that a slow keeper costs no work.
@@ -180,6 +179,8 @@ func (c *claimant) finish(p post) {
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
 		// The closing raise is timed so tightly that this is ordinary.
 		c.log.Info("a raise came after the seal", "score", p.score, "claimed", c.score.Load())
+	case reason == pb.Reason_REASON_LIMIT && c.lowersPace(c.host.view.Load(), p.score):
+		c.log.Info("a raise came too late to keep the pace", "score", p.score, "claimed", c.score.Load())
 	case reason != pb.Reason_REASON_UNSPECIFIED:
 		c.reportRefusal("post the claim", p.error)
 	}

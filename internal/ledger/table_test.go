@@ -172,6 +172,24 @@ func TestAnOutageCostsAClaimThatWasInByTheUsualTimeNothing(t *testing.T) {
 	}
 }
 
+func TestARaiseThatAnOutageHoldsUpLowersNoPace(t *testing.T) {
+	m := steadyMarket(t, 2)
+	capped, steady := m.Hosts[0], m.Hosts[1]
+	accept(t, capped.Claim(score, score))
+	accept(t, steady.Claim(score, score))
+	s := m.Open().Summary()
+	usualMs := s.GetParams().GetWorkMs()
+	m.RunTo(s.GetSealAt() - 2000)
+	m.Now += 2000 + usualMs/10
+	wantRefusal(t, capped.Claim(score+score/20, score+score/20), pb.Reason_REASON_LIMIT)
+	noisy := uint64(score + score/10 - score/200)
+	accept(t, steady.Claim(noisy, noisy))
+	m.Seal()
+	e := m.Open()
+	equal(t, "the capped host's sealed score", capped.In(e).GetClaim().GetScore(), score)
+	equal(t, "the steady host's sealed score", steady.In(e).GetClaim().GetScore(), noisy)
+}
+
 func TestANewcomerInEpoch1InflatesNoWeight(t *testing.T) {
 	m := newMarket(t, 3, score)
 	for _, newcomers := range []uint64{1, score / 5} {

@@ -48,6 +48,9 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
 	case h.posts >= protocol.MaxRaises:
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
+	case protocol.LowersPace(s.paceOf(&holding{score: posted.GetScore(), claimedAt: s.now}), s.paceOf(&h)):
+		// A host cannot take back a raise that an outage holds up.
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this raise comes so late that it would lower the claim's pace; the score of %d stands", h.score)
 	case funds < stake:
 		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
 	}

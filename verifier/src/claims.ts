@@ -2,9 +2,12 @@
 import type * as pb from "../gen/assay/v1/record_pb.js";
 import { isKnown, type Books } from "./books.js";
 import { H, greatest, hex } from "./frame.js";
+import { paceOf } from "./money.js";
 import { MAX_SCORE } from "./puzzle.js";
 
 const MAX_POSTS_PER_QUARTER = 8;
+/** A raise may lower its pace by one of this many parts. */
+const PACE_NOISE_PARTS = 100n;
 /** An unopened claim pays at least one of this many parts of its reward. */
 const UNOPENED_FEE_PARTS = 10n;
 
@@ -42,8 +45,8 @@ export class Pool {
     return this.posted.has(hex(host));
   }
 
-  /** Takes a claim for the work phase that began at the given stamp, unless the rules refuse it. */
-  post(claim: pb.Claim, workAt: bigint): void {
+  /** Takes a claim for the work phase of the given epoch, unless the rules refuse it. */
+  post(claim: pb.Claim, { workAt, wideOpenings }: pb.Epoch): void {
     const { params, accounts, rules, now } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
@@ -51,6 +54,11 @@ export class Pool {
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
     const posts = last?.quarter === quarter ? last.posts : 0;
     if (posts >= MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return;
+    if (last && rules >= 4 && !wideOpenings) {
+      const pace = (score: bigint, afterMs: bigint) => paceOf(score, params.workMs, greatest(afterMs, params.workMs));
+      const held = pace(last.claim.score, last.afterMs);
+      if (pace(claim.score, now - workAt) < held - held / PACE_NOISE_PARTS) return;
+    }
     const stake = stakeOf(rules, params, claim.score);
     if (account.balance + account.staked < stake) return;
     account.balance += account.staked - stake;

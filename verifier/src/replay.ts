@@ -233,9 +233,8 @@ export class Replay {
       claim.epoch === books.epoch && this.challenges.has(hex(claim.challenge)),
       "the log never made its challenge",
     );
-    const { challenge, workAt } = this.summary;
-    const inTime = this.stage.phase === "work" && same(claim.challenge, challenge);
-    if (inTime && mayPost(books, claim.host, claim)) this.pool.post(claim, workAt);
+    const inTime = this.stage.phase === "work" && same(claim.challenge, this.summary.challenge);
+    if (inTime && mayPost(books, claim.host, claim)) this.pool.post(claim, this.summary);
   }
 
   private opening(opening: pb.Opening): void {
