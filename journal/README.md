@@ -477,3 +477,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [An election of 15 ms failed a change of keepers](bug-new-an-election-failed-a-change.md) |
 |  | [A lower `--max-score` leaves the alert for low funds on](bug-new-a-lower-target-leaves-the-alert.md) |
 |  | [Credits by key became so slow that a fault test ran out of time](bug-new-credits-by-key-became-slow.md) |
+|  | [A raise that an outage held up lowered a capped host's pay](bug-new-a-held-raise-lowered-the-pace.md) |
