@@ -44,6 +44,7 @@ export class Keyring {
     const { dice } = this.scene;
     const own: Kind[] = [];
     if (dice.oneIn(4)) own.push(this.ownerOrder());
+    if (own.length > 0) own.push(...this.overtakenRecall());
     if (dice.oneIn(8)) own.push(this.operatorOrder());
     if (dice.oneIn(400)) own.push(...this.burst());
     const signed = commands.map((kind) => this.signAgain(kind));
@@ -181,6 +182,15 @@ export class Keyring {
       return this.order(order, books.paymentsKey.length > 0 ? books.paymentsKey : undefined);
     }
     return this.order(order);
+  }
+
+  /** Now and then, a recall for the owners that has not seen the fees of its own entry. */
+  private overtakenRecall(): Kind[] {
+    const { books, version } = this.scene;
+    if (version < 4 || books.index % 3n !== 0n) return [];
+    const earnings = this.owners.map(({ key }) => ({ host: key, amount: 5n }));
+    const fields = { id: `recall-${books.index}`, epoch: books.epoch, seenIndex: books.index, recall: { earnings } };
+    return [this.order(create(pb.OrderSchema, fields), undefined, true)];
   }
 
   /** Mostly the roster in force, with one more succession. */
