@@ -34,7 +34,7 @@ We stopped the leader of three 400 times while three hosts worked: three times i
 
 A model's independent test of cffa072 paused seven of ten hosts at random for 170 s. Its check then flagged four of the seven, which means that they had ended or logged a panic. No host had logged a warning, no bond burnt, and both verifiers agreed on all 25 epochs. The logs were not kept.
 
-We suspected [the ballot that a closing round sends](bug-new-votes-behind-a-held-ballot.md). Two more runs at b8890c3, and one from before that change, had no such host. **Not reproduced, and still unexplained.** A signal from outside, on a machine that other tests shared, is not ruled out.
+We suspected [the ballot that a closing round sends](bug-new-votes-behind-a-held-ballot.md). Two more runs at b8890c3, and one from before that change, had no such host. A later independent test of the core lost 19 paused processes in the same way, and found why: the kernel hangs up on a stopped process when the shell that put its script in the background ends. A stopped `sleep` dies likewise. Started properly, 14 hosts and all five keepers came back from pauses of over 5 minutes. **So it was probably the test's own doing**, though the first run's logs cannot confirm it.
 
 ### Causes that were only inferred
 

@@ -44,4 +44,4 @@ A model that wrote none of them read each change to an existing test or rig from
 | The soak reserves open files (075ebc8) | Schedules, seeds and bars are the same, but fewer starts overlap, so the load is lighter. With 20,000 files, seeds 1 to 8 began three at once, and all eight were under way after 58 s. They took at most 6,526 files in samples 4 s apart. `--load` adds load. |
 
 In that soak, at a load of 260 to 590 on 32 cores, all eight kept every promise, and seven passed. Seed 7 failed: 187 honest claims missed the seal of epoch 1, and nobody was punished.
-Claims had almost stopped a second before its first fault. We guess that a process of hosts was starved, and have not shown it. One replay of that seed alone, at a load of about 300, passed.
+Claims had almost stopped a second before its first fault. Our first guess was one starved process of hosts, but three of the four logged late claims. It may be [the starved keeper](bug-new-a-starved-keeper-held-claims.md), which we have not shown. One replay of that seed alone, at a load of about 300, passed.
