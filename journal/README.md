@@ -443,6 +443,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | new | [Of several ballots that a keeper held across the deadline, only the first were excused](bug-new-a-second-held-ballot-lost-its-pay.md) |
 | new | [A receipt with index 0 changed when its ballot was repeated](bug-new-a-receipt-with-index-0-changed.md) |
 | new | [A plain debit while the recall read was paid twice](bug-new-debit-during-the-recall.md) |
+| new | [One busy owner kept the recall from ending](bug-new-a-busy-owner-held-the-recall.md) |
 | new | [A former host's key could become an owner once the record had forgotten it](bug-new-former-host-is-forgotten.md) |
 | new | [A credit to a leaked key reached whoever had adopted it](bug-new-credit-reached-an-adopter.md) |
 | new | [A delayed `assay params` undid a later one that left the value as it was](bug-new-params-undid-a-value-that-stayed.md) |

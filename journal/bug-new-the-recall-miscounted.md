@@ -14,7 +14,7 @@
 
 **A burn between the reading and the order** came out of the deposit, as the earnings were not there yet, and so did a fee that no reward covered. A settlement with such a loss now makes the recall void, [as a plain debit does](bug-new-debit-during-the-recall.md). The command keeps what it has read, adds the later epochs and orders again, up to 10 times. That costs one cutoff in a checkpoint. If even that short reading outlasts an epoch, the recall needs `assay hold`. See `TestABurnDuringARecallComesOutOfEarnings`, and `TestOnlyASettlementThatTakesFromADepositVoidsARecall` in `internal/ledger`.
 
-**An owner's fee in that moment** came out of its deposit too, and its earnings stayed that much too high. A build in which such a fee voided the order let an owner that adopted a new key during each try stop every payout, even under a hold. To void its row alone would leave a busy owner with nothing recalled. So the rules now take from a row the fees that the deposit paid since the order's `seen_index`, and the settlement of an epoch with such a fee voids the order. A fee that the reading counted too is then taken twice, so the command reads again until nothing lacks. See `TestAnOwnersFeeDuringARecallComesOutOfEarnings`, and `TestARecallPaysTheOwnersFeesThatItHasNotSeen` in `internal/ledger`. On the real programs, an adoption while a proxy held the order left 19,610 before the fix and the right 19,415 after it, and both verifiers agreed with that epoch. No test reached the second verifier's part at first, so its invented logs now have such recalls; 2 of 4 networks fail without it.
+**An owner's fee in that moment** came out of its deposit too, and its earnings stayed that much too high. A build in which such a fee voided the order let an owner that adopted a new key during each try stop every payout, even under a hold. To void its row alone would leave a busy owner with nothing recalled. So the rules now take from a row the fees that the deposit paid since the order's `seen_index`, and the settlement of an epoch with such a fee voids the order. A fee that the reading counted too is then taken twice, so the command reads again until nothing lacks. See `TestAnOwnersFeeDuringARecallComesOutOfEarnings`, and `TestARecallPaysTheOwnersFeesThatItHasNotSeen` in `internal/ledger`. On the real programs, an adoption while a proxy held the order left 19,610 before the fix and the right 19,415 after it, and both verifiers agreed with that epoch. No test reached the second verifier's part at first, so its invented logs now have such recalls; 2 of 4 networks fail without it. The confirming pass nearly doubles a quiet recall over a slow link: a model's independent test measured 6.1 to 11.1 s, 27.5 to 47.5 s and 64 to 122 s, at 30 ms a round trip.
 
 **What is left.** The lost payout's 250 still need the manual's step: `TestKnownIssueLostPayoutLacksAnOldFee`. A build in which the repeated debit first recalled any gap up to the account's fees in epoch 1 passed that test. But it cannot tell that gap from a lost credit that is not made good yet. A payout that came before a lost credit of 200 was taken, and the 200 were then payable again, where now it is only refused. So it was dropped. The payments key could not give that order either.
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	statementReaders = 8
 	// accountEpochs bounds the accounts times the epochs whose lines are held at once by each.
 	accountEpochs = 50_000
+	// readingTries bounds how often a statement is read again after a settlement or a transfer.
+	readingTries = 10
 )
 
 // Earners returns the hosts and owners that have earnings, in order of key. Those include any that
@@ -139,7 +142,7 @@ func payees(ctx context.Context, c *client.Client, epoch uint64) ([]string, erro
 
 // forgottenOf holds an account's earnings, with its machines', against their statements. Epochs before open have settled.
 func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64, settled *settledSums) (forgotten, error) {
-	for {
+	for range readingTries {
 		group, err := withMachines(ctx, c, key)
 		if err != nil {
 			return forgotten{}, err
@@ -151,35 +154,79 @@ func forgottenOf(ctx context.Context, c *client.Client, key string, open uint64,
 		if err := settled.readUpTo(ctx, c, group, open); err != nil {
 			return f, err
 		}
-		all := maps.Clone(settled.sums)
-		if err := all.read(ctx, c, group, open, 0); err != nil {
+		lines, err := statementsOf(ctx, c, group, open, 0)
+		if err != nil {
 			return f, err
 		}
-		// The lines are those of these accounts only if nothing moved while they were read.
+		// The lines are those of these accounts only if nothing moved while they were read, or without what did.
 		again, err := withMachines(ctx, c, key)
 		if err != nil {
 			return forgotten{}, err
 		}
-		if slices.EqualFunc(group, again, sameFunds) {
+		if slices.EqualFunc(group, again, sameFunds) || dropLaterOrders(group, lines) {
+			all := maps.Clone(settled.sums)
+			all.add(slices.Concat(lines...), ownersOf(group))
 			f.amount = all.beyond(group)
 			return f, nil
 		}
 	}
+	return forgotten{}, fmt.Errorf("settlements or transfers overtook %d readings of the statement of %s; "+
+		"run `assay hold`, give no credit or debit, and try again once the epoch waits", readingTries, key)
+}
+
+// dropLaterOrders takes from an owner's statement the orders that it gave after the group was listed, so no owner needs to pause.
+// Such orders move funds within the group, and only their fees leave it. So what the group held tells how many fees came later.
+// It reports false if something else has moved funds since.
+func dropLaterOrders(group []*pb.Account, statements [][]*pb.Line) bool {
+	var later int64 // what has come into the group since it was listed
+	for i, lines := range statements {
+		if len(lines) > 0 {
+			later += int64(lines[0].GetTotal()) - lines[0].GetAmount() - int64(protocol.Total(group[i]))
+		}
+		for _, line := range lines {
+			later += fromOutside(line)
+		}
+	}
+	own, listed := statements[0], int64(protocol.Total(group[0]))
+	total := listed
+	if len(own) > 0 {
+		total = int64(own[len(own)-1].GetTotal())
+	}
+	for later != 0 || total != listed {
+		if len(own) == 0 {
+			return false
+		}
+		last := own[len(own)-1]
+		if len(last.GetOther()) == 0 || last.GetAtSettlement() {
+			return false
+		}
+		own, later, total = own[:len(own)-1], later-fromOutside(last), total-last.GetAmount()
+	}
+	statements[0] = own
+	return true
+}
+
+// fromOutside returns a line's amount, unless that goes between an owner and its machine.
+func fromOutside(line *pb.Line) int64 {
+	if kind := line.GetKind(); kind == pb.LineKind_LINE_KIND_FUNDING || kind == pb.LineKind_LINE_KIND_SWEEP {
+		return 0
+	}
+	return line.GetAmount()
 }
 
 func sameFunds(a, b *pb.Account) bool {
 	return a.GetEarnings() == b.GetEarnings() && protocol.Total(a) == protocol.Total(b)
 }
 
-// withMachines returns an account, and then its machines.
+// withMachines returns an account, and then its machines, all as of one entry of the log.
 func withMachines(ctx context.Context, c *client.Client, key string) ([]*pb.Account, error) {
 	answer, err := c.GetAccount(ctx, &pb.GetAccountRequest{Host: key})
 	group := []*pb.Account{answer.GetAccount()}
 	if err != nil || group[0].GetNonce() == 0 {
 		return group, err
 	}
-	machines, err := c.Accounts(ctx, &pb.ListAccountsRequest{Owner: key})
-	return append(group, machines...), err
+	listed, err := c.AllAccounts(ctx, &pb.ListAccountsRequest{Owner: key})
+	return append([]*pb.Account{cmp.Or(listed.GetOwner(), group[0])}, listed.GetAccounts()...), err
 }
 
 // earned holds accounts' rewards, less fees, burns and debits. A line does not say whether its order moved
@@ -196,17 +243,25 @@ type share struct {
 
 // read adds the lines of some epochs.
 func (e earned) read(ctx context.Context, c *client.Client, group []*pb.Account, first, last uint64) error {
-	var lines []*pb.Line
-	for _, a := range group {
+	lines, err := statementsOf(ctx, c, group, first, last)
+	if err == nil {
+		e.add(slices.Concat(lines...), ownersOf(group))
+	}
+	return err
+}
+
+// statementsOf returns each account's lines of some epochs, oldest first.
+func statementsOf(ctx context.Context, c *client.Client, group []*pb.Account, first, last uint64) ([][]*pb.Line, error) {
+	lines := make([][]*pb.Line, len(group))
+	for i, a := range group {
 		for line, err := range c.Statement(ctx, hex.EncodeToString(a.GetKey()), first, last) {
 			if err != nil {
-				return err
+				return nil, err
 			}
-			lines = append(lines, line)
+			lines[i] = append(lines[i], line)
 		}
 	}
-	e.add(lines, ownersOf(group))
-	return nil
+	return lines, nil
 }
 
 // ownersOf returns the owner of each machine among some accounts.

@@ -46,6 +46,8 @@ type modelKeeper struct {
 	settled history
 	// beforeRead, if set, is told of each account that is asked for.
 	beforeRead func(host string)
+	// beforeStatement, if set, is told of each statement that is asked for.
+	beforeStatement func(host string)
 	// aroundOrder, if set, decides whether and when each order is posted. Its error is the answer.
 	aroundOrder func(post func()) error
 	// dealer, if set, takes part in a change of keepers.
@@ -87,14 +89,18 @@ func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*p
 }
 
 func (k *modelKeeper) ListAccounts(_ context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	var owner *pb.Account
 	accounts := k.n.Open().Earners(ledger.Range{})
 	if r.GetOwner() != "" {
-		accounts = k.n.Open().Machines(r.GetOwner(), protocol.Key{})
+		owner, accounts = k.n.Open().Owner(r.GetOwner()), k.n.Open().Machines(r.GetOwner(), protocol.Key{})
 	}
-	return &pb.ListAccountsResponse{Accounts: slices.Collect(accounts)}, nil
+	return &pb.ListAccountsResponse{Owner: owner, Accounts: slices.Collect(accounts)}, nil
 }
 
 func (k *modelKeeper) ListStatement(_ context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
+	if k.beforeStatement != nil {
+		k.beforeStatement(r.GetHost())
+	}
 	key, _ := protocol.ParseKey(r.GetHost())
 	var lines []*pb.Line
 	for _, e := range k.settled {
