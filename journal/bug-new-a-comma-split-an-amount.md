@@ -1,12 +1,12 @@
 # A typed 2,500 credited 2
 
-**Found by** a model's independent test of the operator's tools, and again by each of four independent tests of its fixes.
+**Found by** a model's independent test of the operator's tools, and again by each of six independent tests of its fixes.
 
 **How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.
 
 **Cause.** A comma in a number was caught only when the row grew wider than the header. A column that rows may leave empty hid it.
 
-**Fix.** A row is refused if it is still whole, and has other figures, once two such cells are joined. Each row is judged alone. Only a full row under the 19 titles that begin exported results is exempt.
+**Fix.** A bare comma is in doubt if it has one to three digits before it and exactly three after it, or stands in Indian groups. Any text may come before or after. The row is refused if joining the cells gives it other figures, whether or not those parse. Each row is judged alone. Exported results, known by 15 of their first 19 titles, are exempt up to the column `left` if that still holds true or false. Those of version 1, which lack it, are exempt up to `bond` if the row ends there or is full.
 
 **Wrong guesses.** Four fixes tried to tell from the rest of the file what was meant.
 
@@ -18,6 +18,8 @@
 
 No such proof exists: `a,7000,499` above `b,2,500` is the same text whether b has an invoice 500 or none. A unit after the number, a currency sign before it, and `KEY,2,500` under `key,amount,name` also passed, and are now refused.
 
-**Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Three rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
+We then listed what may stand around the number, and took a joined figure that did not parse as proof of two cells. So `2,500.50`, `2,500/-` and `USD 1,200` passed. We also knew results by their exact header and full rows, so a new title or a blank column had them refused.
 
-**Cost.** An honest `b,2,500`, which the last release read, needs a space after its comma, quotes or semicolons. That holds for a spreadsheet's export too, and for results from which columns were deleted.
+**Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestEditedResultsAreReadWhileTheirCellsAreInPlace`, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Four rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
+
+**Cost.** An honest `b,2,500` or `b,500,120h`, which the last release read, needs a space after its comma, quotes or semicolons. That holds for a spreadsheet's export too, and for results from which more than four columns were deleted. A comma that groups no thousands, as in `1,50` or `0,125`, still parts two cells.

@@ -59,7 +59,7 @@ type sheet struct {
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
 	escaped   bool           // as in a layout
-	results   bool           // it has the header of exported results
+	results   header         // if it is that of exported results
 	text      string         // that the reader reads
 }
 
@@ -100,7 +100,10 @@ func (s *sheet) findKeysUnderHost(h header, rows string) {
 	first, _, _ := trial.next() // the row's own turn reports any error
 	if key, _ := parseKey(first.key); key != nil {
 		s.positions["key"], s.others = trial.positions["key"], slices.DeleteFunc(s.others, isHost)
-		s.escaped, s.results = true, strings.HasPrefix(strings.Join(h, ","), resultsHeader)
+		s.escaped = true
+		if h.isResults() {
+			s.results = h
+		}
 	}
 }
 
@@ -137,8 +140,8 @@ func (s *sheet) next() (record, int, error) {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
-		if exported := s.results && len(cells) == s.width; s.reader.Comma == ',' && !exported {
-			if err := checkUnsplit(cells, s.text[from:s.reader.InputOffset()], s.positions); err != nil {
+		if s.reader.Comma == ',' {
+			if err := checkUnsplit(cells, s.results.inPlace(cells), s.text[from:s.reader.InputOffset()], s.positions); err != nil {
 				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
 			}
 		}

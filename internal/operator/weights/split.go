@@ -7,17 +7,43 @@ import (
 	"strings"
 )
 
-// grouped matches cells that begin with a number in groups, such as 2,500 or 1,00,000. A unit or a remark may follow it.
-var grouped = regexp.MustCompile(`^([-+]?\p{Sc}?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)[^\d, ]*(?:$|[, ])`)
+// grouped matches cells whose first ends in the start of a number in groups, such as 2,500 or 1,00,000. Anything but a digit
+// may follow it. Its word has no digits before it, as a date or a decimal would.
+var grouped = regexp.MustCompile(`^(?:[^,]*[\s\pZ])?([^\d,]*[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)(?:\D|$)`)
 
-// resultsHeader begins the results that every release exports. Their rows fill every column, so a comma too many shows in the width.
+// oneNumber matches a cell that may be meant as a figure, whether or not it can be read as one.
+var oneNumber = regexp.MustCompile(`^\D*\d[\d\pZ'’_.,]*\D*$`)
+
+// resultsHeader begins the results that every release exports. Their rows fill every column, so a comma too many shows.
 const resultsHeader = "epoch,host,name,settled,weight,score,verdict,valid_slots,invalid_slots,resolution,offence," +
 	"slots_owed,slots_done,fee,reward,burnt,next_weight,balance,bond"
 
-// checkUnsplit refuses a row that is also whole, with other figures, if a comma in it is part of a number such as 2,500.
+// isResults reports whether a header is that of exported results, of which a few titles may have been changed or deleted.
+func (h header) isResults() bool {
+	const edits = 4
+	lost := slices.DeleteFunc(strings.Split(resultsHeader, ","), func(title string) bool { return slices.Contains(h, title) })
+	return len(lost) <= edits
+}
+
+// inPlace returns how many of the first cells in a row of results no comma can have split, as a later one is still in its column.
+func (h header) inPlace(cells []string) int {
+	if left := slices.Index(h, "left"); left >= 0 {
+		if left < len(cells) && (strings.EqualFold(cells[left], "true") || strings.EqualFold(cells[left], "false")) {
+			return left
+		}
+		return 0
+	}
+	// The first results have no such column, and end with the bond.
+	if bond := slices.Index(h, "bond"); bond >= 0 && (len(cells) == len(h) || len(cells) == bond+1) {
+		return bond
+	}
+	return 0
+}
+
+// checkUnsplit refuses a row that has other figures if a comma in it, after the first sure cells, is part of a number such as 2,500.
 // No other row can show which is meant, as a typist may leave out the last cell of any. text is the row as it is in the file.
-func checkUnsplit(cells []string, text string, positions map[string]int) error {
-	for i := range len(cells) - 1 {
+func checkUnsplit(cells []string, sure int, text string, positions map[string]int) error {
+	for i := sure; i < len(cells)-1; i++ {
 		match := grouped.FindStringSubmatch(strings.Join(cells[i:], ","))
 		if name, named := positions["name"]; match == nil || strings.Contains(cells[i], ",") || named && i == name {
 			continue
@@ -33,22 +59,24 @@ func checkUnsplit(cells []string, text string, positions map[string]int) error {
 	return nil
 }
 
-// readsJoined reports whether a row is whole, and has other figures, once a cell is joined with those after it.
+// readsJoined reports whether a row has all that it needs, and other figures, once a cell is joined with those after it.
 func readsJoined(cells, joined []string, at int, positions map[string]int) (differs bool) {
 	var key []byte
 	if i, found := positions["key"]; found && i < len(cells) {
 		key, _ = parseKey(joined[i])
 	}
 	for column, i := range positions {
-		optional := column == "balance" || column == "name" && key != nil
-		if i < at || i >= len(cells) || cells[i] == "" || optional && joined[i] == "" {
+		if i < at || i >= len(cells) || cells[i] == "" {
 			continue
 		}
 		isFigure := column == "amount" || column == "weight" || column == "balance"
-		if _, err := parseWhole(joined[i]); joined[i] == "" || isFigure && err != nil || column == "key" && key == nil {
+		differs = differs || isFigure
+		if joined[i] == "" && (column == "balance" || column == "name" && key != nil) {
+			continue
+		}
+		if joined[i] == "" || isFigure && !oneNumber.MatchString(joined[i]) || column == "key" && key == nil {
 			return false
 		}
-		differs = differs || isFigure
 	}
 	return differs
 }

@@ -7,41 +7,53 @@ import (
 
 func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 	for sheet, want := range map[string]string{
-		"name,N,note\nb,2,500":                                      "line 2: 2,500 may be one number",
-		"name,N,note\na,1,000\nb,2,500.00,":                         "line 2: 1,000 may be",
-		"name,N,note\na,1000,first\n\nb,2,500":                      "line 4: 2,500 may be",
-		"name,N,note\na,1000,2026\nb,2,500\nc,7":                    "line 3: 2,500 may be",
-		"name,N,note,by\nb,12,500,gift":                             "line 2: 12,500 may be",
-		"name,N,note,by\nb,1,000,000":                               "line 2: 1,000 may be",
-		"name,N,balance\na,900\nb,2,500":                            "line 3: 2,500 may be",
-		"N,name,note\n2,500,b":                                      "line 2: 2,500 may be",
-		"name,hours,N,note\na,8,70,x\nb,1,200,70":                   "line 3: 1,200 may be",
-		"name,N,note\nb,2,500 (March bonus)":                        "line 2: 2,500 may be",
-		"name,N,note,by\nb,1,00,000":                                "line 2: 1,00,000 may be",
-		"name,host,N,note\nb," + usableKey + ",2,500":               "line 2: 2,500 may be",
-		"host,name,N,total\n" + usableKey + ",b,2,500":              "line 2: 2,500 may be",
-		"name,N,note\na,900\nb,2,500 (March bonus)":                 "line 3: 2,500 may be",
-		"name,N,note\na,900\nb,2,500.00":                            "line 3: 2,500.00 may be",
-		"name,N,hours,invoice\na,500,12,101\nb,700,24,102":          "",
-		"name,N,note\na,900,12 GPU hours\nb,2,500":                  "line 3: 2,500 may be",
-		"name,N,note\nb,2,500th job":                                "line 2: 2,500 may be",
-		"name,N,note\nb,2, 500":                                     "",
-		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                     "",
-		"name;N;note\nb;2;500":                                      "",
-		"name,N,note\na,2500,500\nb,2,50\nc,2,5000\nd,9":            "",
-		"name,N,invoice\na,7000,499\nb,2,500":                       "line 3: 2,500 may be",
-		"N,note,name\n2,500,b":                                      "",
-		"name,rack,N,note\nb,2,500,gift":                            "",
-		"name,N,rack,slot\nb,7000,2,500":                            "",
-		"epoch,host,name,N,total\n1," + usableKey + ",b,2,500":      "line 2: 2,500 may be",
-		"name,N,note\nb,2,500USD":                                   "line 2: 2,500 may be",
-		"name,N,balance\na,900,5000\nb,2,500":                       "line 3: 2,500 may be",
-		"key,N,name\n" + usableKey + ",2,500":                       "line 2: 2,500 may be",
-		"name,price,N,note\nb,$1,200,70":                            "line 2: $1,200 may be",
-		"name,N,hours\n7,500,12":                                    "",
-		"name,N,address,receipt\nb,100,192.168.1.1\nc,100,123abc4f": "",
-		"name,N,total,order,host\nb,2,500,," + usableKey:            "",
-		"N,total,key,name\n2,500," + usableKey + ",b":               "",
+		"name,N,note\nb,2,500":                                 "line 2: 2,500 may be one number",
+		"name,N,note\na,1,000\nb,2,500.00,":                    "line 2: 1,000 may be",
+		"name,N,note\na,1000,first\n\nb,2,500":                 "line 4: 2,500 may be",
+		"name,N,note\na,1000,2026\nb,2,500\nc,7":               "line 3: 2,500 may be",
+		"name,N,note,by\nb,12,500,gift":                        "line 2: 12,500 may be",
+		"name,N,note,by\nb,1,000,000":                          "line 2: 1,000 may be",
+		"name,N,balance\na,900\nb,2,500":                       "line 3: 2,500 may be",
+		"N,name,note\n2,500,b":                                 "line 2: 2,500 may be",
+		"name,hours,N,note\na,8,70,x\nb,1,200,70":              "line 3: 1,200 may be",
+		"name,N,note\nb,2,500 (March bonus)":                   "line 2: 2,500 may be",
+		"name,N,note,by\nb,1,00,000":                           "line 2: 1,00,000 may be",
+		"name,host,N,note\nb," + usableKey + ",2,500":          "line 2: 2,500 may be",
+		"host,name,N,total\n" + usableKey + ",b,2,500":         "line 2: 2,500 may be",
+		"name,N,note\na,900\nb,2,500 (March bonus)":            "line 3: 2,500 may be",
+		"name,N,note\na,900\nb,2,500.00":                       "line 3: 2,500.00 may be",
+		"name,N,hours,invoice\na,500,12,101\nb,700,24,102":     "",
+		"name,N,note\na,900,12 GPU hours\nb,2,500":             "line 3: 2,500 may be",
+		"name,N,note\nb,2,500th job":                           "line 2: 2,500 may be",
+		"name,N,note\nb,2, 500":                                "",
+		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                "",
+		"name;N;note\nb;2;500":                                 "",
+		"name,N,note\na,2500,500\nb,2,50\nc,2,5000\nd,9":       "",
+		"name,N,invoice\na,7000,499\nb,2,500":                  "line 3: 2,500 may be",
+		"N,note,name\n2,500,b":                                 "",
+		"name,rack,N,note\nb,2,500,gift":                       "",
+		"name,N,rack,slot\nb,7000,2,500":                       "",
+		"epoch,host,name,N,total\n1," + usableKey + ",b,2,500": "line 2: 2,500 may be",
+		"name,N,note\nb,2,500USD":                              "line 2: 2,500 may be",
+		"name,N,balance\na,900,5000\nb,2,500":                  "line 3: 2,500 may be",
+		"key,N,name\n" + usableKey + ",2,500":                  "line 2: 2,500 may be",
+		"name,price,N,note\nb,$1,200,70":                       "line 2: $1,200 may be",
+		"name,N,hours\n7,500,12":                               "",
+		"name,N,address\nb,100,192.168.1.1":                    "line 2: 100,192.168 may be",
+		"name,N,note\nb,2,500.50":                              "line 2: 2,500.50 may be",
+		"name,N,note\nb,2,500/-":                               "line 2: 2,500 may be",
+		"name,N,note\nb,2,500(1)":                              "line 2: 2,500 may be",
+		"name,N,note\nb,2,500€":                                "line 2: 2,500 may be",
+		"name,N,note,by\nb,12,34,567.89":                       "line 2: 12,34,567.89 may be",
+		"name,price,N,note\nb,USD 1,200,70":                    "line 2: 1,200 may be",
+		"name,price,N,note\nb,US$1,200,70":                     "line 2: US$1,200 may be",
+		"name,price,N,note\nb,2 x 1,200,70.50":                 "line 2: 1,200 may be",
+		"name,date,N,invoice\nb,2027-01-17,500,1042":           "",
+		"name,hours,N,date\nb,12,500,2027-01-17":               "",
+		"name,rate,N,invoice\nb,1.5,500,1042":                  "",
+		"name,N,invoice\nrack 1,500,1042":                      "",
+		"name,N,total,order,host\nb,2,500,," + usableKey:       "",
+		"N,total,key,name\n2,500," + usableKey + ",b":          "",
 	} {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)))
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
@@ -52,8 +64,10 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 			}
 		}
 	}
-	if _, _, err := importHosts(t, "name,weight,balance,note\na,1000,2,500"); err == nil {
-		t.Error("a balance of 2,500 is read as 2")
+	for _, sheet := range []string{"name,weight,balance,note\na,1000,2,500", "name,weight,price,balance\na,1000,2,500"} {
+		if _, _, err := importHosts(t, sheet); err == nil {
+			t.Errorf("%q has a part of 2,500 as its balance", sheet)
+		}
 	}
 }
 
@@ -69,5 +83,34 @@ func TestOnlyAFullRowOfExportedResultsMayLookSplit(t *testing.T) {
 		if rows, err := read(typed); err == nil {
 			t.Errorf("%s is read as %v", typed, rows)
 		}
+	}
+}
+
+func TestEditedResultsAreReadWhileTheirCellsAreInPlace(t *testing.T) {
+	const later = ",earned,unpaid,left"
+	for _, c := range []struct {
+		retitled, added, reward, rest string
+		want                          uint64
+	}{
+		{"reward", "", "900", "", 900},
+		{"fee", "", "900", "", 250},
+		{"reward", ",note", "900", ",", 900},
+		{"reward", later + ",note", "900", ",900,0,false", 900},
+		{"reward", later + ",note,by", "900", ",900,0,FALSE,12 hours,", 900},
+		{"", later + ",amount,note", "900", ",900,0,false,70,", 70},
+		{"reward", later + ",note", "2,500", ",900,0,false", 0},
+		{"reward", later, "2,500", ",900,0", 0},
+		{"", later + ",amount,note", "900", ",900,0,false,2,500", 0},
+		{"", ",amount,note", "900", ",2,500", 0},
+	} {
+		sheet := strings.Replace(resultsHeader, ","+c.retitled+",", ",amount,", 1) + c.added +
+			"\n1," + usableKey + ",b,true,256,256,valid,3,0,,,183,183,250," + c.reward + ",0,256,700,512" + c.rest
+		rows, _, err := ReadAmounts(strings.NewReader(sheet), false)
+		if (err != nil) != (c.want == 0) || err == nil && rows[0].Amount != c.want {
+			t.Errorf("%q gives %v, %v", sheet, rows, err)
+		}
+	}
+	if rows, _, err := ReadAmounts(strings.NewReader("epoch,host,amount,note,left\n1,"+usableKey+",2,500,true"), false); err == nil {
+		t.Errorf("a file with a few of those titles gives %v", rows)
 	}
 }
