@@ -6,7 +6,7 @@
 
 **Cause.** After a conflict we compared the allowance, and not the funds. We had thought of this case, and wrongly guessed that the printed figures would do.
 
-**Fix.** The machine must also hold that much.
+**Fix.** The machine must also hold that much, and nothing free above it. We first checked only the former, and a model's independent test of the clients then saw an overtaken `owner fund MACHINE 0` exit with 0 and take nothing back. An adoption, a name and a new key were already compared in full.
 
 **Test.** `TestAnOwnersOvertakenOrderSucceedsOnlyIfItsWorkIsDone`.
 

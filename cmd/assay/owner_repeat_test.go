@@ -40,6 +40,9 @@ func TestAnOwnersOvertakenOrderSucceedsOnlyIfItsWorkIsDone(t *testing.T) {
 	// The allowance stands, and the top-up is still to do.
 	topUp := overtaken("25000", func() { run(debitCommand(), "--id", "c", "acme/1", "1000") })
 	expectOn(t, c, topUp, exitBadInput, "next order has nonce", "1", "25000")
+	// So is the sweep.
+	takeBack := overtaken("26000", func() { run(creditCommand(), "--id", "d", "acme/1", "1000") })
+	expectOn(t, c, takeBack, exitBadInput, "next order has nonce", "1", "26000")
 	expectOn(t, c, overtaken("0", func() {}), exitBadInput, "next order has nonce", "1", "40000")
 	expectBalance(t, c, "acme/1", 0)
 }

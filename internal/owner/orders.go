@@ -136,9 +136,15 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 
 func isAsOrdered(machine *pb.Account, order *pb.OwnerOrder) bool {
 	return bytes.Equal(machine.GetOwner(), order.GetOwner()) &&
-		(order.Allowance == nil || machine.GetAllowance() == order.GetAllowance() && protocol.Total(machine) >= order.GetAllowance()) &&
+		(order.Allowance == nil || machine.GetAllowance() == order.GetAllowance() && holdsItsAllowance(machine)) &&
 		(order.GetName() == "" || machine.GetName() == order.GetName()) &&
 		(len(order.GetNewSigner()) == 0 || bytes.Equal(machine.GetSigner(), order.GetNewSigner()))
+}
+
+// holdsItsAllowance reports whether a machine has nothing to be topped up, and nothing free to be swept.
+func holdsItsAllowance(machine *pb.Account) bool {
+	total, allowance := protocol.Total(machine), machine.GetAllowance()
+	return total == allowance || total > allowance && machine.GetBalance() == 0
 }
 
 // Describe says in sentences all that an order does, for whoever is about to sign it.
