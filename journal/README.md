@@ -465,6 +465,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A lone keeper's backup after a crash exited with 0, and lacked an epoch](bug-new-a-lone-keepers-backup-after-a-crash.md) |
 |  | [A runner with a long, steady latency lost its score](bug-new-a-long-latency-counted-twice.md) |
 |  | [An owner's refused top-up exited with 0](bug-new-a-refused-top-up-exited-with-0.md) |
+|  | [An interrupted `init --deal` looked complete](bug-new-a-cut-deal-looked-complete.md) |
 |  | [`host test` did not convert weights to an ordered cost](bug-new-host-test-and-an-ordered-cost.md) |
 |  | [The audit called a later keeper's receipt damaged](bug-new-later-keepers-receipt.md) |
 |  | [`host leave` said that a key with weight and no bond had left](bug-new-leave-with-no-bond.md) |

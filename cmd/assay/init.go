@@ -190,14 +190,8 @@ func foundHere(_ context.Context, layout setup.Layout, plan setup.Plan, keepers 
 		}
 		plan.Keepers = append(plan.Keepers, at)
 	}
-	dealt, err := setup.Deal(string(layout), plan)
-	if err != nil {
-		return nil, err
-	}
-	for _, k := range dealt.Network.GetKeepers() {
-		err = errors.Join(err, dealtHome(layout, k.GetId()).WriteConfig())
-	}
-	return dealt, err
+	plan.Configure = func(id uint64) error { return dealtHome(layout, id).WriteConfig() }
+	return setup.Deal(string(layout), plan)
 }
 
 func dealtHome(layout setup.Layout, id uint64) enrol.Home {

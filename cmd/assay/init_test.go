@@ -57,3 +57,17 @@ func TestInitLeavesNoListOfAnEarlierTry(t *testing.T) {
 		t.Errorf("a second founding gives %v", err)
 	}
 }
+
+func TestInitWritesTheKeepersConfigsBeforeTheNetworkFile(t *testing.T) {
+	t.Parallel()
+	layout := setup.Layout(t.TempDir())
+	noError(t, os.Mkdir(layout.Genesis(), 0o700)) // stops it just before the network file
+	_, err := outputOf(initCommand(), "--dir", string(layout), "--hosts", fileHolding(t, "name,weight\na,1000\n"), "--deal", "127.0.0.1:7410", "127.0.0.1:7420")
+	if _, missing := os.Stat(layout.Network()); err == nil || missing == nil {
+		t.Fatalf("it was not stopped: %v", err)
+	}
+	for _, id := range []uint64{1, 2} {
+		_, err := os.Stat(dealtHome(layout, id).ConfigFile())
+		noError(t, err)
+	}
+}

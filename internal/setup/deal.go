@@ -23,6 +23,8 @@ type Plan struct {
 	Keepers []Addresses
 	// Relays are the addresses of the first relays, if any. Only Deal sets them up.
 	Relays []string
+	// Configure, if set, adds to a keeper's folder. Only Deal calls it, before it writes the network file.
+	Configure func(id uint64) error
 	// Genesis returns the first checkpoint once the roster is known, as ledger.Genesis does.
 	Genesis func(*pb.Roster) (*pb.Checkpoint, error)
 }
@@ -72,6 +74,9 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 		}
 		folder := layout.Keys(k.GetId())
 		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, k.GetId()))
+		if err == nil && plan.Configure != nil {
+			err = plan.Configure(k.GetId())
+		}
 		if err != nil {
 			return nil, err
 		}
