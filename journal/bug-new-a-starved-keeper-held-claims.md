@@ -24,6 +24,8 @@ Each run had 789 hosts, a work phase of 5 s, and one keeper starved to 1.4 to 2%
 
 **Cost.** With 16,000 hosts and five keepers on two threads, and no relays, there were 184,000 dials against 155,000. All claims were opened by the midpoint; the old build's run was cut off before that. With 12,000 hosts, three pairs of runs opened 4,619, 7,516 and 5,128 claims in 12 s, against 8,067, 7,705 and 4,351, with 3% more dials. That noise could hide a loss. With [60,000 hosts behind relays](overload.md#later-60000-hosts-on-four-threads), side by side at a load of 300, 11,630 claims were opened against 9,861, with 133,000 dials against 204,000. Two earlier runs of the fix, with no old build beside them and a load of up to 590, were far worse than the old build's 26,717 and 81,000 at a load of 100: one opened 18,606 with 365,000 dials, and one was stopped before its epoch began.
 
+On a quieter machine, five pairs of runs with 12,000 hosts, in turns, opened every claim by the midpoint with both builds. On 32 cores the fix made 82,000 and 81,000 dials, against 60,000 twice. On 6 cores it made 75,000, 73,000 and 74,000, against 76,000, 76,000 and 70,000.
+
 **Tests.** `TestStarvedKeeperHoldsNoClaim`, `TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall`, `TestStarvedKeeperIsLeftAfterALatePoll` and `TestKeepersThatAreAllSlowAreRacedOnceInEachSpell`.
 
 **Still open.** A starved keeper that ends each poll within its wait can pass on the challenge two bursts late, and nothing looks slow. The post then needs up to 2.5 s to leave, which a work phase of 5 s does not have. The 18 hosts of the last row missed the seal so. We did not race on old news: slow disks make all keepers' news old, and every host would move in each epoch. `TestKnownIssueStarvedKeeperHoldsAChallenge` shows it.
