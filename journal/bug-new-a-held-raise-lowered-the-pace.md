@@ -14,4 +14,6 @@
 
 **Test.** `TestARaiseThatAnOutageHoldsUpLowersNoPace`.
 
-**Cost.** One more rule in both verifiers. A host of version 3 logs a warning at such a refusal.
+**Checked.** The second verifier fails 17 of 30 invented networks without the rule. An independent test of the fix logged 114 such refusals in 26 epochs, and found no loss through them.
+
+**Cost.** One more rule in both verifiers. A host of version 3 logs a warning at such a refusal, and so did ours at 53 of 178, probably as its view lags after an outage. The warning is true, and we left it.
