@@ -1,12 +1,12 @@
 # A typed 2,500 credited 2
 
-**Found by** a model's independent test of the operator's tools, and again by each of six independent tests of its fixes.
+**Found by** a model's independent test of the operator's tools, and again by each of seven independent tests of its fixes.
 
 **How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.
 
 **Cause.** A comma in a number was caught only when the row grew wider than the header. A column that rows may leave empty hid it.
 
-**Fix.** A bare comma is in doubt if it has one to three digits before it and exactly three after it, or stands in Indian groups. Any text may come before or after. The row is refused if joining the cells gives it other figures, whether or not those parse. Each row is judged alone. Exported results, known by 15 of their first 19 titles, are exempt up to the column `left` if that still holds true or false. Those of version 1, which lack it, are exempt up to `bond` if the row ends there or is full.
+**Fix.** A bare comma is in doubt if it has one to three digits before it and exactly three after it, or stands in Indian groups. Any text may come before or after, but a label such as `H100` starts no number, and an identifier ends none. The row is refused if joining the cells gives it other figures, whether or not those parse. Each row is judged alone. Exported results, known by 15 of their first 19 titles, are exempt in their own columns if `left` still holds true or false. Those that lack it are exempt if nothing follows their own columns.
 
 **Wrong guesses.** Four fixes tried to tell from the rest of the file what was meant.
 
@@ -20,6 +20,8 @@ No such proof exists: `a,7000,499` above `b,2,500` is the same text whether b ha
 
 We then listed what may stand around the number, and took a joined figure that did not parse as proof of two cells. So `2,500.50`, `2,500/-` and `USD 1,200` passed. We also knew results by their exact header and full rows, so a new title or a blank column had them refused.
 
-**Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestEditedResultsAreReadWhileTheirCellsAreInPlace`, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Four rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
+The fix of that went too far: it refused `us-east-1,500`, an amount before a UUID, and real results with an added `amount`, as its tests' header was shorter than the real one. It also took a full row for proof, so `2,500` credited 2 again in results with no `left` and an added `note`.
+
+**Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestEditedResultsAreReadWhileTheirCellsAreInPlace`, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Three rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
 
 **Cost.** An honest `b,2,500` or `b,500,120h`, which the last release read, needs a space after its comma, quotes or semicolons. That holds for a spreadsheet's export too, and for results from which more than four columns were deleted. A comma that groups no thousands, as in `1,50` or `0,125`, still parts two cells.

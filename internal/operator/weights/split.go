@@ -8,8 +8,12 @@ import (
 )
 
 // grouped matches cells whose first ends in the start of a number in groups, such as 2,500 or 1,00,000. Anything but a digit
-// may follow it. Its word has no digits before it, as a date or a decimal would.
-var grouped = regexp.MustCompile(`^(?:[^,]*[\s\pZ])?([^\d,]*[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)(?:\D|$)`)
+// may follow it. Its word has no digits before it, as a date or a decimal would, and no letters but a currency's.
+var grouped = regexp.MustCompile(`^(?:[^,]*[\s\pZ])?((?:[A-Z]{3}|Rs\.?|[^\d,\pL]*(?:\pL+\p{Sc})?)` +
+	`[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)(?:\D|$)`)
+
+// identifier matches a hash, a UUID or an IP address, which ends no number.
+var identifier = regexp.MustCompile(`^(?:[[:xdigit:]]{8}[[:xdigit:]-]*|\d+(?:\.\d+){3})$`)
 
 // oneNumber matches a cell that may be meant as a figure, whether or not it can be read as one.
 var oneNumber = regexp.MustCompile(`^\D*\d[\d\pZ'’_.,]*\D*$`)
@@ -17,6 +21,9 @@ var oneNumber = regexp.MustCompile(`^\D*\d[\d\pZ'’_.,]*\D*$`)
 // resultsHeader begins the results that every release exports. Their rows fill every column, so a comma too many shows.
 const resultsHeader = "epoch,host,name,settled,weight,score,verdict,valid_slots,invalid_slots,resolution,offence," +
 	"slots_owed,slots_done,fee,reward,burnt,next_weight,balance,bond"
+
+// laterResults are the titles that later releases export after those.
+var laterResults = []string{"earned", "unpaid", "left", "accepted", "pace", "scaled_weight", "back_pay"}
 
 // isResults reports whether a header is that of exported results, of which a few titles may have been changed or deleted.
 func (h header) isResults() bool {
@@ -27,15 +34,17 @@ func (h header) isResults() bool {
 
 // inPlace returns how many of the first cells in a row of results no comma can have split, as a later one is still in its column.
 func (h header) inPlace(cells []string) int {
-	if left := slices.Index(h, "left"); left >= 0 {
-		if left < len(cells) && (strings.EqualFold(cells[left], "true") || strings.EqualFold(cells[left], "false")) {
-			return left
-		}
-		return 0
+	left := slices.Index(h, "left")
+	end := max(left, slices.Index(h, "bond")) + 1
+	for end < len(h) && slices.Contains(laterResults, h[end]) {
+		end++
 	}
-	// The first results have no such column, and end with the bond.
-	if bond := slices.Index(h, "bond"); bond >= 0 && (len(cells) == len(h) || len(cells) == bond+1) {
-		return bond
+	switch {
+	case left >= 0 && left < len(cells) && (strings.EqualFold(cells[left], "true") || strings.EqualFold(cells[left], "false")):
+		return end
+	case left < 0 && end <= len(cells) && strings.Join(cells[end:], "") == "":
+		// The first results have no such column. A split would push their last cell out.
+		return end
 	}
 	return 0
 }
@@ -51,7 +60,7 @@ func checkUnsplit(cells []string, sure int, text string, positions map[string]in
 		number := match[1]
 		whole, after := strings.ReplaceAll(number, ",", ""), min(i+1+strings.Count(number, ","), len(cells))
 		joined := slices.Concat(cells[:i], []string{whole}, cells[after:], make([]string, after-i))
-		if strings.Contains(text, number) && readsJoined(cells, joined, i, positions) {
+		if strings.Contains(text, number) && !identifier.MatchString(cells[after-1]) && readsJoined(cells, joined, i, positions) {
 			return fmt.Errorf("%s may be one number, which its comma splits into two cells: write it as %s or, "+
 				"if they are two, put a space after the comma or save the file with semicolons", number, whole)
 		}
