@@ -41,7 +41,7 @@ type mock struct {
 	framed      bool
 	*wire
 
-	paused, cutOff, behind, holdsWatch atomic.Bool
+	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool
 	// delay is how long every call waits, that for the status too.
 	delay atomic.Int64
 	// pruned keepers hold no openings, and padding is the size of each item of an export.
@@ -217,6 +217,9 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse, error) {
 	if m.holdsWatch.Load() {
 		<-ctx.Done()
+	}
+	if m.refusesWatch.Load() {
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, Message: "no room"})
 	}
 	return &pb.WatchResponse{Roster: m.roster, Relays: m.relays}, nil
 }

@@ -38,12 +38,26 @@ func (a *attempt) leaveIfStarved(owedSince time.Time) bool {
 		if e.cluster.closed.Load() {
 			break
 		}
-		if route.moveIfPrompt(context.Background(), e, rival, min(took/fasterFactor, silenceLimit)) == nil {
+		if route.moveIfServing(e, rival, min(took/fasterFactor, silenceLimit)) {
 			a.lane().desert(owedSince)
 			return true
 		}
 	}
 	return false
+}
+
+// moveIfServing is moveIfPrompt for a keeper that must answer a Watch too, since one that has no room still gives its status.
+func (r *route) moveIfServing(from, to *endpoint, limit time.Duration) bool {
+	to.use()
+	defer to.release()
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	_, err := callPlainly.Watch(to.bind(ctx), new(pb.WatchRequest))
+	moved := err == nil && r.moveIfPrompt(ctx, from, to, limit) == nil
+	if r.cluster.closed.Load() {
+		to.closeIfIdle() // Close took the race for a call
+	}
+	return moved
 }
 
 // noteAnswerTime judges a keeper by how soon it has answered. A long poll that news has ended early says nothing of that.

@@ -91,3 +91,39 @@ func TestStarvedKeeperIsLeftAfterALatePoll(t *testing.T) {
 		}
 	})
 }
+
+// pollLate has a settled client's keeper answer a poll late enough to start a race.
+func pollLate(t *testing.T, c *Client, home *mock) {
+	home.delay.Store(int64(2900 * time.Millisecond))
+	must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 2000}))
+}
+
+func TestSlowKeeperIsNotLeftForAnOverloadedOne(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		preferred[1].refusesWatch.Store(true)
+		pollLate(t, c, preferred[0])
+		time.Sleep(time.Second)
+		if home := c.route.current(); home.id != preferred[2].id {
+			t.Errorf("the client is at keeper %d, and only %d is sound", home.id, preferred[2].id)
+		}
+	})
+}
+
+func TestCloseDuringARaceLeavesNoConnection(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		preferred[1].delay.Store(int64(100 * time.Millisecond))
+		pollLate(t, c, preferred[0])
+		time.Sleep(50 * time.Millisecond)
+		c.Close()
+		time.Sleep(time.Second)
+		if live := total(mocks, liveOf); live != 0 {
+			t.Errorf("%d connections are open", live)
+		}
+	})
+}

@@ -480,3 +480,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A lower `--max-score` leaves the alert for low funds on](bug-new-a-lower-target-leaves-the-alert.md) |
 |  | [Credits by key became so slow that a fault test ran out of time](bug-new-credits-by-key-became-slow.md) |
 |  | [A raise that an outage held up lowered a capped host's pay](bug-new-a-held-raise-lowered-the-pace.md) |
+|  | [A client that was closed during a race kept a connection](bug-new-close-during-a-race.md) |
+|  | [A short pause sent clients to an overloaded keeper](bug-new-the-race-chose-a-full-keeper.md) |

@@ -26,6 +26,8 @@ Each run had 789 hosts, a work phase of 5 s, and one keeper starved to 1.4 to 2%
 
 On a quieter machine, five pairs of runs with 12,000 hosts, in turns, opened every claim by the midpoint with both builds. On 32 cores the fix made 82,000 and 81,000 dials, against 60,000 twice. On 6 cores it made 75,000, 73,000 and 74,000, against 76,000, 76,000 and 70,000.
 
+An independent test of the fix counted 478 to 670 dials by 20 clients in 90 s, against 120 to 212, when keepers or clients were paused or round trips took about 0.5 s. No host lost pay. It also found [two bugs in it](bug-new-the-race-chose-a-full-keeper.md).
+
 **Tests.** `TestStarvedKeeperHoldsNoClaim`, `TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall`, `TestStarvedKeeperIsLeftAfterALatePoll` and `TestKeepersThatAreAllSlowAreRacedOnceInEachSpell`.
 
 **Still open.** A starved keeper that ends each poll within its wait can pass on the challenge two bursts late, and nothing looks slow. The post then needs up to 2.5 s to leave, which a work phase of 5 s does not have. The 18 hosts of the last row missed the seal so. We did not race on old news: slow disks make all keepers' news old, and every host would move in each epoch. `TestKnownIssueStarvedKeeperHoldsAChallenge` shows it.
