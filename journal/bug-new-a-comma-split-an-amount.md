@@ -1,6 +1,6 @@
 # A typed 2,500 credited 2
 
-**Found by** a model's independent test of the operator's tools, and again by each of seven independent tests of its fixes.
+**Found by** a model's independent test of the operator's tools, and again by each of eight independent tests of its fixes.
 
 **How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.
 
@@ -21,6 +21,10 @@ No such proof exists: `a,7000,499` above `b,2,500` is the same text whether b ha
 We then listed what may stand around the number, and took a joined figure that did not parse as proof of two cells. So `2,500.50`, `2,500/-` and `USD 1,200` passed. We also knew results by their exact header and full rows, so a new title or a blank column had them refused.
 
 The fix of that went too far: it refused `us-east-1,500`, an amount before a UUID, and real results with an added `amount`, as its tests' header was shorter than the real one. It also took a full row for proof, so `2,500` credited 2 again in results with no `left` and an added `note`.
+
+We then listed the letters that make a currency, and a price of `RM1,200` before the amount credited 200 for 70. Now any letters do, but for the two shapes of a label. No independent test has tried this last change.
+
+**Still open.** Results with `left`, `accepted` or `pace` retitled, or of version 1 with a filled column added, can be refused though nothing is split: `TestKnownIssueEditedResultsAreRefused`. No fix was built. And a split is still read as two cells where the row cannot show it: a price of `N1,200`, which looks like a label, or `b,2,500,KEY` under `name,amount,note,key`, whose note was left out.
 
 **Tests.** `TestANumberThatItsCommaSplitsIsRefusedByLine`, for all three readers, `TestEditedResultsAreReadWhileTheirCellsAreInPlace`, `TestOnlyAFullRowOfExportedResultsMayLookSplit` and `TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber`. Three rows of the first that had to pass must now be refused. The other CSV readers take only files that programs wrote.
 

@@ -8,12 +8,13 @@ import (
 )
 
 // grouped matches cells whose first ends in the start of a number in groups, such as 2,500 or 1,00,000. Anything but a digit
-// may follow it. Its word has no digits before it, as a date or a decimal would, and no letters but a currency's.
-var grouped = regexp.MustCompile(`^(?:[^,]*[\s\pZ])?((?:[A-Z]{3}|Rs\.?|[^\d,\pL]*(?:\pL+\p{Sc})?)` +
+// may follow it. Its word has no digits before it, as a date or a decimal would. Nor is it a label, which has a
+// hyphen after its letters, or one letter that is not the rand's.
+var grouped = regexp.MustCompile(`^(?:[^,]*[\s\pZ])?((?:R|[^\d,\pL]*|[^\d,\s\pZ]+[^\d,\s\pZ-])` +
 	`[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)(?:\D|$)`)
 
 // identifier matches a hash, a UUID or an IP address, which ends no number.
-var identifier = regexp.MustCompile(`^(?:[[:xdigit:]]{8}[[:xdigit:]-]*|\d+(?:\.\d+){3})$`)
+var identifier = regexp.MustCompile(`^(?:[[:xdigit:]]{8}[[:xdigit:]-]*|\d+(?:\.\d+){3}(?:[:/]\d+)?)$`)
 
 // oneNumber matches a cell that may be meant as a figure, whether or not it can be read as one.
 var oneNumber = regexp.MustCompile(`^\D*\d[\d\pZ'’_.,]*\D*$`)
