@@ -184,4 +184,10 @@ We matched each to the page of its fix, and did not run it again.
 | Earnings that a refounding by an earlier release forgot | No recall can read them, as the old statements are not on the new record. The funds stay, as deposit. |
 | Four hosts with adjacent process IDs fell silent once | No log was kept, and two runs of that seed did not repeat it. |
 | A leader's link at 8 KB/s stopped the record for 7.6 s, once; an election after a keeper's return to slow disks, once; a newcomer whose links fail in its first second | A short stall. |
-| Not played at all | btrfs; a power cut in the founding ceremony; a refill across an upgrade; second committees with a module, across an upgrade or at scale; the recall's time on a long history; many newcomers behind one address; keepers that stall while they answer probes; the last release's TypeScript examples; the explorer on displaced claims and on epochs of rules 1 and 2. |
+| A credit in the middle of a recall's reading that equals the owner's later fees | That reading undercounts the owner. 72 credits of other sizes did no harm. |
+| A leaving keeper's report of a backlog stops counting at the join | Ballots that it still holds lose their pay. |
+| Very many late ballots | Keepers' list of delayed votes takes much memory. |
+| A client that leaves a slow keeper cuts its other calls there | A slow export, or a call by `At` or `Via`, fails and must be repeated. One try cut none. |
+| A runner whose latency varies from 0.2 to 2.4 s; seen once | Its requests grow slowly. In 120 s it scored 28,216, against 102,717 at a steady 1.3 s. |
+| The loser of two changes of keepers at once; seen often, not traced | It exits with 3, as if no keeper answered, for what is a conflict. |
+| Not played at all | btrfs; a power cut during a backup or a restore; a refill across an upgrade; second committees with a module, across an upgrade or at scale; the recall's time on a long history; many newcomers behind one address; keepers that stall while they answer probes; the last release's TypeScript examples; the explorer on displaced claims and on epochs of rules 1 and 2. |

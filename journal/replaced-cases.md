@@ -45,3 +45,14 @@ A model that wrote none of them read each change to an existing test or rig from
 
 In that soak, at a load of 260 to 590 on 32 cores, all eight kept every promise, and seven passed. Seed 7 failed: 187 honest claims missed the seal of epoch 1, and nobody was punished.
 Claims had almost stopped a second before its first fault. Our first guess was one starved process of hosts, but three of the four logged late claims. It may be [the starved keeper](bug-new-a-starved-keeper-held-claims.md), which we have not shown. One replay of that seed alone, at a load of about 300, passed.
+
+Later changes were each read by a model that did not write them. Only the first was also run by its reader.
+
+| change | verdict |
+| --- | --- |
+| `TestKnownIssueOwnHigherClaimLandsLate` shares its body with a plain test | As strict. |
+| Expected failures became plain tests: an owner's fee during a recall, short calls, a starved keeper's claim | As strict, or stricter. |
+| The upgrade tests run four networks for each core, and not all 50 at once | As strict: the same cases, checks and waits. |
+| `TestCloseEndsTheComparisonOfAnAbandonedCall` leaves out the relay that the call itself went to | Slightly looser: one case may count two rivals, not three. |
+| `TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut` holds each flooder to one connection | As strict for unfinished bodies. It no longer has the flood of connections that it made by accident, which can drop a host's idle connection from the same address. |
+| Three rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` must be refused, where they had to pass | Stricter against misreading. A fourth was turned too; its reader objected, and it is restored. |
