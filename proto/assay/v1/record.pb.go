@@ -2702,7 +2702,138 @@ func (x *Join) GetGeneration() uint64 {
 	return 0
 }
 
-// A keeper's word that known hosts' posts wait for it, which puts off abandonment and the settlement.
+// The word of a batch's keeper that it served hosts throughout a span of time, and that the posts which it took by then are ahead of this.
+type Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_assay_v1_record_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Heartbeat) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// A keeper's word that it has done its part in closing out an epoch of earlier rules.
+type Closing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Keeper uint64                 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// A long recall comes in several closings.
+	Part          uint32  `protobuf:"varint,3,opt,name=part,proto3" json:"part,omitempty"`
+	Parts         uint32  `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	Recall        *Recall `protobuf:"bytes,5,opt,name=recall,proto3" json:"recall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_assay_v1_record_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Closing) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Closing) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Closing) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Closing) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *Closing) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+// Only under rules 4: a keeper's word that known hosts' posts wait for it.
 type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2713,7 +2844,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2856,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2869,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -2768,7 +2899,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2911,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2924,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2834,7 +2965,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2977,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2990,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -2925,7 +3056,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3068,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3081,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3020,9 +3151,10 @@ type Order struct {
 	// The settings that params is meant to set, changed or not, with bit N for field N of Params. It needs replaces_params.
 	// A later order on other settings alone then does not make this one void. 0 stands for all.
 	SetsParams uint64 `protobuf:"varint,68,opt,name=sets_params,json=setsParams,proto3" json:"sets_params,omitempty"`
-	// Refuses the order if a transfer credits a machine, and does not have the name that the machine has already.
+	// Under rules 4, refuses the order if a transfer credits a machine, and does not have the name that the machine has already.
+	// Later rules always do.
 	NamesMachines bool `protobuf:"varint,69,opt,name=names_machines,json=namesMachines,proto3" json:"names_machines,omitempty"`
-	// Puts back what rules 1 to 3 forgot.
+	// Only under rules 4: puts back what rules 1 to 3 forgot.
 	Recall        *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3030,7 +3162,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3174,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3187,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Order) GetId() string {
@@ -3217,7 +3349,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3229,7 +3361,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3242,7 +3374,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -3270,7 +3402,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3414,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3427,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -3329,7 +3461,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3473,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3486,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3426,7 +3558,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3570,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3583,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3537,9 +3669,11 @@ type Command struct {
 	//	*Command_Order
 	//	*Command_Goodbye
 	//	*Command_Call
+	//	*Command_Heartbeat
 	//	*Command_OwnerOrder
 	//	*Command_Join
 	//	*Command_Backlog
+	//	*Command_Closing
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3547,7 +3681,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3693,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3706,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3654,6 +3788,15 @@ func (x *Command) GetCall() *Call {
 	return nil
 }
 
+func (x *Command) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Heartbeat); ok {
+			return x.Heartbeat
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetOwnerOrder() *OwnerOrder {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_OwnerOrder); ok {
@@ -3676,6 +3819,15 @@ func (x *Command) GetBacklog() *Backlog {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Backlog); ok {
 			return x.Backlog
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetClosing() *Closing {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Closing); ok {
+			return x.Closing
 		}
 	}
 	return nil
@@ -3717,6 +3869,10 @@ type Command_Call struct {
 	Call *Call `protobuf:"bytes,8,opt,name=call,proto3,oneof"`
 }
 
+type Command_Heartbeat struct {
+	Heartbeat *Heartbeat `protobuf:"bytes,9,opt,name=heartbeat,proto3,oneof"`
+}
+
 type Command_OwnerOrder struct {
 	OwnerOrder *OwnerOrder `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3,oneof"`
 }
@@ -3727,6 +3883,10 @@ type Command_Join struct {
 
 type Command_Backlog struct {
 	Backlog *Backlog `protobuf:"bytes,71,opt,name=backlog,proto3,oneof"`
+}
+
+type Command_Closing struct {
+	Closing *Closing `protobuf:"bytes,80,opt,name=closing,proto3,oneof"`
 }
 
 func (*Command_Claim) isCommand_Kind() {}
@@ -3745,28 +3905,98 @@ func (*Command_Goodbye) isCommand_Kind() {}
 
 func (*Command_Call) isCommand_Kind() {}
 
+func (*Command_Heartbeat) isCommand_Kind() {}
+
 func (*Command_OwnerOrder) isCommand_Kind() {}
 
 func (*Command_Join) isCommand_Kind() {}
 
 func (*Command_Backlog) isCommand_Kind() {}
 
-// The data of one log entry. With no commands it is a tick, which only shows that the record is up.
+func (*Command_Closing) isCommand_Kind() {}
+
+// A second keeper's word that it holds the proofs of some openings, and has checked each opening whole.
+type Witness struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Keeper uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// The hash of each whole opening. It may name openings of other batches too.
+	Openings      [][]byte `protobuf:"bytes,2,rep,name=openings,proto3" json:"openings,omitempty"`
+	Signature     []byte   `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_assay_v1_record_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Witness) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Witness) GetOpenings() [][]byte {
+	if x != nil {
+		return x.Openings
+	}
+	return nil
+}
+
+func (x *Witness) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// The data of one log entry. With no commands it is a tick, which only moves record time.
 type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first batch of a later version than the rules in force upgrades them.
+	// The version of the rules that it was made for.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The proposer, and a number by which it knows the batch again.
-	Keeper        uint64     `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	Nonce         uint64     `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Commands      []*Command `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	Keeper   uint64     `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Nonce    uint64     `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Commands []*Command `protobuf:"bytes,4,rep,name=commands,proto3" json:"commands,omitempty"`
+	// They name every opening among the commands. These and the signature are absent before version 5.
+	Witnesses []*Witness `protobuf:"bytes,5,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The proposer's, over all the rest.
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +4008,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +4021,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -3822,6 +4052,20 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Batch) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Batch) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // A batch with its place in the log.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3834,7 +4078,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +4090,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4103,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3905,7 +4149,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +4161,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4174,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4040,7 +4284,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4296,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4309,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -4178,7 +4422,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4434,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4447,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4343,6 +4587,7 @@ type ClaimRecord struct {
 	Listed  []byte   `protobuf:"bytes,16,opt,name=listed,proto3" json:"listed,omitempty"`
 	Finding *Finding `protobuf:"bytes,17,opt,name=finding,proto3" json:"finding,omitempty"`
 	// If outages lengthened the work phase, how much of the added time was left when the claim was logged.
+	// It is negative for a claim that was logged after Epoch.seal_at.
 	UnusedOvertimeMs int64 `protobuf:"varint,18,opt,name=unused_overtime_ms,json=unusedOvertimeMs,proto3" json:"unused_overtime_ms,omitempty"`
 	// Only for votes cast under rules 2: the hash of its brief, by which they can be recounted once the opening is pruned.
 	BriefHash []byte `protobuf:"bytes,14,opt,name=brief_hash,json=briefHash,proto3" json:"brief_hash,omitempty"`
@@ -4354,7 +4599,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4366,7 +4611,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4379,7 +4624,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4520,7 +4765,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4777,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4790,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4590,7 +4835,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4847,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4860,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -4705,7 +4950,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4962,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4975,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -4849,7 +5094,7 @@ func (x *Counts) GetAccepted() uint32 {
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Rises when an outage restarts the work phase.
+	// Rises when an order restarts the work phase. Before rules 5, so did a long outage.
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Phase   Phase  `protobuf:"varint,3,opt,name=phase,proto3,enum=assay.v1.Phase" json:"phase,omitempty"`
 	// The log index of the last change that a host must act on.
@@ -4857,16 +5102,16 @@ type Epoch struct {
 	Params    *Params `protobuf:"bytes,5,opt,name=params,proto3" json:"params,omitempty"`
 	Challenge []byte  `protobuf:"bytes,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	WorkAt    int64   `protobuf:"varint,7,opt,name=work_at,json=workAt,proto3" json:"work_at,omitempty"`
-	// When the work phase ends. An outage can move it later.
+	// The work phase does not end before this. An outage moves it later, as it does the midpoint and the deadlines.
 	SealAt int64 `protobuf:"varint,8,opt,name=seal_at,json=sealAt,proto3" json:"seal_at,omitempty"`
 	// The stamp of the entry that froze the snapshot.
 	SealedAt int64 `protobuf:"varint,9,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
 	// Absent until the seed exists.
 	Seal   *Seal `protobuf:"bytes,10,opt,name=seal,proto3" json:"seal,omitempty"`
 	SeedAt int64 `protobuf:"varint,11,opt,name=seed_at,json=seedAt,proto3" json:"seed_at,omitempty"`
-	// A claim opened later than this has no first committee.
+	// A claim that is opened by this time has a first committee.
 	Midpoint int64 `protobuf:"varint,12,opt,name=midpoint,proto3" json:"midpoint,omitempty"`
-	// The last moment at which a first-committee vote counts.
+	// First-committee votes count at least until this time.
 	Deadline int64 `protobuf:"varint,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The same for the second committee.
 	SecondDeadline int64   `protobuf:"varint,14,opt,name=second_deadline,json=secondDeadline,proto3" json:"second_deadline,omitempty"`
@@ -4874,7 +5119,7 @@ type Epoch struct {
 	Counts         *Counts `protobuf:"bytes,16,opt,name=counts,proto3" json:"counts,omitempty"`
 	// The seq of its first fact.
 	FirstFact uint64 `protobuf:"varint,17,opt,name=first_fact,json=firstFact,proto3" json:"first_fact,omitempty"`
-	// No vote is owed, as an outage, an overload or an order cut into the time to vote.
+	// No vote is owed, as an order cut into the time to vote. Before rules 5, an outage or an overload did so too.
 	DutiesExcused bool   `protobuf:"varint,18,opt,name=duties_excused,json=dutiesExcused,proto3" json:"duties_excused,omitempty"`
 	HoldEpoch     uint64 `protobuf:"varint,19,opt,name=hold_epoch,json=holdEpoch,proto3" json:"hold_epoch,omitempty"`
 	// The version of the rules that hosts must follow in it. Absent for rules 1, and so are the fields below.
@@ -4900,15 +5145,21 @@ type Epoch struct {
 	Version uint32 `protobuf:"varint,30,opt,name=version,proto3" json:"version,omitempty"`
 	// Set at a settlement that scaled weights, if a pace counted for at most a tenth more than its key's weight.
 	PacesCapped bool `protobuf:"varint,31,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
-	// The stamp of the first Backlog that counted. From then on, a slot whose vote is late but valid is not owed.
-	BackloggedAt  int64 `protobuf:"varint,32,opt,name=backlogged_at,json=backloggedAt,proto3" json:"backlogged_at,omitempty"`
+	// Only under rules 4: the stamp of the first Backlog that counted. From then on, a slot whose vote was late but valid was not owed.
+	BackloggedAt int64 `protobuf:"varint,32,opt,name=backlogged_at,json=backloggedAt,proto3" json:"backlogged_at,omitempty"`
+	// The service clock: the time that a majority of keepers' heartbeats have reached. Windows end by it.
+	ServedUntil int64 `protobuf:"varint,33,opt,name=served_until,json=servedUntil,proto3" json:"served_until,omitempty"`
+	// The time within its windows in which no majority served hosts, as far as it has been made up for.
+	OutageMs int64 `protobuf:"varint,34,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	// If it was open at the upgrade to rules 5, the stamp of the entry that began to close it out.
+	ClosedOutAt   int64 `protobuf:"varint,80,opt,name=closed_out_at,json=closedOutAt,proto3" json:"closed_out_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +5171,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +5184,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -5160,6 +5411,27 @@ func (x *Epoch) GetBackloggedAt() int64 {
 	return 0
 }
 
+func (x *Epoch) GetServedUntil() int64 {
+	if x != nil {
+		return x.ServedUntil
+	}
+	return 0
+}
+
+func (x *Epoch) GetOutageMs() int64 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
+}
+
+func (x *Epoch) GetClosedOutAt() int64 {
+	if x != nil {
+		return x.ClosedOutAt
+	}
+	return 0
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5172,7 +5444,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5456,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5469,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5424,6 +5696,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\"7\n" +
+	"\tHeartbeat\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"\x8b\x01\n" +
+	"\aClosing\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x12\n" +
+	"\x04part\x18\x03 \x01(\rR\x04part\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\rR\x05parts\x12(\n" +
+	"\x06recall\x18\x05 \x01(\v2\x10.assay.v1.RecallR\x06recall\"7\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\"\\\n" +
@@ -5504,7 +5785,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18\n" +
 	" \x01(\x04R\tseenIndexB\f\n" +
 	"\n" +
-	"_allowance\"\xf6\x03\n" +
+	"_allowance\"\xda\x04\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -5513,17 +5794,25 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05share\x18\x05 \x01(\v2\x0f.assay.v1.ShareH\x00R\x05share\x12'\n" +
 	"\x05order\x18\x06 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05order\x12-\n" +
 	"\agoodbye\x18\a \x01(\v2\x11.assay.v1.GoodbyeH\x00R\agoodbye\x12$\n" +
-	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04call\x127\n" +
+	"\x04call\x18\b \x01(\v2\x0e.assay.v1.CallH\x00R\x04call\x123\n" +
+	"\theartbeat\x18\t \x01(\v2\x13.assay.v1.HeartbeatH\x00R\theartbeat\x127\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderH\x00R\n" +
 	"ownerOrder\x12$\n" +
 	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
-	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklogB\x06\n" +
-	"\x04kind\"~\n" +
+	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklog\x12-\n" +
+	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosingB\x06\n" +
+	"\x04kind\"[\n" +
+	"\aWitness\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1a\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcd\x01\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12-\n" +
-	"\bcommands\x18\x04 \x03(\v2\x11.assay.v1.CommandR\bcommands\"Z\n" +
+	"\bcommands\x18\x04 \x03(\v2\x11.assay.v1.CommandR\bcommands\x12/\n" +
+	"\twitnesses\x18\x05 \x03(\v2\x11.assay.v1.WitnessR\twitnesses\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"Z\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12%\n" +
@@ -5641,7 +5930,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xa3\b\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\x87\t\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -5681,7 +5970,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0finherited_votes\x18\x1d \x01(\bR\x0einheritedVotes\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\rR\aversion\x12!\n" +
 	"\fpaces_capped\x18\x1f \x01(\bR\vpacesCapped\x12#\n" +
-	"\rbacklogged_at\x18  \x01(\x03R\fbackloggedAt\"s\n" +
+	"\rbacklogged_at\x18  \x01(\x03R\fbackloggedAt\x12!\n" +
+	"\fserved_until\x18! \x01(\x03R\vservedUntil\x12\x1b\n" +
+	"\toutage_ms\x18\" \x01(\x03R\boutageMs\x12\"\n" +
+	"\rclosed_out_at\x18P \x01(\x03R\vclosedOutAt\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -5781,7 +6073,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -5814,27 +6106,30 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Ruling)(nil),           // 28: assay.v1.Ruling
 	(*Call)(nil),             // 29: assay.v1.Call
 	(*Join)(nil),             // 30: assay.v1.Join
-	(*Backlog)(nil),          // 31: assay.v1.Backlog
-	(*Finding)(nil),          // 32: assay.v1.Finding
-	(*Share)(nil),            // 33: assay.v1.Share
-	(*Transfer)(nil),         // 34: assay.v1.Transfer
-	(*Order)(nil),            // 35: assay.v1.Order
-	(*Recall)(nil),           // 36: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 37: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 38: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 39: assay.v1.OwnerOrder
-	(*Command)(nil),          // 40: assay.v1.Command
-	(*Batch)(nil),            // 41: assay.v1.Batch
-	(*Entry)(nil),            // 42: assay.v1.Entry
-	(*Seal)(nil),             // 43: assay.v1.Seal
-	(*Fact)(nil),             // 44: assay.v1.Fact
-	(*Payout)(nil),           // 45: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 46: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 47: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 48: assay.v1.HostRecord
-	(*Counts)(nil),           // 49: assay.v1.Counts
-	(*Epoch)(nil),            // 50: assay.v1.Epoch
-	(*Refusal)(nil),          // 51: assay.v1.Refusal
+	(*Heartbeat)(nil),        // 31: assay.v1.Heartbeat
+	(*Closing)(nil),          // 32: assay.v1.Closing
+	(*Backlog)(nil),          // 33: assay.v1.Backlog
+	(*Finding)(nil),          // 34: assay.v1.Finding
+	(*Share)(nil),            // 35: assay.v1.Share
+	(*Transfer)(nil),         // 36: assay.v1.Transfer
+	(*Order)(nil),            // 37: assay.v1.Order
+	(*Recall)(nil),           // 38: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 39: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 40: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 41: assay.v1.OwnerOrder
+	(*Command)(nil),          // 42: assay.v1.Command
+	(*Witness)(nil),          // 43: assay.v1.Witness
+	(*Batch)(nil),            // 44: assay.v1.Batch
+	(*Entry)(nil),            // 45: assay.v1.Entry
+	(*Seal)(nil),             // 46: assay.v1.Seal
+	(*Fact)(nil),             // 47: assay.v1.Fact
+	(*Payout)(nil),           // 48: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 49: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 50: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 51: assay.v1.HostRecord
+	(*Counts)(nil),           // 52: assay.v1.Counts
+	(*Epoch)(nil),            // 53: assay.v1.Epoch
+	(*Refusal)(nil),          // 54: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -5856,51 +6151,55 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	24, // 16: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
 	0,  // 17: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
 	1,  // 18: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	2,  // 19: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	34, // 20: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	15, // 21: assay.v1.Order.params:type_name -> assay.v1.Params
-	14, // 22: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	36, // 23: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	37, // 24: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	18, // 25: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	38, // 26: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	22, // 27: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	23, // 28: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	25, // 29: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	28, // 30: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	33, // 31: assay.v1.Command.share:type_name -> assay.v1.Share
-	35, // 32: assay.v1.Command.order:type_name -> assay.v1.Order
-	26, // 33: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	29, // 34: assay.v1.Command.call:type_name -> assay.v1.Call
-	39, // 35: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	30, // 36: assay.v1.Command.join:type_name -> assay.v1.Join
-	31, // 37: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	40, // 38: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	41, // 39: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 40: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 41: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 42: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	28, // 43: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	44, // 44: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	44, // 45: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	44, // 46: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	32, // 47: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 48: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	24, // 49: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	46, // 50: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	45, // 51: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	47, // 52: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 53: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 54: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	43, // 55: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	49, // 56: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 57: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 58: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	38, // 19: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 20: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	36, // 21: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	15, // 22: assay.v1.Order.params:type_name -> assay.v1.Params
+	14, // 23: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	38, // 24: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	39, // 25: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	18, // 26: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	40, // 27: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	22, // 28: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	23, // 29: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	25, // 30: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	28, // 31: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	35, // 32: assay.v1.Command.share:type_name -> assay.v1.Share
+	37, // 33: assay.v1.Command.order:type_name -> assay.v1.Order
+	26, // 34: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	29, // 35: assay.v1.Command.call:type_name -> assay.v1.Call
+	31, // 36: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	41, // 37: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	30, // 38: assay.v1.Command.join:type_name -> assay.v1.Join
+	33, // 39: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	32, // 40: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	42, // 41: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	43, // 42: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	44, // 43: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 44: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 45: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 46: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	28, // 47: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	47, // 48: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	47, // 49: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	47, // 50: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	34, // 51: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 52: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	24, // 53: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	49, // 54: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	48, // 55: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	50, // 56: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 57: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 58: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	46, // 59: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	52, // 60: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 61: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 62: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -5908,9 +6207,9 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[26].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[31].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[28].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[32].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -5919,9 +6218,11 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Order)(nil),
 		(*Command_Goodbye)(nil),
 		(*Command_Call)(nil),
+		(*Command_Heartbeat)(nil),
 		(*Command_OwnerOrder)(nil),
 		(*Command_Join)(nil),
 		(*Command_Backlog)(nil),
+		(*Command_Closing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5929,7 +6230,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
