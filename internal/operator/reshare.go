@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
@@ -24,15 +26,20 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	if _, err := o.give(ctx, now, proposal); err != nil {
 		return nil, err
 	}
-	var handover *pb.Handover
+	var deals [][]byte
 	err := throughAnElection(ctx, func() (err error) {
-		handover, err = o.collectDeals(ctx, current, proposal)
+		deals, err = o.collectDeals(ctx, current, proposal)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := throughAnElection(ctx, func() error { return o.prepare(ctx, current, handover) }); err != nil {
+	var handover *pb.Handover
+	err = throughAnElection(ctx, func() (err error) {
+		handover, err = chooseHandover(current, proposal.GetRoster(), deals, func(k *pb.Keeper, h *pb.Handover) error { return o.prepare(ctx, k, h) })
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	if now, err = o.settings(ctx); err != nil {
@@ -58,10 +65,12 @@ func throughAnElection(ctx context.Context, step func() error) error {
 	return err
 }
 
-func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *pb.Order) (*pb.Handover, error) {
+// collectDeals returns the deals of all keepers that answer. One that leaves comes last, since it may be leaving for a fault.
+func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *pb.Order) ([][]byte, error) {
 	next := proposal.GetRoster()
+	dealers := slices.Concat(stayingKeepers(current, next), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
 	request := &pb.ReshareRequest{Roster: next, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next)), Proposal: proposal}
-	deals, failures := setup.AskEach(current.GetKeepers(), func(k *pb.Keeper) ([]byte, error) {
+	deals, failures := setup.AskEach(dealers, func(k *pb.Keeper) ([]byte, error) {
 		answer, err := o.Client.At(k.GetId()).Reshare(ctx, request)
 		if err == nil {
 			_, err = keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
@@ -72,26 +81,67 @@ func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal
 	if len(deals) < threshold {
 		return nil, tooFew("deal their shares", len(deals), threshold, failures)
 	}
-	return keys.NewHandover(next, current.GetCommits(), deals[:threshold])
+	return deals, nil
 }
 
-// prepare returns nil once enough of the keepers that stay have confirmed their new shares to sign without the others.
-func (o Operator) prepare(ctx context.Context, current *pb.Roster, handover *pb.Handover) error {
-	next := handover.GetRoster()
-	staying := protocol.KeepersNotIn(current.GetKeepers(), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
-	request := &pb.PrepareRequest{Handover: handover, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))}
-	confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
-		answer, err := o.Client.At(k.GetId()).Prepare(ctx, request)
-		if err == nil {
-			err = beacon.Group{Commits: next.GetCommits()}.CheckConfirmation(k.GetId(), answer.GetConfirmation())
+func stayingKeepers(current, next *pb.Roster) []*pb.Keeper {
+	return protocol.KeepersNotIn(current.GetKeepers(), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
+}
+
+// chooseHandover returns the handover that the most keepers confirm, if those can sign without the others.
+// Only its receiver can check a piece of a deal. So while any rejects its pieces, each dealer in turn is left out.
+func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
+	staying := stayingKeepers(current, next)
+	var best *pb.Handover
+	var mostConfirmed int
+	var bestFailures error
+	for _, chosen := range choicesOfDeals(deals, len(current.GetCommits())) {
+		handover, err := keys.NewHandover(next, current.GetCommits(), chosen)
+		if err != nil {
+			return nil, err
 		}
-		return k.GetId(), err
-	})
-	// A lone keeper is no majority of two.
-	if need := min(protocol.Majority(len(next.GetKeepers())), len(staying)); len(confirmed) < need {
-		return tooFew("stay and confirm their new shares", len(confirmed), need, failures)
+		var rejected atomic.Bool
+		confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
+			err := prepare(k, handover)
+			if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED {
+				rejected.Store(true)
+			}
+			return k.GetId(), err
+		})
+		if len(confirmed) >= mostConfirmed {
+			best, mostConfirmed, bestFailures = handover, len(confirmed), failures
+		}
+		if !rejected.Load() {
+			break
+		}
 	}
-	return nil
+	// A lone keeper is no majority of two.
+	if need := min(protocol.Majority(len(next.GetKeepers())), len(staying)); mostConfirmed < need {
+		return nil, tooFew("stay and confirm their new shares", mostConfirmed, need, bestFailures)
+	}
+	return best, nil
+}
+
+// choicesOfDeals returns the first deals that are enough. If there is a spare one, it then takes the place of each in turn.
+func choicesOfDeals(deals [][]byte, threshold int) [][][]byte {
+	choices := [][][]byte{deals[:threshold]}
+	if len(deals) > threshold {
+		for leftOut := range threshold {
+			choices = append(choices, slices.Concat(deals[:leftOut], deals[leftOut+1:threshold+1]))
+		}
+	}
+	return choices
+}
+
+// prepare returns nil once a keeper has stored a handover, and has confirmed its new share.
+func (o Operator) prepare(ctx context.Context, k *pb.Keeper, handover *pb.Handover) error {
+	next := handover.GetRoster()
+	request := &pb.PrepareRequest{Handover: handover, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))}
+	answer, err := o.Client.At(k.GetId()).Prepare(ctx, request)
+	if err != nil {
+		return err
+	}
+	return beacon.Group{Commits: next.GetCommits()}.CheckConfirmation(k.GetId(), answer.GetConfirmation())
 }
 
 func tooFew(what string, have, need int, failures error) error {
