@@ -16,7 +16,7 @@ All figures here are from one 32-core machine that was shared with other work (l
 
 ## What each checker asks
 
-The checkers (`internal/lab/testnet/promise`) import nothing from the ledger. They share the hashes in
+The checkers (`internal/lab/promise`) import nothing from the ledger. They share the hashes in
 `protocol` and the draw in `committee` with the product, so they cannot see a bug in those two.
 The test vectors and the draw's naive twin cover that.
 
@@ -44,7 +44,7 @@ time, so the report gives the observer's offset from record time beside it (-0.9
 | one `write` for each event (kept) | 4.3 to 4.6 µs | loses at most a torn frame |
 | 64 KiB buffer (`experiments/history/buffered.patch`) | 1.8 to 2.0 µs | loses the buffer |
 
-Method: `go test ./internal/lab/testnet/history -bench Ballot`.
+Method: `go test ./internal/lab/history -bench Ballot`.
 
 The buffer is 2.4 times cheaper, but the saving is nothing beside the request. `flood.toml` wrote
 335,000 events. At 2.3 µs a write that is under 1 of its hosts' 95 core-seconds. And with a buffer,

@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
-	"kestrelgrid.example/assay/internal/lab/testnet/history/historytest"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/history/historytest"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )

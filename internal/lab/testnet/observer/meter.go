@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -3,7 +3,7 @@ package report
 import (
 	"math"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/puzzle"
 )
 

@@ -8,8 +8,8 @@ import (
 	"math"
 	"os"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
-	"kestrelgrid.example/assay/internal/lab/testnet/promise"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/promise"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
-	"kestrelgrid.example/assay/internal/lab/testnet/history/historytest"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/history/historytest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -1929,7 +1929,7 @@ const file_history_proto_rawDesc = "" +
 	"FLAW_STRAY\x10\x01\x12\r\n" +
 	"\tFLAW_LATE\x10\x02\x12\x0f\n" +
 	"\vFLAW_FORGED\x10\x03\x12\x10\n" +
-	"\fFLAW_DRIFTED\x10\x04B8Z6kestrelgrid.example/assay/internal/lab/testnet/historyb\x06proto3"
+	"\fFLAW_DRIFTED\x10\x04B0Z.kestrelgrid.example/assay/internal/lab/historyb\x06proto3"
 
 var (
 	file_history_proto_rawDescOnce sync.Once

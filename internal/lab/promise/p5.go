@@ -3,7 +3,7 @@ package promise
 import (
 	"bytes"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/protocol"
 )
 

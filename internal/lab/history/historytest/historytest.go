@@ -11,7 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"

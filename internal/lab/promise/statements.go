@@ -3,7 +3,7 @@ package promise
 import (
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

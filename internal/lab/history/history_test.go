@@ -11,8 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
-	"kestrelgrid.example/assay/internal/lab/testnet/history/historytest"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/history/historytest"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"

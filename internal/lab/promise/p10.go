@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

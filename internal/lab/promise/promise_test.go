@@ -11,9 +11,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
-	"kestrelgrid.example/assay/internal/lab/testnet/history/historytest"
-	"kestrelgrid.example/assay/internal/lab/testnet/promise"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/history/historytest"
+	"kestrelgrid.example/assay/internal/lab/promise"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"

@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"sync"
 
-	"kestrelgrid.example/assay/internal/lab/testnet/history"
+	"kestrelgrid.example/assay/internal/lab/history"
 )
 
 // maxDetails bounds how many violations of one kind are spelt out. A common kind must not hide a rare one.

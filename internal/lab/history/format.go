@@ -7,7 +7,7 @@
 // files, from any number of machines.
 package history
 
-//go:generate sh -c "cd ../../../.. && buf generate --config '{\"version\":\"v2\",\"modules\":[{\"path\":\"proto\"},{\"path\":\"internal/lab/testnet/history\"}]}' --template internal/lab/testnet/history/buf.gen.yaml --path internal/lab/testnet/history/history.proto"
+//go:generate sh -c "cd ../../.. && buf generate --config '{\"version\":\"v2\",\"modules\":[{\"path\":\"proto\"},{\"path\":\"internal/lab/history\"}]}' --template internal/lab/history/buf.gen.yaml --path internal/lab/history/history.proto"
 
 import (
 	"bytes"

@@ -1,5 +1,5 @@
 version: v2
 plugins:
   - local: protoc-gen-go
-    out: internal/lab/testnet/history
+    out: internal/lab/history
     opt: paths=source_relative
