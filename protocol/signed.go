@@ -94,6 +94,9 @@ func OrderContentHash(o *pb.Order) []byte {
 	if o.GetRecall() != nil {
 		f = f.Uint(3).Bytes(recallHash(o.GetRecall()))
 	}
+	if o.ForgetBackup != nil {
+		f = f.Uint(4).Uint(o.GetForgetBackup())
+	}
 	return f.Sum()
 }
 

@@ -76,6 +76,17 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	if next := c.GetNextRoster(); next != nil {
 		f = f.Bytes(RosterHash(next))
 	}
+	if len(c.GetBackups()) > 0 {
+		f = f.Bytes(backupsHash(c.GetBackups()))
+	}
+	return f.Sum()
+}
+
+func backupsHash(backups []*pb.Backup) []byte {
+	f := canon.New("backups").Uint(uint64(len(backups)))
+	for _, b := range backups {
+		f = f.Uint(b.GetId()).Uint(b.GetKeeper()).Uint(b.GetIndex()).Uint(uint64(b.GetStamp())).Uint(b.GetEpoch())
+	}
 	return f.Sum()
 }
 

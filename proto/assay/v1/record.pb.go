@@ -1729,7 +1729,9 @@ type Checkpoint struct {
 	// In the order in which they were set.
 	Cutoffs []*Cutoff `protobuf:"bytes,61,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// The roster that comes into force once one of its new keepers joins.
-	NextRoster    *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
+	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
+	// The last word on each backup, in ascending order of ID.
+	Backups       []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1897,6 +1899,93 @@ func (x *Checkpoint) GetNextRoster() *Roster {
 	return nil
 }
 
+func (x *Checkpoint) GetBackups() []*Backup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+// A keeper's word on how much of the record a backup holds durably.
+type Backup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 says that a backup has been set up, and has not worked yet.
+	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Keeper uint64 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	// The last log entry that it holds, and that entry's stamp.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Stamp int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The last settled epoch that it holds.
+	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backup) Reset() {
+	*x = Backup{}
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backup) ProtoMessage() {}
+
+func (x *Backup) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backup.ProtoReflect.Descriptor instead.
+func (*Backup) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Backup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Backup) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Backup) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Backup) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Backup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // A host's score and its commitment to the work behind it.
 type Claim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1914,7 +2003,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2015,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2028,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2013,7 +2102,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2114,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2127,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2122,7 +2211,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2223,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2236,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2191,7 +2280,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2292,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2305,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2317,7 +2406,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2418,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2431,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -2390,7 +2479,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2491,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2504,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2490,7 +2579,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2591,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2604,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2600,7 +2689,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2701,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2714,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2660,7 +2749,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2761,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2774,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -2713,7 +2802,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2814,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2827,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -2770,7 +2859,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2871,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2884,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -2844,7 +2933,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2945,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2958,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -2899,7 +2988,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +3000,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3013,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -2965,7 +3054,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3066,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3079,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3056,7 +3145,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3157,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3170,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3155,14 +3244,16 @@ type Order struct {
 	// Later rules always do.
 	NamesMachines bool `protobuf:"varint,69,opt,name=names_machines,json=namesMachines,proto3" json:"names_machines,omitempty"`
 	// Only under rules 4: puts back what rules 1 to 3 forgot.
-	Recall        *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
+	Recall *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
+	// The ID of a backup that is gone for good, and is no longer waited for.
+	ForgetBackup  *uint64 `protobuf:"varint,90,opt,name=forget_backup,json=forgetBackup,proto3,oneof" json:"forget_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3265,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3278,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Order) GetId() string {
@@ -3337,6 +3428,13 @@ func (x *Order) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Order) GetForgetBackup() uint64 {
+	if x != nil && x.ForgetBackup != nil {
+		return *x.ForgetBackup
+	}
+	return 0
+}
+
 // What the archive has and the checkpoint lacks. It moves no funds.
 type Recall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3349,7 +3447,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3459,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3472,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -3402,7 +3500,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3512,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3525,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -3461,7 +3559,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3473,7 +3571,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3486,7 +3584,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3558,7 +3656,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3668,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3681,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3674,6 +3772,7 @@ type Command struct {
 	//	*Command_Join
 	//	*Command_Backlog
 	//	*Command_Closing
+	//	*Command_Backup
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3681,7 +3780,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3792,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3805,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3833,6 +3932,15 @@ func (x *Command) GetClosing() *Closing {
 	return nil
 }
 
+func (x *Command) GetBackup() *Backup {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -3889,6 +3997,10 @@ type Command_Closing struct {
 	Closing *Closing `protobuf:"bytes,80,opt,name=closing,proto3,oneof"`
 }
 
+type Command_Backup struct {
+	Backup *Backup `protobuf:"bytes,90,opt,name=backup,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -3915,6 +4027,8 @@ func (*Command_Backlog) isCommand_Kind() {}
 
 func (*Command_Closing) isCommand_Kind() {}
 
+func (*Command_Backup) isCommand_Kind() {}
+
 // A second keeper's word that it holds the proofs of some openings, and has checked each opening whole.
 type Witness struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3928,7 +4042,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4054,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4067,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -3996,7 +4110,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4122,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4021,7 +4135,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -4078,7 +4192,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4204,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4217,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -4149,7 +4263,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4161,7 +4275,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4174,7 +4288,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4284,7 +4398,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4410,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4423,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -4422,7 +4536,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4548,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4561,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4599,7 +4713,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4725,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4738,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4765,7 +4879,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4891,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4904,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4835,7 +4949,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4847,7 +4961,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4860,7 +4974,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -4950,7 +5064,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5076,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5089,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -5159,7 +5273,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5285,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5298,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -5444,7 +5558,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5456,7 +5570,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5583,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5597,7 +5711,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xaf\x05\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xdb\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -5623,7 +5737,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x12*\n" +
 	"\acutoffs\x18= \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x121\n" +
 	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
-	"nextRoster\"\xaf\x01\n" +
+	"nextRoster\x12*\n" +
+	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\"r\n" +
+	"\x06Backup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xaf\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -5727,7 +5848,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xcf\x05\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\x8b\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5753,9 +5874,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vsets_params\x18D \x01(\x04R\n" +
 	"setsParams\x12%\n" +
 	"\x0enames_machines\x18E \x01(\bR\rnamesMachines\x12(\n" +
-	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recallB\r\n" +
+	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recall\x12(\n" +
+	"\rforget_backup\x18Z \x01(\x04H\x02R\fforgetBackup\x88\x01\x01B\r\n" +
 	"\v_hold_epochB\x0f\n" +
-	"\r_payments_key\"m\n" +
+	"\r_payments_keyB\x10\n" +
+	"\x0e_forget_backup\"m\n" +
 	"\x06Recall\x126\n" +
 	"\bearnings\x18\x01 \x03(\v2\x1a.assay.v1.RecalledEarningsR\bearnings\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\">\n" +
@@ -5785,7 +5908,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18\n" +
 	" \x01(\x04R\tseenIndexB\f\n" +
 	"\n" +
-	"_allowance\"\xda\x04\n" +
+	"_allowance\"\x86\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -5800,7 +5923,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"ownerOrder\x12$\n" +
 	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
 	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklog\x12-\n" +
-	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosingB\x06\n" +
+	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosing\x12*\n" +
+	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backupB\x06\n" +
 	"\x04kind\"[\n" +
 	"\aWitness\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1a\n" +
@@ -6073,7 +6197,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -6097,39 +6221,40 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Cutoff)(nil),           // 19: assay.v1.Cutoff
 	(*TableOrigin)(nil),      // 20: assay.v1.TableOrigin
 	(*Checkpoint)(nil),       // 21: assay.v1.Checkpoint
-	(*Claim)(nil),            // 22: assay.v1.Claim
-	(*Opening)(nil),          // 23: assay.v1.Opening
-	(*Seat)(nil),             // 24: assay.v1.Seat
-	(*Ballot)(nil),           // 25: assay.v1.Ballot
-	(*Goodbye)(nil),          // 26: assay.v1.Goodbye
-	(*Receipt)(nil),          // 27: assay.v1.Receipt
-	(*Ruling)(nil),           // 28: assay.v1.Ruling
-	(*Call)(nil),             // 29: assay.v1.Call
-	(*Join)(nil),             // 30: assay.v1.Join
-	(*Heartbeat)(nil),        // 31: assay.v1.Heartbeat
-	(*Closing)(nil),          // 32: assay.v1.Closing
-	(*Backlog)(nil),          // 33: assay.v1.Backlog
-	(*Finding)(nil),          // 34: assay.v1.Finding
-	(*Share)(nil),            // 35: assay.v1.Share
-	(*Transfer)(nil),         // 36: assay.v1.Transfer
-	(*Order)(nil),            // 37: assay.v1.Order
-	(*Recall)(nil),           // 38: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 39: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 40: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 41: assay.v1.OwnerOrder
-	(*Command)(nil),          // 42: assay.v1.Command
-	(*Witness)(nil),          // 43: assay.v1.Witness
-	(*Batch)(nil),            // 44: assay.v1.Batch
-	(*Entry)(nil),            // 45: assay.v1.Entry
-	(*Seal)(nil),             // 46: assay.v1.Seal
-	(*Fact)(nil),             // 47: assay.v1.Fact
-	(*Payout)(nil),           // 48: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 49: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 50: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 51: assay.v1.HostRecord
-	(*Counts)(nil),           // 52: assay.v1.Counts
-	(*Epoch)(nil),            // 53: assay.v1.Epoch
-	(*Refusal)(nil),          // 54: assay.v1.Refusal
+	(*Backup)(nil),           // 22: assay.v1.Backup
+	(*Claim)(nil),            // 23: assay.v1.Claim
+	(*Opening)(nil),          // 24: assay.v1.Opening
+	(*Seat)(nil),             // 25: assay.v1.Seat
+	(*Ballot)(nil),           // 26: assay.v1.Ballot
+	(*Goodbye)(nil),          // 27: assay.v1.Goodbye
+	(*Receipt)(nil),          // 28: assay.v1.Receipt
+	(*Ruling)(nil),           // 29: assay.v1.Ruling
+	(*Call)(nil),             // 30: assay.v1.Call
+	(*Join)(nil),             // 31: assay.v1.Join
+	(*Heartbeat)(nil),        // 32: assay.v1.Heartbeat
+	(*Closing)(nil),          // 33: assay.v1.Closing
+	(*Backlog)(nil),          // 34: assay.v1.Backlog
+	(*Finding)(nil),          // 35: assay.v1.Finding
+	(*Share)(nil),            // 36: assay.v1.Share
+	(*Transfer)(nil),         // 37: assay.v1.Transfer
+	(*Order)(nil),            // 38: assay.v1.Order
+	(*Recall)(nil),           // 39: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 40: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 41: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 42: assay.v1.OwnerOrder
+	(*Command)(nil),          // 43: assay.v1.Command
+	(*Witness)(nil),          // 44: assay.v1.Witness
+	(*Batch)(nil),            // 45: assay.v1.Batch
+	(*Entry)(nil),            // 46: assay.v1.Entry
+	(*Seal)(nil),             // 47: assay.v1.Seal
+	(*Fact)(nil),             // 48: assay.v1.Fact
+	(*Payout)(nil),           // 49: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 50: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 51: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 52: assay.v1.HostRecord
+	(*Counts)(nil),           // 53: assay.v1.Counts
+	(*Epoch)(nil),            // 54: assay.v1.Epoch
+	(*Refusal)(nil),          // 55: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -6148,58 +6273,60 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	20, // 13: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
 	19, // 14: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
 	14, // 15: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	24, // 16: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 17: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 18: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	38, // 19: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 20: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	36, // 21: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	15, // 22: assay.v1.Order.params:type_name -> assay.v1.Params
-	14, // 23: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	38, // 24: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	39, // 25: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	18, // 26: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	40, // 27: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	22, // 28: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	23, // 29: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	25, // 30: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	28, // 31: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	35, // 32: assay.v1.Command.share:type_name -> assay.v1.Share
-	37, // 33: assay.v1.Command.order:type_name -> assay.v1.Order
-	26, // 34: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	29, // 35: assay.v1.Command.call:type_name -> assay.v1.Call
-	31, // 36: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	41, // 37: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	30, // 38: assay.v1.Command.join:type_name -> assay.v1.Join
-	33, // 39: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	32, // 40: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	42, // 41: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	43, // 42: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	44, // 43: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 44: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 45: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 46: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	28, // 47: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	47, // 48: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	47, // 49: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	47, // 50: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	34, // 51: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 52: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	24, // 53: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	49, // 54: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	48, // 55: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	50, // 56: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 57: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 58: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	46, // 59: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	52, // 60: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 61: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 62: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	22, // 16: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	25, // 17: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 18: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 19: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	39, // 20: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 21: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	37, // 22: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	15, // 23: assay.v1.Order.params:type_name -> assay.v1.Params
+	14, // 24: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	39, // 25: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	40, // 26: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	18, // 27: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	41, // 28: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	23, // 29: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	24, // 30: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	26, // 31: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	29, // 32: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	36, // 33: assay.v1.Command.share:type_name -> assay.v1.Share
+	38, // 34: assay.v1.Command.order:type_name -> assay.v1.Order
+	27, // 35: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	30, // 36: assay.v1.Command.call:type_name -> assay.v1.Call
+	32, // 37: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	42, // 38: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	31, // 39: assay.v1.Command.join:type_name -> assay.v1.Join
+	34, // 40: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	33, // 41: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	22, // 42: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	43, // 43: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	44, // 44: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	45, // 45: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 46: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 47: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 48: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	29, // 49: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	48, // 50: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	48, // 51: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	48, // 52: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	35, // 53: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 54: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	25, // 55: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	50, // 56: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	49, // 57: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	51, // 58: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 59: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 60: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	47, // 61: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	53, // 62: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 63: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 64: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -6207,9 +6334,9 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[28].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[32].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[34].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -6223,6 +6350,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Join)(nil),
 		(*Command_Backlog)(nil),
 		(*Command_Closing)(nil),
+		(*Command_Backup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -6230,7 +6358,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
