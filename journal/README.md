@@ -482,3 +482,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A raise that an outage held up lowered a capped host's pay](bug-new-a-held-raise-lowered-the-pace.md) |
 |  | [A client that was closed during a race kept a connection](bug-new-close-during-a-race.md) |
 |  | [A short pause sent clients to an overloaded keeper](bug-new-the-race-chose-a-full-keeper.md) |
+| 70 | [One torn sector ruined a segment of the log](bug-70a-torn-sector.md) |
+| 70 | [Root followed a link out of a service's folder](bug-70b-root-followed-a-link.md) |

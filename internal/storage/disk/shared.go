@@ -77,15 +77,6 @@ func syncIfWritable(path string) error {
 	return err
 }
 
-// Target returns the file that a path stands for, following symbolic links. It need not exist, unless a link names it.
-func Target(path string) (string, error) {
-	info, err := os.Lstat(path)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && info.Mode()&fs.ModeSymlink == 0) {
-		return path, nil
-	}
-	return filepath.EvalSymlinks(path)
-}
-
 // Replace atomically and durably gives a file its content and mode. A symbolic link stays, and its target changes.
 func Replace(path string, data []byte, mode fs.FileMode) error {
 	path, err := Target(path)
@@ -101,7 +92,8 @@ func Replace(path string, data []byte, mode fs.FileMode) error {
 	if _, err := draft.Write(data); err != nil {
 		return err
 	}
-	if err := os.Chmod(draft.dir.Path(draft.temp), mode); err != nil {
+	// The draft's name may stand for another file by now.
+	if err := draft.file.(osFile).Chmod(mode); err != nil {
 		return err
 	}
 	err = draft.Commit(filepath.Base(path))

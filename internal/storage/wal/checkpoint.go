@@ -144,7 +144,7 @@ func decodeCheckpoint(raw []byte) (checkpoint, error) {
 		}
 	}
 	c.snapshot = raftpb.EnsureSnapshot(c.snapshot)
-	if records.left != 0 || c.offset < segmentHead || c.base > c.snapshot.GetMetadata().GetIndex() || c.base > math.MaxInt64 {
+	if records.left != 0 || c.offset < unpaged.head() || c.base > c.snapshot.GetMetadata().GetIndex() || c.base > math.MaxInt64 {
 		return checkpoint{}, errors.New("its records contradict each other")
 	}
 	return c, nil

@@ -42,7 +42,7 @@ func TestEveryDamagedSyncedByteIsAnErrorThatNamesTheFile(t *testing.T) {
 		for i := range raw {
 			flipped := bytes.Clone(raw)
 			flipped[i] ^= 1 << (i % 8)
-			inMark := name != checkpointName && i >= len(segmentMagic) && int64(i) < segmentHead
+			inMark := name != checkpointName && i >= smallPage && int64(i) < paged(smallPage).head()
 			for _, damaged := range [][]byte{flipped, raw[:i]} {
 				d := whole.Clone()
 				check(t, disk.WriteFile(d, name, damaged))
@@ -95,8 +95,8 @@ func TestDamageToTheLastSyncIsAnErrorAfterAPowerCut(t *testing.T) {
 func TestOpeningMarksEverySegmentThatHasASuccessor(t *testing.T) {
 	whole, l := populated(t)
 	for _, s := range l.segments {
-		mark := encodeMark(s.number, s.size)
-		must(s.file.WriteAt(slices.Concat(mark, mark), int64(len(segmentMagic))))
+		mark := s.encodeMark(mark{number: s.number, synced: s.size})
+		must(s.file.WriteAt(slices.Concat(mark, mark), s.markOffset(0)))
 		check(t, s.file.Sync())
 	}
 	if want := observe(t, l).String(); observe(t, must(Open(whole, small))).String() != want {
@@ -112,17 +112,17 @@ func TestOpeningMarksEverySegmentThatHasASuccessor(t *testing.T) {
 	}
 }
 
-func TestEitherMarkAloneProtectsAllButTheLastSync(t *testing.T) {
+func TestWithAnyMarkTornAllButTheLastSyncIsProtected(t *testing.T) {
 	rng, whole := rand.New(rand.NewPCG(1, 1)), memdisk.New()
 	l := must(Open(whole, Options{}))
 	for i := uint64(1); i <= 3; i++ {
 		check(t, l.Append(nil, randomEntries(rng, i, 1, 1)))
 		check(t, l.Sync())
 	}
-	for mark := range 2 {
+	for mark := range l.tail().marks {
 		d := whole.Clone()
 		file := must(d.Edit(segmentName(1)))
-		must(file.WriteAt([]byte{0xFF}, int64(len(segmentMagic)+mark*markSize)))
+		must(file.WriteAt([]byte{0xFF}, l.tail().markOffset(mark)))
 		must(file.WriteAt([]byte{0xFF}, l.index.places[1].offset+10))
 		if _, err := Open(d, Options{}); damagedPath(err) == "" {
 			t.Errorf("with mark %d torn, damage to the second of three syncs gave %v", mark, err)
@@ -135,14 +135,15 @@ func TestAMarkLostToAFailedSyncIsWrittenAgain(t *testing.T) {
 	l := must(Open(d, small))
 	tear := func(mark int) {
 		file := must(d.Edit(segmentName(1)))
-		must(file.WriteAt([]byte{0xFF}, int64(len(segmentMagic)+mark*markSize)))
+		must(file.WriteAt([]byte{0xFF}, l.tail().markOffset(mark)))
 		check(t, file.Sync())
 	}
 	check(t, l.SetMeta([]byte("kept")))
 	tear(l.tail().nextMark)
 	check(t, l.Sync())
 	failSegmentSync(t, d)
-	tear(1 - must(Open(d, small)).tail().nextMark)
+	tail := must(Open(d, small)).tail()
+	tear((tail.nextMark + tail.marks - 1) % tail.marks)
 	d.Crash(nil)
 	l, err := Open(d, small)
 	if check(t, err); string(l.Meta()) != "kept" {
@@ -199,7 +200,7 @@ func FuzzOpen(f *testing.F) {
 		for name, raw := range map[string][]byte{checkpointName: checkpoint, last: segment} {
 			head := len(checkpointMagic)
 			if strings.HasSuffix(name, segmentSuffix) {
-				head = int(segmentHead)
+				head = int(paged(smallPage).head())
 			}
 			if sealed && len(raw) > head {
 				raw = slices.Concat(raw[:head], reseal(raw[head:]))

@@ -22,6 +22,7 @@ const (
 	kindBase                // index and term of the last entry discarded, zero; empty
 	kindResume              // segment, offset, zero; empty
 	kindSnapshot            // zeros; a raftpb.Snapshot
+	kindPadding             // zeros; zeros to the end of a page
 )
 
 var errBadRecord = errors.New("a record is cut short or fails its checksum")

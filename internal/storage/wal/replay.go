@@ -17,7 +17,7 @@ func (l *Log) replay() error {
 		return err
 	}
 	if !slices.ContainsFunc(names, func(name string) bool { _, ok := segmentNumber(name); return ok || name == checkpointName }) {
-		first, err := createSegment(l.dir, 1)
+		first, err := createSegment(l.dir, 1, l.pageBytes)
 		if err == nil {
 			l.segments = []*segment{first}
 		}
@@ -51,7 +51,7 @@ func (l *Log) mend() error {
 		if s.continued && i < len(full)-1 {
 			continue
 		}
-		if err := s.mendContinued(); err != nil {
+		if err := s.markContinued(); err != nil {
 			return err
 		}
 	}
@@ -60,7 +60,7 @@ func (l *Log) mend() error {
 
 func (l *Log) readCheckpoint(names []string) (checkpoint, error) {
 	if !slices.Contains(names, checkpointName) {
-		return checkpoint{segment: 1, offset: segmentHead, snapshot: l.snapshot}, nil
+		return checkpoint{segment: 1, snapshot: l.snapshot}, nil
 	}
 	raw, err := disk.ReadFile(l.dir, checkpointName)
 	if err != nil {
@@ -87,7 +87,7 @@ func (l *Log) replaySegments(names []string, c checkpoint) (needless []string, e
 			newest = max(newest, number)
 		}
 	}
-	for number, offset := c.segment, c.offset; number <= newest; number, offset = number+1, segmentHead {
+	for number, offset := c.segment, c.offset; number <= newest; number, offset = number+1, 0 {
 		if !slices.Contains(names, segmentName(number)) {
 			return nil, disk.Corrupt(l.dir, segmentName(number), "it is missing, or the checkpoint that replaced it is")
 		}
@@ -99,7 +99,7 @@ func (l *Log) replaySegments(names []string, c checkpoint) (needless []string, e
 		if number < newest {
 			s.synced = s.size
 		}
-		if err := l.replaySegment(s, offset); err != nil {
+		if err := l.replaySegment(s, max(offset, s.head())); err != nil {
 			return nil, err
 		}
 	}
@@ -141,6 +141,8 @@ func (l *Log) replaySegment(s *segment, offset int64) error {
 				l.index.replace(first, batch)
 			}
 			l.state, s.size, batch = r.state(), offset+r.size(), batch[:0]
+		case r.kind == kindPadding && len(batch) == 0:
+			s.size = offset + r.size()
 		default:
 			return disk.Corrupt(l.dir, name, "the record at offset %d is out of sequence", offset)
 		}

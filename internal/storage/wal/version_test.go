@@ -12,10 +12,10 @@ func TestAFileOfAnotherVersionIsNamedAndKept(t *testing.T) {
 	whole, _ := populated(t)
 	for _, name := range must(whole.List()) {
 		d := whole.Clone()
-		later := bytes.Replace(must(disk.ReadFile(d, name)), []byte("assay/1/"), []byte("assay/2/"), 1)
+		later := append([]byte("assay/4/"), must(disk.ReadFile(d, name))[len("assay/4/"):]...)
 		check(t, disk.WriteFile(d, name, later))
 		_, err := Open(d, small)
-		if other, ok := errors.AsType[*disk.VersionError](err); !ok || other.Found != 2 || other.Path != d.Path(name) {
+		if other, ok := errors.AsType[*disk.VersionError](err); !ok || other.Found != 4 || other.Path != d.Path(name) {
 			t.Errorf("%s: got %v", name, err)
 		}
 		if !bytes.Equal(must(disk.ReadFile(d, name)), later) {

@@ -38,6 +38,8 @@ type Options struct {
 	SegmentBytes int64
 	// CacheBytes bounds the newest entries kept in memory; 64 MiB if zero.
 	CacheBytes int64
+	// PageBytes is the most that a torn write may ruin around itself, from 64 bytes to 64 KiB; 4 KiB if zero.
+	PageBytes int64
 }
 
 // Log is a raft.Storage on disk. Entries and snapshots passed to it or
@@ -48,6 +50,7 @@ type Options struct {
 type Log struct {
 	dir          disk.FS
 	segmentBytes int64
+	pageBytes    int64
 
 	writing  sync.Mutex // held for a whole write, and guards this group
 	segments []*segment // oldest first; the last takes appends
@@ -69,6 +72,7 @@ func Open(dir disk.FS, options Options) (*Log, error) {
 	l := &Log{
 		dir:          dir,
 		segmentBytes: cmp.Or(options.SegmentBytes, 64<<20),
+		pageBytes:    cmp.Or(options.PageBytes, 4<<10),
 		index:        index{cacheLimit: cmp.Or(options.CacheBytes, 64<<20)},
 		snapshot:     raftpb.EnsureSnapshot(nil),
 	}

@@ -19,8 +19,10 @@ import (
 
 var seeds = flag.Uint64("seeds", 400, "fault schedules to run")
 
+const smallPage = 64
+
 // small makes a short test cross many segments and miss the cache.
-var small = Options{SegmentBytes: 600, CacheBytes: 500}
+var small = Options{SegmentBytes: 600, CacheBytes: 500, PageBytes: smallPage}
 
 // model is the naive twin of a Log.
 type model struct {
@@ -149,7 +151,11 @@ func writeUntilFailure(t *testing.T, rng *rand.Rand, l *Log, writes int, allowed
 	return allowed, nil
 }
 
-func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) {
+func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) { playFaults(t, 0) }
+
+func TestATornSectorLosesNothingThatWasSynced(t *testing.T) { playFaults(t, smallPage) }
+
+func playFaults(t *testing.T, sector int) {
 	faults := []struct {
 		start func(*memdisk.Disk, *rand.Rand)
 		want  error
@@ -161,6 +167,7 @@ func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) {
 	}
 	for seed := range *seeds {
 		rng, d := rand.New(rand.NewPCG(seed, 1)), memdisk.New()
+		d.TearSectors(sector)
 		l := must(Open(d, small))
 		for range 12 {
 			allowed, err := writeUntilFailure(t, rng, l, rng.IntN(15), nil)

@@ -81,7 +81,7 @@ func (l *Log) writeBatch(entries []*raftpb.Entry, next state) error {
 	if len(entries) == 0 && next == l.state {
 		return nil
 	}
-	if l.tail().size >= l.segmentBytes {
+	if l.tail().size >= l.segmentBytes || l.tail().geometry == unpaged {
 		if err := l.roll(); err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (l *Log) roll() error {
 		return err
 	}
 	last := l.tail()
-	next, err := createSegment(l.dir, last.number+1)
+	next, err := createSegment(l.dir, last.number+1, l.pageBytes)
 	if err != nil {
 		return err
 	}

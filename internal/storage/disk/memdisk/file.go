@@ -44,12 +44,20 @@ func (e edit) tear(rng *rand.Rand) edit {
 	return e
 }
 
+// garble returns a write of noise over all that a file has in the sectors that e touches.
+func (e edit) garble(rng *rand.Rand, sector, fileSize int) edit {
+	from := e.offset / sector * sector
+	end := e.offset + len(e.data)
+	to := min((end+sector-1)/sector*sector, max(end, fileSize))
+	return edit{offset: from, data: bytes.Repeat([]byte{byte(rng.Uint32())}, to-from)}
+}
+
 func (n *inode) record(e edit) {
 	n.data = e.apply(n.data)
 	n.unsynced = append(n.unsynced, e)
 }
 
-func (n *inode) crash(rng *rand.Rand) {
+func (n *inode) crash(rng *rand.Rand, sector int) {
 	if rng == nil {
 		n.unsynced = nil
 	}
@@ -57,7 +65,11 @@ func (n *inode) crash(rng *rand.Rand) {
 		switch rng.IntN(4) {
 		case 0: // lost
 		case 1:
-			n.durable = e.tear(rng).apply(n.durable)
+			torn := e.tear(rng)
+			if sector > 0 && !e.truncate {
+				torn = e.garble(rng, sector, len(n.durable))
+			}
+			n.durable = torn.apply(n.durable)
 		default:
 			n.durable = e.apply(n.durable)
 		}

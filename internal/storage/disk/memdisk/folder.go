@@ -39,7 +39,7 @@ func (f *folder) sync() {
 	f.durable, f.unsynced = maps.Clone(f.names), nil
 }
 
-func (f *folder) crash(rng *rand.Rand) {
+func (f *folder) crash(rng *rand.Rand, sector int) {
 	for _, m := range f.unsynced {
 		if rng != nil && rng.IntN(2) == 0 {
 			m.apply(f.durable)
@@ -47,7 +47,7 @@ func (f *folder) crash(rng *rand.Rand) {
 	}
 	f.names, f.unsynced = maps.Clone(f.durable), nil
 	for _, name := range slices.Sorted(maps.Keys(f.names)) {
-		f.names[name].crash(rng)
+		f.names[name].crash(rng, sector)
 	}
 }
 

@@ -28,6 +28,7 @@ type faults struct {
 	full, failSync bool
 	stopping       bool
 	changesLeft    int
+	sector         int
 }
 
 // New returns an empty disk.
@@ -44,7 +45,7 @@ func (d *Disk) Crash(rng *rand.Rand) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, path := range slices.Sorted(maps.Keys(d.folders)) {
-		d.folders[path].crash(rng)
+		d.folders[path].crash(rng, d.faults.sector)
 	}
 	d.restart()
 }
@@ -90,6 +91,14 @@ func (d *Disk) SetFull(full bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.faults.full = full
+}
+
+// TearSectors makes a torn write ruin the whole of each sector that it touches, as on a disk
+// that cannot finish a sector without power. With a size of 0, it changes only the bytes written.
+func (d *Disk) TearSectors(size int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.faults.sector = size
 }
 
 // SetFailSync makes every Sync fail with EIO. As on Linux, the writes that a
