@@ -68,6 +68,9 @@ func noteStart(parent *cobra.Command, began *bool) {
 		}
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			*began = true
+			if err := refuseURLs(cmd, args); err != nil {
+				return err
+			}
 			return run(cmd, args)
 		}
 		noteStart(cmd, began)

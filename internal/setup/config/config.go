@@ -44,6 +44,9 @@ func Apply(flags *pflag.FlagSet, related ...*pflag.FlagSet) (err error) {
 	if err != nil || path == "" {
 		return err
 	}
+	if err := CheckPath(path); err != nil {
+		return fmt.Errorf("--%s: %w", Flag, err)
+	}
 	text, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("read the config file: %w", err)
@@ -104,7 +107,7 @@ func fromFolder(f *pflag.Flag, value, dir string) (string, error) {
 	switch kind, _ := pflag.UnquoteUsage(f); {
 	case value == "" || filepath.IsAbs(value):
 	case kind == "file" || kind == "folder":
-		return filepath.Join(dir, value), nil
+		return filepath.Join(dir, value), CheckPath(value)
 	case kind == "program":
 		if words := Words(value); len(words) > 0 && strings.Contains(words[0], "/") && !filepath.IsAbs(words[0]) {
 			whole, err := filepath.Abs(dir)
