@@ -21,7 +21,9 @@ const (
 // committee, when only a share of its work was done. Every sample must fall on
 // real work, except those that the attacker's own slots cover. It does not
 // matter whether the other validators are silent or delayed.
-func Accepted(done, attacker float64) float64 { return roundTheRing(attacker, done, done) }
+func Accepted(done, attacker float64) float64 {
+	return roundTheRing(attacker, done, done, vote.Samples{})
+}
 
 // AcceptedWithSecond bounds that chance if a second committee is called too.
 //
@@ -30,31 +32,50 @@ func Accepted(done, attacker float64) float64 { return roundTheRing(attacker, do
 // samples. So by Finner's inequality, the samples pass no more often than
 // independent ones whose chance is the power mean of that degree.
 func AcceptedWithSecond(done, attacker float64) float64 {
-	covered := AtLeast(vote.SecondNeed, secondCheckers, attacker)
-	mean := covered + (1-covered)*math.Pow(done, vote.SecondWindow)
-	return roundTheRing(attacker, done, math.Pow(mean, 1.0/vote.SecondWindow))
+	return roundTheRing(attacker, done, passesSecond(done, attacker), vote.Samples{})
 }
 
-// roundTheRing returns the chance that every sample passes. One that only a
-// keeper can cover passes with chance spot, and any other with chance open
+// passesSecond returns that power mean.
+func passesSecond(done, attacker float64) float64 {
+	covered := AtLeast(vote.SecondNeed, secondCheckers, attacker)
+	mean := covered + (1-covered)*math.Pow(done, vote.SecondWindow)
+	return math.Pow(mean, 1.0/vote.SecondWindow)
+}
+
+// AcceptedWithLiar returns what [Accepted] and [AcceptedWithSecond] do, if one of the keepers calls
+// every sample of its stripe right. A claimant can choose its index, so it gets the best stripe.
+func AcceptedWithLiar(done, attacker float64, keepers int) (first, withSecond float64) {
+	for place := range keepers {
+		stripe := vote.Stripe(0, place, keepers)
+		first = max(first, roundTheRing(attacker, done, done, stripe))
+		withSecond = max(withSecond, roundTheRing(attacker, done, passesSecond(done, attacker), stripe))
+	}
+	return first, withSecond
+}
+
+// roundTheRing returns the chance that every sample passes. A free one always does. One that
+// only a keeper can cover passes with chance spot, and any other with chance open
 // unless the attacker covers it.
 //
 // It walks round the ring of slots, and keeps the chance of each history: which
 // of the last few slots are the attacker's. A walk must end as it began.
-func roundTheRing(attacker, spot, open float64) float64 {
-	spotSamples := vote.Spot().Len()
+func roundTheRing(attacker, spot, open float64, free vote.Samples) float64 {
+	spots := vote.Spot().Without(free)
 	if attacker == 0 {
-		return math.Pow(spot, float64(spotSamples)) * math.Pow(open, float64(puzzle.Samples-spotSamples))
+		return math.Pow(spot, float64(spots.Len())) * math.Pow(open, float64(puzzle.Samples-free.Len()-spots.Len()))
 	}
-	spotStep, otherStep := newStep(attacker, spot, spot), newStep(attacker, 1, open)
+	freeStep, spotStep, otherStep := newStep(attacker, 1, 1), newStep(attacker, spot, spot), newStep(attacker, 1, open)
 	total := 0.0
 	for start := range histories {
 		var chances [histories]float64
 		chances[start] = 1
 		for sample := range puzzle.Samples {
-			if sample < spotSamples {
+			switch {
+			case free.Has(sample):
+				chances = freeStep.from(&chances)
+			case spots.Has(sample):
 				chances = spotStep.from(&chances)
-			} else {
+			default:
 				chances = otherStep.from(&chances)
 			}
 		}

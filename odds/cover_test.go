@@ -34,6 +34,26 @@ func TestTenPercentOfPaddingStaysUnderThePublishedChance(t *testing.T) {
 	}
 }
 
+func TestThirteenPercentOfPaddingStaysUnderThePublishedChanceWithALyingKeeper(t *testing.T) {
+	const done, attacker = 1 / 1.13, 0.5
+	first, withSecond := AcceptedWithLiar(done, attacker, 5)
+	if first <= Accepted(done, attacker) || withSecond < first || withSecond > 3e-5 {
+		t.Fatalf("got %g, and %g with a second committee", first, withSecond)
+	}
+}
+
+func TestALyingKeeperFreesItsLargestStripe(t *testing.T) {
+	for _, c := range []struct {
+		attacker float64
+		keepers  int
+		want     float64
+	}{{0, 5, 0x1p-102}, {1e-30, 5, 0x1p-102}, {0, 3, 0x1p-85}, {0, 1, 1}, {1, 2, 0.5}} {
+		if got, _ := AcceptedWithLiar(0.5, c.attacker, c.keepers); math.Abs(got-c.want) > c.want*1e-9 {
+			t.Errorf("%+v: got %g", c, got)
+		}
+	}
+}
+
 func TestChancesTooSmallToSampleGiveNoEstimate(t *testing.T) {
 	for _, done := range []float64{0, 0.5} {
 		if drawn := EstimateWithSecond(done, 0.5); drawn != nil {

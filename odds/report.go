@@ -3,6 +3,7 @@ package odds
 import (
 	"fmt"
 
+	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/committee"
 )
 
@@ -18,6 +19,7 @@ type Setting struct {
 	Silent   float64 `json:"silent"`    // share of all weight that does not vote
 	WorkDone float64 `json:"work_done"` // share of a padded claim's work that is real
 	Claims   int     `json:"claims"`
+	Keepers  int     `json:"keepers"` // 0 leaves out the odds with a lying one
 	// The sizes change only the odds of a quorum. Cover is defined for the protocol's sizes alone.
 	Slots       int `json:"slots"`
 	SecondSlots int `json:"second_slots"`
@@ -52,6 +54,9 @@ type Report struct {
 	PaddedAcceptedFirst float64 `json:"padded_accepted_first"`
 	// PaddedAccepted bounds the same chance with a second committee.
 	PaddedAccepted float64 `json:"padded_accepted"`
+	// PaddedWithLiarFirst and PaddedWithLiar are those two chances if one keeper lies for the attacker.
+	PaddedWithLiarFirst float64 `json:"padded_with_liar_first"`
+	PaddedWithLiar      float64 `json:"padded_with_liar"`
 	// KeeperSamples is how many samples of an honest claim silence leaves to the keepers.
 	KeeperSamples float64 `json:"keeper_samples"`
 	// KeeperSamplesSecond is how many a second committee still leaves.
@@ -68,6 +73,7 @@ func Compute(s Setting) (Report, error) {
 		PaddedAcceptedFirst: Accepted(s.WorkDone, s.Attacker),
 		PaddedAccepted:      AcceptedWithSecond(s.WorkDone, s.Attacker),
 	}
+	r.PaddedWithLiarFirst, r.PaddedWithLiar = AcceptedWithLiar(s.WorkDone, s.Attacker, s.Keepers)
 	r.KeeperSamples, r.KeeperSamplesSecond = KeeperSamples(s.Silent)
 	return r, nil
 }
@@ -99,6 +105,8 @@ func (s Setting) check() error {
 		return fmt.Errorf(share, "work done", s.WorkDone)
 	case s.Claims < 0:
 		return fmt.Errorf("claims is %d: it cannot be negative", s.Claims)
+	case s.Keepers < 0 || s.Keepers > beacon.MaxKeepers:
+		return fmt.Errorf("keepers is %d: a network has 1 to %d", s.Keepers, beacon.MaxKeepers)
 	case s.Slots < 1 || s.Slots > MaxSlots:
 		return fmt.Errorf(size, "slots", s.Slots, MaxSlots)
 	case s.SecondSlots < 1 || s.SecondSlots > MaxSlots:
@@ -113,5 +121,5 @@ func isShare(x float64) bool { return x >= 0 && x <= 1 }
 // DefaultSetting is the protocol's committees against the strongest attacker
 // and the most silence that the design plans for.
 func DefaultSetting() Setting {
-	return Setting{Attacker: 0.49, Silent: 0.3, WorkDone: 0.9, Claims: 10000, Slots: committee.Slots, SecondSlots: committee.SecondSlots}
+	return Setting{Attacker: 0.49, Silent: 0.3, WorkDone: 0.9, Claims: 10000, Keepers: 5, Slots: committee.Slots, SecondSlots: committee.SecondSlots}
 }

@@ -23,6 +23,15 @@ func Only(sample int) Samples { return Samples{low: 1}.rotate(sample) }
 // Spot returns the samples that only a keeper can cover, so that a claim with no work is never accepted.
 func Spot() Samples { return run(0, spotSamples) }
 
+// Stripe returns the samples of a claim that one keeper's word covers. place counts the roster's keepers from 0, in order of ID.
+func Stripe(claim uint32, place, keepers int) (own Samples) {
+	first := (place + keepers - int(claim%uint32(keepers))) % keepers
+	for sample := first; sample < puzzle.Samples; sample += keepers {
+		own = own.Union(Only(sample))
+	}
+	return own
+}
+
 // run returns count samples, fewer than 64, from first on round the ring.
 func run(first, count int) Samples { return Samples{low: 1<<count - 1}.rotate(first) }
 

@@ -33,6 +33,7 @@ to 1. The attacker's and the silent share together cannot be more than 1.`,
 	cmd.Flags().Float64Var(&setting.Silent, "silent", setting.Silent, "the `share` of the weight that is not the attacker's and does not vote")
 	cmd.Flags().Float64Var(&setting.WorkDone, "work-done", setting.WorkDone, "the `share` of a padded claim's work that is real")
 	cmd.Flags().IntVar(&setting.Claims, "claims", setting.Claims, "claims that the attacker tries")
+	cmd.Flags().IntVar(&setting.Keepers, "keepers", setting.Keepers, "size of the roster, for the odds with one lying keeper")
 	cmd.Flags().IntVar(&setting.Slots, "slots", setting.Slots, "size of the first committee, for the odds of a quorum")
 	cmd.Flags().IntVar(&setting.SecondSlots, "second-slots", setting.SecondSlots, "size of the second committee, for the odds of a quorum")
 	asJSON := jsonFlag(cmd)
@@ -78,5 +79,8 @@ func printCover(w io.Writer, r oddsReport) {
 	}
 	fmt.Fprintln(w, "\tONE COMMITTEE\tWITH A SECOND")
 	fmt.Fprintf(w, "claim with %.6g%% of its work done is accepted\t%s\t%s\n", 100*r.WorkDone, odds.Format(r.PaddedAcceptedFirst), withSecond)
+	if r.Keepers > 0 {
+		fmt.Fprintf(w, "the same if one of %d keepers lies for it\t%s\tat most %s\n", r.Keepers, odds.Format(r.PaddedWithLiarFirst), odds.Format(r.PaddedWithLiar))
+	}
 	fmt.Fprintf(w, "samples that keepers run for an honest claim\t%.1f\t%.1f\n", r.KeeperSamples, r.KeeperSamplesSecond)
 }
