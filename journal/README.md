@@ -484,3 +484,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A short pause sent clients to an overloaded keeper](bug-new-the-race-chose-a-full-keeper.md) |
 | 70 | [One torn sector ruined a segment of the log](bug-70a-torn-sector.md) |
 | 70 | [Root followed a link out of a service's folder](bug-70b-root-followed-a-link.md) |
+| 62 | [The importer guessed what a typist meant](bug-62-control-totals.md) |

@@ -1,5 +1,7 @@
 # Bug 20d: a subtotal was imported as a host
 
+[Control totals](bug-62-control-totals.md) have replaced this fix.
+
 **Found by** a model's reading of the journal, which admitted it, and reproduced by an independent test.
 
 **How it showed.** `a,100 / b,200 / Rack A,300 / c,50 / d,70` founded five hosts. In a file of credits the row is paid a second time.

@@ -1,5 +1,7 @@
 # A typed 2,500 credited 2
 
+[Control totals](bug-62-control-totals.md) have replaced this fix.
+
 **Found by** a model's independent test of the operator's tools, and again by each of eight independent tests of its fixes.
 
 **How it showed.** Under the header `name,amount,note`, the row `b,2,500` credited 2, with 500 as its note. Weights and balances were read in the same way.

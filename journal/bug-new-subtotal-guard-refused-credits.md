@@ -1,5 +1,7 @@
 # The guard against subtotals refused plain credit files
 
+[Control totals](bug-62-control-totals.md) have replaced this fix.
+
 **Found by** a model's independent test of the fixes to orders and money. It came with the fix of bug 20.
 
 **How it showed.** `node-1,500`, `node-2,500`, `acme,1000`, `node-3,700` was refused, and so was its repeat.

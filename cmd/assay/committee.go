@@ -33,6 +33,8 @@ than the table, so its committees differ from these.`,
 	path := cmd.Flags().String("weights", "", "CSV `file` with the header name,weight")
 	seedHex := cmd.Flags().String("seed", "", "the seed, in `hex`, of any length")
 	participant := cmd.Flags().String("participant", "", "the `name` of the row whose committee to draw")
+	totals := weights.Totals{}
+	totalFlag(cmd, totals, weights.TotalFlag, "weights")
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"weights", "seed", "participant"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -42,7 +44,7 @@ than the table, so its committees differ from these.`,
 		if err != nil || len(seed) == 0 {
 			return fmt.Errorf("--seed %q is not hex: give pairs of the digits 0-9 and a-f", *seedHex)
 		}
-		table, err := tableByName(*path)
+		table, err := tableByName(*path, totals)
 		if err != nil {
 			return err
 		}
@@ -63,8 +65,8 @@ than the table, so its committees differ from these.`,
 	return cmd
 }
 
-func tableByName(path string) (*committee.Table, error) {
-	hosts, err := weights.ReadFile(path)
+func tableByName(path string, totals weights.Totals) (*committee.Table, error) {
+	hosts, err := weights.ReadFile(path, totals)
 	if err != nil {
 		return nil, err
 	}

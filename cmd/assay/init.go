@@ -27,6 +27,7 @@ type initFlags struct {
 	deal, force              bool
 	relays, offenders        []string
 	params                   *paramChanges
+	totals                   weights.Totals
 }
 
 func init() { root.AddCommand(initCommand()) }
@@ -62,6 +63,11 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
+	f.totals = weights.Totals{}
+	totalFlag(cmd, f.totals, weights.TotalFlag, "weights")
+	totalFlag(cmd, f.totals, weights.BalanceFlag, "balances")
+	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.TotalFlag)
+	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.BalanceFlag)
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsOneRequired("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
@@ -107,7 +113,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost string, err error) {
 	if f.backup == "" {
 		params := protocol.DefaultParams()
-		rows, ignored, err := weights.ReadHostsFile(f.hosts)
+		rows, ignored, err := weights.ReadHostsFile(f.hosts, f.totals)
 		module, badParams := f.params.apply(cmd.Context(), params, load.From(nil))
 		if err := errors.Join(err, badParams); err != nil {
 			return nil, "", err

@@ -37,6 +37,8 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
 	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
+	totals := weights.Totals{}
+	totalFlag(cmd, totals, weights.TotalFlag, "amounts")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
@@ -56,7 +58,7 @@ If the receipt exists, just its rows are debited, unless they have been already.
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
 	}
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-		rows, err := readAmounts(cmd, *file, *name, args, debit)
+		rows, err := readAmounts(cmd, *file, *name, args, debit, totals)
 		if err != nil {
 			return err
 		}
@@ -112,14 +114,17 @@ func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count ope
 	return nil
 }
 
-func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool) ([]weights.Amount, error) {
+func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool, totals weights.Totals) ([]weights.Amount, error) {
 	if file != "" && len(args) == 0 {
-		rows, ignored, err := weights.ReadAmountsFile(file, debit)
+		rows, ignored, err := weights.ReadAmountsFile(file, debit, totals)
 		printIgnored(cmd, file, ignored)
 		return rows, err
 	}
 	if file != "" || len(args) != 2 || args[0] == "" {
 		return nil, errors.New("give either a host and an amount, or --csv")
+	}
+	if len(totals) > 0 {
+		return nil, errors.New("--total goes with --csv")
 	}
 	key := args[0]
 	// A text that only may be a key, in base64, opens no account unless --name says that it is one.

@@ -31,7 +31,7 @@ func TestOrdersOfRules3KeepTheirMeaningAfterAnUpgrade(t *testing.T) {
 	payer := operator.Operator{Client: n.client, Signer: signer("payments.key")}
 	payer.Signer.For = n.GetOperatorKey()
 	for _, id := range []string{"payout-2", "payout-3"} {
-		rows, _, err := weights.ReadAmountsFile(file(id+".csv"), true)
+		rows, _, err := weights.ReadAmountsFile(file(id+".csv"), true, nil)
 		check(t, err)
 		again := get(payer.Transfer(n.ctx, id, rows, operator.DebitCovered))
 		if again.Done != 0 || !bytes.Equal(weights.FormatAmounts(again.Carried), get(os.ReadFile(file(id+".paid")))) {

@@ -31,16 +31,17 @@ const (
 )
 
 var amountsLayout = layout{
-	kind: "a file of amounts", example: "name,amount", escaped: true,
+	kind: "a file of amounts", example: "name,amount", escaped: true, figures: []string{"amount"},
 	columns: []string{"name", "key", "amount", EarningsColumn}, required: [][]string{{"name", "key"}, {"amount"}},
 }
 
 // ReadAmounts returns the rows of a file with the columns amount, and name or
 // key or both. It takes all the spellings that Read does. A host may have several rows.
 // Only a debit may name a key that cannot be funded.
-func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err error) {
-	tally := newTally()
-	ignored, err = scan(r, amountsLayout, func(record record, line int) error {
+func ReadAmounts(r io.Reader, debit bool, totals Totals) (rows []Amount, ignored Ignored, err error) {
+	control := newControl(totals)
+	var figures []figure
+	ignored, err = scan(r, amountsLayout, control, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
 		if plain := formula.Unescape(record.name); record.key == "" && plain != record.name {
 			err = cmp.Or(err, fmt.Errorf("name %.80q may also be %.80q, as Assay writes it for spreadsheets: give the account's key", record.name, plain))
@@ -51,22 +52,23 @@ func ReadAmounts(r io.Reader, debit bool) (rows []Amount, ignored Ignored, err e
 		if row.Earnings != rows[0].Earnings || row.Earnings && record.earnings != EarningsMark {
 			err = cmp.Or(err, fmt.Errorf("%s must be %q in every row, or empty in every row", EarningsColumn, EarningsMark))
 		}
-		tally.add(line, row.Name, row.Key, row.Amount)
+		control.add("amount", row.Amount)
+		figures = append(figures, figure{line, row.Name, row.Key != nil, row.Amount})
 		if err != nil || debit {
 			return err
 		}
 		return checkKey(row.Key)
 	})
-	if err := cmp.Or(err, tally.checkAll()); err != nil {
+	if err := cmp.Or(err, control.checkNoSubtotal("amount", figures, runFromTop), control.check()); err != nil {
 		return nil, Ignored{}, err
 	}
 	return rows, ignored, nil
 }
 
 // ReadAmountsFile is ReadAmounts on a named file. Its errors name the file.
-func ReadAmountsFile(path string, debit bool) (rows []Amount, ignored Ignored, err error) {
+func ReadAmountsFile(path string, debit bool, totals Totals) (rows []Amount, ignored Ignored, err error) {
 	err = withFile(path, func(r io.Reader) error {
-		rows, ignored, err = ReadAmounts(r, debit)
+		rows, ignored, err = ReadAmounts(r, debit, totals)
 		return err
 	})
 	return rows, ignored, err

@@ -8,7 +8,7 @@ import (
 func FuzzAmounts(f *testing.F) {
 	f.Add("name;key;amount\na;;1 000\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, _, _ := ReadAmounts(strings.NewReader(text), false)
+		rows, _, _ := ReadAmounts(strings.NewReader(text), false, nil)
 		for _, row := range rows {
 			if row.Name == "" && row.Key == nil {
 				t.Error("a row names no host")
@@ -29,7 +29,7 @@ func TestNamesAreReadAsTheyWereMeant(t *testing.T) {
 		"host,name,amount\nbox.lan,-rack7,5":      {"-rack7", false},
 		"name,amount\n't Hooft,5":                 {"'t Hooft", false},
 	} {
-		rows, _, err := ReadAmounts(strings.NewReader(text), true)
+		rows, _, err := ReadAmounts(strings.NewReader(text), true, nil)
 		if err != nil || rows[0].Name != want.name || (rows[0].Key != nil) != want.hasKey {
 			t.Errorf("%q is read as %v (%v), not as %v", text, rows, err, want)
 		}
@@ -38,7 +38,7 @@ func TestNamesAreReadAsTheyWereMeant(t *testing.T) {
 
 func TestAHostsFileLosesApostrophesOnlyIfTheProductWroteIt(t *testing.T) {
 	for title, want := range map[string]string{"host": "=1", "key": "'=1"} {
-		rows, err := Read(strings.NewReader(title + ",name,weight\n" + strings.Repeat("ab", 32) + ",'=1,5"))
+		rows, err := Read(strings.NewReader(title+",name,weight\n"+strings.Repeat("ab", 32)+",'=1,5"), nil)
 		if err != nil || rows[0].Name != want || rows[0].Key == nil {
 			t.Errorf("beside %q, the row is read as %v (%v)", title, rows, err)
 		}

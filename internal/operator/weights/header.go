@@ -13,6 +13,8 @@ type layout struct {
 	columns       []string
 	// required lists sets of columns. A header has at least one column of each set.
 	required [][]string
+	// figures are the columns whose numbers are used.
+	figures []string
 	// escaped is set if names beside a key are read as the product writes them for spreadsheets.
 	escaped bool
 }

@@ -30,8 +30,8 @@ type Ignored struct {
 }
 
 // scan passes each record and its line to add. There must be at least one.
-func scan(r io.Reader, l layout, add func(record, int) error) (Ignored, error) {
-	sheet, err := openSheet(r, l)
+func scan(r io.Reader, l layout, c *control, add func(record, int) error) (Ignored, error) {
+	sheet, err := openSheet(r, l, c)
 	if err != nil {
 		return Ignored{}, err
 	}
@@ -61,9 +61,11 @@ type sheet struct {
 	escaped   bool           // as in a layout
 	results   header         // if it is that of exported results
 	text      string         // that the reader reads
+	figures   []string       // as in a layout
+	control   *control
 }
 
-func openSheet(r io.Reader, l layout) (*sheet, error) {
+func openSheet(r io.Reader, l layout, c *control) (*sheet, error) {
 	data, err := io.ReadAll(io.LimitReader(textfile.Decode(r), MaxSize+1))
 	if err != nil {
 		return nil, err
@@ -77,7 +79,7 @@ func openSheet(r io.Reader, l layout) (*sheet, error) {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
 		if header, separator, ok := l.parseHeader(line); ok {
-			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped, text: rest}
+			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped, text: rest, figures: l.figures, control: c}
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
@@ -140,16 +142,16 @@ func (s *sheet) next() (record, int, error) {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
-		if s.reader.Comma == ',' {
-			if err := checkUnsplit(cells, s.results.inPlace(cells), s.text[from:s.reader.InputOffset()], s.positions); err != nil {
-				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
-			}
-		}
 		cell := func(name string) string {
 			if i, found := s.positions[name]; found && i < len(cells) {
 				return cells[i]
 			}
 			return ""
+		}
+		if s.reader.Comma == ',' {
+			if err := s.checkUnsplit(cells, s.text[from:s.reader.InputOffset()], cell("key") != ""); err != nil {
+				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
+			}
 		}
 		// Only beside a key can a wrong guess at an apostrophe move no funds.
 		name := cell("name")

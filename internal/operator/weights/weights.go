@@ -21,10 +21,10 @@ type Row struct {
 }
 
 // ReadFile is Read on a named file. Its errors name the file.
-func ReadFile(path string) ([]Row, error) {
+func ReadFile(path string, totals Totals) ([]Row, error) {
 	var rows []Row
 	err := withFile(path, func(r io.Reader) (err error) {
-		rows, err = Read(r)
+		rows, err = Read(r, totals)
 		return err
 	})
 	return rows, err
@@ -52,21 +52,23 @@ func withFile(path string, read func(io.Reader) error) error {
 // There is at least one row, names and keys are unique, weights are positive
 // and their total is at most committee.MaxTotal. Otherwise the error gives the
 // line, the value and the cause.
-func Read(r io.Reader) ([]Row, error) {
-	table := newBuilder()
-	if _, err := scan(r, weightsLayout, table.add); err != nil {
+func Read(r io.Reader, totals Totals) ([]Row, error) {
+	table := newBuilder(totals)
+	onlyWeights := weightsLayout
+	onlyWeights.figures = []string{"weight"}
+	if _, err := scan(r, onlyWeights, table.control, table.add); err != nil {
 		return nil, err
 	}
-	if err := table.tally.checkLabelled(); err != nil {
+	if err := table.check(noRun); err != nil {
 		return nil, err
 	}
 	return table.rows, nil
 }
 
 // ReadHostsFile is ReadFile for hosts that are to get accounts. It also refuses
-// a name or key that no account can have, and a last row that may be a total.
-func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
-	table := newBuilder()
+// a name or key that no account can have, and doubts a subtotal under any name.
+func ReadHostsFile(path string, totals Totals) (rows []Row, ignored Ignored, err error) {
+	table := newBuilder(totals)
 	add := func(record record, line int) error {
 		if err := table.add(record, line); err != nil {
 			return err
@@ -75,10 +77,10 @@ func ReadHostsFile(path string) (rows []Row, ignored Ignored, err error) {
 		return checkAccount(row.Name, row.Key)
 	}
 	err = withFile(path, func(r io.Reader) error {
-		if ignored, err = scan(r, weightsLayout, add); err != nil {
+		if ignored, err = scan(r, weightsLayout, table.control, add); err != nil {
 			return err
 		}
-		return table.tally.checkNewHosts()
+		return table.check(anyRun)
 	})
 	return table.rows, ignored, err
 }
@@ -100,19 +102,24 @@ func checkKey(key []byte) error {
 }
 
 var weightsLayout = layout{
-	kind: "a weights file", example: "name,weight",
+	kind: "a weights file", example: "name,weight", figures: []string{"weight", "balance"},
 	columns: []string{"name", "weight", "key", "balance"}, required: [][]string{{"name"}, {"weight"}},
 }
 
 // A builder collects rows and checks each against those before it.
 type builder struct {
 	rows                []Row
-	tally               *tally
+	figures             []figure
+	control             *control
 	nameLines, keyLines map[string]int
 }
 
-func newBuilder() *builder {
-	return &builder{tally: newTally(), nameLines: map[string]int{}, keyLines: map[string]int{}}
+func newBuilder(totals Totals) *builder {
+	return &builder{control: newControl(totals), nameLines: map[string]int{}, keyLines: map[string]int{}}
+}
+
+func (b *builder) check(within reach) error {
+	return cmp.Or(b.control.checkNoSubtotal("weight", b.figures, within), b.control.check())
 }
 
 func (b *builder) add(record record, line int) error {
@@ -129,11 +136,13 @@ func (b *builder) add(record record, line int) error {
 	if row.Key == nil && totalsLabel.MatchString(row.Name) {
 		return fmt.Errorf("%q looks like a totals row: delete it, or rename it if it is a host", row.Name)
 	}
-	if row.Weight > committee.MaxTotal-b.tally.sum {
+	if row.Weight > committee.MaxTotal-b.control.sums["weight"] {
 		return fmt.Errorf("weight %d takes the total above 2^63-1", row.Weight)
 	}
 	b.nameLines[row.Name], b.keyLines[string(row.Key)] = line, line
-	b.tally.add(line, row.Name, row.Key, row.Weight)
+	b.control.add("weight", row.Weight)
+	b.control.add("balance", row.Balance)
+	b.figures = append(b.figures, figure{line, row.Name, row.Key != nil, row.Weight})
 	b.rows = append(b.rows, row)
 	return nil
 }

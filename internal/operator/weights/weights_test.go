@@ -35,14 +35,14 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 		"other columns":      ",weight,note,name,,\n0,1\u202f234\u202f567,\"two\nlines\",zoë,,\n1,+20,,bob,,\n",
 		"empty cells in TSV": "note\tname\tkey\tweight\n\tzoë\t\t1234567\n\tbob\t\t20\n",
 	} {
-		if got, err := Read(strings.NewReader(text)); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := Read(strings.NewReader(text), nil); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %v, %v", form, got, err)
 		}
 	}
 }
 
 func TestKeysAndBalancesAreOptionalInEachRow(t *testing.T) {
-	got, err := Read(strings.NewReader("name,weight,key,balance\na,1," + strings.Repeat("Ab", 32) + ",0\nb,2,,7\nc,3\n"))
+	got, err := Read(strings.NewReader("name,weight,key,balance\na,1,"+strings.Repeat("Ab", 32)+",0\nb,2,,7\nc,3\n"), nil)
 	want := []Row{
 		{Name: "a", Weight: 1, Key: bytes.Repeat([]byte{0xab}, 32), HasBalance: true},
 		{Name: "b", Weight: 2, Balance: 7, HasBalance: true},
@@ -85,7 +85,7 @@ func TestErrorsNameTheLineValueAndCause(t *testing.T) {
 		top + "b,2," + key + "\nc,3,0x" + key: "line 6: key " + key + " is already on line 5",
 		top + "b,2,,n/a":                      `line 5: balance "n/a" of "b" is not a whole number`,
 	} {
-		_, err := Read(strings.NewReader(text))
+		_, err := Read(strings.NewReader(text), nil)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got error %v, want %q", text, err, want)
 		}
@@ -94,7 +94,7 @@ func TestErrorsNameTheLineValueAndCause(t *testing.T) {
 
 func TestOversizedFileIsRefusedNotCutShort(t *testing.T) {
 	file := io.MultiReader(strings.NewReader("name,weight\na,1\n"), bytes.NewReader(bytes.Repeat([]byte{'\n'}, MaxSize)))
-	if _, err := Read(file); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
+	if _, err := Read(file, nil); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -104,7 +104,7 @@ func TestReadFileNamesTheFile(t *testing.T) {
 	if err := os.WriteFile(path, []byte("name,weight\na,x\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := ReadFile(path); err == nil || !strings.HasPrefix(err.Error(), path+": line 2:") {
+	if _, err := ReadFile(path, nil); err == nil || !strings.HasPrefix(err.Error(), path+": line 2:") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -114,7 +114,7 @@ func FuzzRead(f *testing.F) {
 	f.Add("name,weight\na,1\nb,\"1,234.0\"\n")
 	f.Add("\ufefftitle\rweight;name;key;balance\r5;a;" + strings.Repeat("0", 64) + ";1 000\r")
 	f.Fuzz(func(t *testing.T, text string) {
-		rows, err := Read(strings.NewReader(text))
+		rows, err := Read(strings.NewReader(text), nil)
 		if err != nil {
 			return
 		}

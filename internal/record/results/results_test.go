@@ -39,7 +39,7 @@ func TestResultsReadBackThoughWeightAndScoreLookLikeOneNumber(t *testing.T) {
 	if err := WriteCSV(&out, only(host, nil)); err != nil {
 		t.Fatal(err)
 	}
-	if rows, err := weights.Read(strings.NewReader(out.String())); err != nil || rows[0].Weight != 256 {
+	if rows, err := weights.Read(strings.NewReader(out.String()), nil); err != nil || rows[0].Weight != 256 {
 		t.Errorf("%q gives %v, %v", &out, rows, err)
 	}
 }

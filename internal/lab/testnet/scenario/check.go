@@ -73,7 +73,7 @@ func (s *Scenario) checkHosts(dir string) error {
 
 func (s *Scenario) readWeights(dir string) (err error) {
 	path := locateFile(dir, s.Hosts.WeightsFile)
-	if s.rows, err = weights.ReadFile(path); err != nil {
+	if s.rows, err = weights.ReadFile(path, nil); err != nil {
 		return fmt.Errorf("hosts.weights_file: %w", err)
 	}
 	for _, row := range s.rows {

@@ -30,8 +30,8 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name;N;note\nb;2;500":                                                "",
 		"name,N,note\na,2500,500\nb,2,50\nc,2,5000\nd,9":                      "",
 		"name,N,invoice\na,7000,499\nb,2,500":                                 "line 3: 2,500 may be",
-		"N,note,name\n2,500,b":                                                "",
-		"name,rack,N,note\nb,2,500,gift":                                      "",
+		"N,note,name\n2,500,b":                                                "line 2: 2,500 may be",
+		"name,rack,N,note\nb,2,500,gift":                                      "line 2: 2,500 may be",
 		"name,N,rack,slot\nb,7000,2,500":                                      "",
 		"epoch,host,name,N,total\n1," + usableKey + ",b,2,500":                "line 2: 2,500 may be",
 		"name,N,note\nb,2,500USD":                                             "line 2: 2,500 may be",
@@ -42,29 +42,28 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,N,address\nb,100,192.168.1.1\nc,100,123abc4f":                   "",
 		"name,N,id\nb,500,550e8400-e29b-41d4-a716-446655440000":               "",
 		"name,rack,N,invoice\na,us-east-1,500,7\nb,H100,500,8\nc,INV-7,500,9": "",
-		"name,price,N,note\nb,RM1,200,70":                                     "line 2: RM1,200 may be",
-		"name,price,N,note\nb,R1,200,70":                                      "line 2: R1,200 may be",
-		"name,price,N,note\nb,approx.1,200,70":                                "line 2: approx.1,200 may be",
 		"name,N,address\nb,500,192.168.1.1:80\nc,500,192.168.1.0/24":          "",
-		"name,price,N,note\nb,USD1,200,70":                                    "line 2: USD1,200 may be",
 		"name,N,note\nb,2,500.50":                                             "line 2: 2,500.50 may be",
 		"name,N,note\nb,2,500/-":                                              "line 2: 2,500 may be",
 		"name,N,note\nb,2,500(1)":                                             "line 2: 2,500 may be",
 		"name,N,note\nb,2,500€":                                               "line 2: 2,500 may be",
 		"name,N,note,by\nb,12,34,567.89":                                      "line 2: 12,34,567.89 may be",
-		"name,price,N,note\nb,USD 1,200,70":                                   "line 2: 1,200 may be",
 		"name,price,N,note\nb,US$1,200,70":                                    "line 2: US$1,200 may be",
-		"name,price,N,note\nb,2 x 1,200,70.50":                                "line 2: 1,200 may be",
 		"name,date,N,invoice\nb,2027-01-17,500,1042":                          "",
-		"name,hours,N,date\nb,12,500,2027-01-17":                              "",
+		"name,hours,N,date\nb,12,500,2027-01-17":                              "line 2: 12,500 may be",
 		"name,rate,N,invoice\nb,1.5,500,1042":                                 "",
 		"name,N,invoice\nrack 1,500,1042":                                     "",
-		"name,N,total,order,host\nb,2,500,," + usableKey:                      "",
-		"N,total,key,name\n2,500," + usableKey + ",b":                         "",
+		"name,N,total,order,host\nb,2,500,," + usableKey:                      "line 2: 2,500 may be",
+		"N,total,key,name\n2,500," + usableKey + ",b":                         "line 2: 2,500 may be",
+		"name,note,N\nb,2,500":                                                "line 2: 2,500 may be",
+		"name,N,note,key\nb,2,500," + usableKey:                               "line 2: 2,500 may be",
+		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000":           "",
+		"name,gpu,N,invoice\na,GH200,850,72\nb,Jan 5,850,INV-1042":            "",
+		"N,name\n2,500":                                                       "",
 	} {
-		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)))
+		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
-		_, _, amountsErr := ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false)
+		_, _, amountsErr := ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false, nil)
 		for _, err := range []error{weightsErr, hostsErr, amountsErr} {
 			if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 				t.Errorf("%q: got error %v, want %q", sheet, err, want)
@@ -80,7 +79,7 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 
 func TestOnlyAFullRowOfExportedResultsMayLookSplit(t *testing.T) {
 	read := func(row string) ([]Row, error) {
-		return Read(strings.NewReader(resultsHeader + ",earned\n1," + usableKey + ",b,true," + row))
+		return Read(strings.NewReader(resultsHeader+",earned\n1,"+usableKey+",b,true,"+row), nil)
 	}
 	const rest = ",valid,3,0,,,3,3,250,900,0,256,700,512"
 	if rows, err := read("256,256" + rest + ",900"); err != nil || rows[0].Weight != 256 || rows[0].Balance != 700 {
@@ -100,6 +99,8 @@ func TestEditedResultsAreReadWhileTheirCellsAreInPlace(t *testing.T) {
 		want                          uint64
 	}{
 		{"reward", "", "900", "", 900},
+		{"reward", ",earned,unpaid,gone", "900", ",900,0,false", 900},
+		{"reward", later + ",passed,speed,scaled_weight,back_pay", "900", ",900,0,false,true,500,500,0", 900},
 		{"fee", "", "900", "", 250},
 		{"reward", ",note", "900", ",", 900},
 		{"reward", later + ",note", "900", ",900,0,false", 900},
@@ -115,12 +116,63 @@ func TestEditedResultsAreReadWhileTheirCellsAreInPlace(t *testing.T) {
 	} {
 		sheet := strings.Replace(resultsHeader, ","+c.retitled+",", ",amount,", 1) + c.added +
 			"\n1," + usableKey + ",b,true,256,256,valid,3,0,,,183,183,250," + c.reward + ",0,256,700,512" + c.rest
-		rows, _, err := ReadAmounts(strings.NewReader(sheet), false)
+		rows, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
 		if (err != nil) != (c.want == 0) || err == nil && rows[0].Amount != c.want {
 			t.Errorf("%q gives %v, %v", sheet, rows, err)
 		}
 	}
-	if rows, _, err := ReadAmounts(strings.NewReader("epoch,host,amount,note,left\n1,"+usableKey+",2,500,true"), false); err == nil {
+	if rows, _, err := ReadAmounts(strings.NewReader("epoch,host,amount,note,left\n1,"+usableKey+",2,500,true"), false, nil); err == nil {
 		t.Errorf("a file with a few of those titles gives %v", rows)
+	}
+}
+
+func TestASubtotalIsDoubtedUnderAnyName(t *testing.T) {
+	const groups = "a,1\nb,2\nRack A,3\nc,4\nd,5\ne,6\nRack B,15\n"
+	for rows, want := range map[string]struct{ hosts, amounts string }{
+		groups:               {"Rack A", "Rack A"},
+		groups + "Kaikki,18": {"Rack A", "Rack A"},
+		groups + "f,7":       {"Rack A", "Rack A"},
+		"node-1,1000\nnode-2,3000\nrack-1,4000\nnode-3,500": {"rack-1", "rack-1"},
+		"a,5\nb,5\nr1,10\nc,5\nd,5\nr2,10\ne,5\nf,5\nr3,10": {"r1", "r1"},
+		"a,1\nb,2\nrack,3\nhall,3":                          {"rack", "rack"},
+		"n1,9\nn2,100\nn3,200\nn4,300\nn5,50":               {"n4", ""},
+		"a,5\nNorth hall,5\nb,70":                           {},
+		"a,5\nb,5\nc,5\nd,5\ne,5\nf,5":                      {},
+		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {},
+	} {
+		_, _, hostsErr := importHosts(t, "name,weight\n"+rows)
+		_, _, amountsErr := ReadAmounts(strings.NewReader("name,amount\n"+rows), false, nil)
+		expectError(t, rows, hostsErr, want.hosts)
+		expectError(t, rows, amountsErr, want.amounts)
+	}
+}
+
+func expectError(t *testing.T, input string, err error, want string) {
+	t.Helper()
+	if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+		t.Errorf("%q: got error %v, want %q", input, err, want)
+	}
+}
+
+func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
+	const split, subtotal = "name,cores,weight,balance\na,2,500,7\n", "name,weight\na,1\nb,2\nc,3\nd,9\n"
+	const splitBalance = "name,weight,balance,note\na,1000,2,500\n"
+	for _, c := range []struct {
+		sheet  string
+		totals Totals
+		want   string
+	}{
+		{split, nil, `give --total with what the column "weight"`},
+		{split, Totals{TotalFlag: 500}, ""},
+		{split, Totals{TotalFlag: 2500}, "adds up to 500, but --total is 2500"},
+		{subtotal, Totals{TotalFlag: 15}, ""},
+		{subtotal, Totals{TotalFlag: 12}, "adds up to 15"},
+		{splitBalance, Totals{TotalFlag: 1000}, "give --total-balance"},
+		{splitBalance, Totals{BalanceFlag: 2500}, "adds up to 2,"},
+		{splitBalance, Totals{BalanceFlag: 2}, ""},
+		{"name,price,weight,note\na,USD 1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+	} {
+		_, _, err := ReadHostsFile(saved(t, c.sheet), c.totals)
+		expectError(t, c.sheet, err, c.want)
 	}
 }

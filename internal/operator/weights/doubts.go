@@ -1,0 +1,112 @@
+package weights
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// grouped matches cells that begin with one number in groups, such as 2,500, $1,200.50 or 1,00,000.
+var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc})?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
+
+// checkUnsplit doubts the first figure at or after bare digits that may be one number, which its comma has split. text is the row as it is in the file.
+func (s *sheet) checkUnsplit(cells []string, text string, hasKey bool) error {
+	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
+		match := grouped.FindStringSubmatch(strings.Join(cells[i:], ","))
+		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
+			continue
+		}
+		number := match[1]
+		// A name starts no number, and a row with no key cannot do without its name.
+		name, named := s.positions["name"]
+		if named && (name == i || !hasKey && name == i+1 && name == len(cells)-1) {
+			continue
+		}
+		column := s.firstFigure(i, len(cells))
+		if column == "" {
+			return nil
+		}
+		what := number + " may be one number, which its comma splits into two cells"
+		if err := s.control.doubt(column, what, "write it as "+strings.ReplaceAll(number, ",", "")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// firstFigure returns the first column of figures from one position up to another, or "".
+func (s *sheet) firstFigure(from, to int) (first string) {
+	for _, column := range s.figures {
+		if at, found := s.positions[column]; found && from <= at && at < to {
+			first, to = column, at
+		}
+	}
+	return first
+}
+
+// totalWords are what spreadsheets and people call a total, in common languages.
+const totalWords = `(grand ?|sub-?)?total[se]?|sum|(gesamt|zwischen)?summe|(ins)?gesamt(ergebnis)?|totaal|somme|` +
+	`suma|razem|итого|всего|合計|合计|总计|総計|합계`
+
+var (
+	// totalsLabel matches a name that says nothing but "total", as in "Total (2 hosts):".
+	totalsLabel = regexp.MustCompile(`(?i)^(` + totalWords + `) ?(\(.*\))?:?$`)
+	// mentionsTotal matches a name such as "Rack 7 total".
+	mentionsTotal = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
+)
+
+// A figure is the weight or amount of a row.
+type figure struct {
+	line   int
+	name   string
+	hasKey bool
+	value  uint64
+}
+
+// addsUp returns, for each figure, how many rows just above it add up to it, or 0.
+func addsUp(figures []figure) []int {
+	runs, rowAfterSum := make([]int, len(figures)), map[uint64]int{}
+	var above uint64
+	for i, f := range figures {
+		rowAfterSum[above] = i
+		if first, found := rowAfterSum[above-f.value]; found {
+			runs[i] = i - first
+		}
+		above += f.value
+	}
+	return runs
+}
+
+// A reach says whether a row may be a subtotal under any name, given the rows above it and how many of them it adds up.
+type reach func(above, run int) bool
+
+// anyRun is for new hosts, which may have any name.
+func anyRun(_, run int) bool { return run > 1 }
+
+// runFromTop is for amounts, where a row needs an account. Only a sheet that is grouped by account has such subtotals.
+func runFromTop(above, run int) bool { return run > 1 && run == above }
+
+// noRun is for a table that moves no funds.
+func noRun(int, int) bool { return false }
+
+// checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
+// A figure that two rows have without being sums is an ordinary one.
+func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
+	runs, holders := addsUp(figures), map[uint64]int{}
+	for i, f := range figures {
+		if runs[i] <= 1 {
+			holders[f.value]++
+		}
+	}
+	for i, f := range figures {
+		isSum := runs[i] > 0 || f.value == c.sums[column]-f.value
+		if f.hasKey || f.value == 0 || !isSum {
+			continue
+		}
+		if within(i, runs[i]) && holders[f.value] < 2 || mentionsTotal.MatchString(f.name) {
+			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
+			return c.doubt(column, what, "delete it")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+# Bug 62: the importer guessed what a typist meant
+
+**How it showed.** With exit 0, the subtotal `rack-1` became a host with 47% of the weight, and `node-1,2,500` under `name,note,amount` moved 500.
+Meanwhile `bravo,fra1,850` was refused, with advice that would have misread it. Eight commits had taught the reader currencies' letters, UUIDs, IP addresses and the style of names.
+
+**Cause.** The bytes do not say which reading is meant. Only the file's source knows.
+
+| option | result |
+| --- | --- |
+| Always need `--total` | Not built. Every documented command with a file would stop working, and a clean file gains nothing. |
+| Every row has the header's width | Not built. `node-1,2,500` has that width. |
+| Need a total for any row that adds up two or more just above it | Built. It refused an old test's 10,000 debits of 1 and one of 777. By reading it also refuses 60 hosts of weight 1 and three of 60. |
+| **That, with two exceptions** | Chosen. A row of amounts needs an account, so only a sheet that is grouped by account can pay a subtotal, and its first subtotal adds up all rows above. And a figure that two other rows have, without being sums, is ordinary. |
+
+The same total settles bare digits that may be one number. The reader no longer asks whether the other reading would make a whole row, which was how it missed a typist who also left out a middle cell.
+
+**Cost.** Ordinary sheets with a small number before a figure of three digits, such as `b,12,500`, now need a total or semicolons. So do most lists of thousands of keyless hosts with
+uneven weights, by [an earlier estimate](bug-20d-subtotal-becomes-a-host.md).
+
+**What no rule sees.** `b,USD 1,200,70` has the shape of `b,Rack 7,850,70`, and is read by the standard, where it used to be refused. A subtotal that equals two hosts' own figure passes,
+if every other subtotal does too. So does a sheet of amounts whose first group has one row. A total that is given catches all three.
+
+**Tests.** `internal/operator/weights/doubts_test.go`.
