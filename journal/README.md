@@ -485,3 +485,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 70 | [One torn sector ruined a segment of the log](bug-70a-torn-sector.md) |
 | 70 | [Root followed a link out of a service's folder](bug-70b-root-followed-a-link.md) |
 | 62 | [The importer guessed what a typist meant](bug-62-control-totals.md) |
+| 65 | [Orders that did something else than they said](bug-65-safe-orders.md) |
+| 67 | [Orders that multiplied pay needed no `--force`](bug-67-orders-that-multiply-pay.md) |

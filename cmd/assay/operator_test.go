@@ -116,7 +116,7 @@ func TestANameOrKeyThatOneCommandTakesOrPrintsWorksInAll(t *testing.T) {
 		expectOn(t, c, resultsCommand(), 0, account.Name, "--host", host)
 		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "for "+host, host, "5")
 		sheet := fileHolding(t, "host,amount\n"+host+",5")
-		expectOn(t, c, debitCommand(), 0, "1 debited", "--id", "from "+host, "--csv", sheet)
+		expectOn(t, c, debitCommand(), 0, "1 debited", "--deposit", "--id", "from "+host, "--csv", sheet)
 	}
 }
 

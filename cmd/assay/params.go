@@ -97,11 +97,11 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 	if err != nil {
 		return nil, err
 	}
-	return module, f.review(cmd, o, p)
+	return module, f.review(cmd, o, p, module)
 }
 
-func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params) error {
-	review, err := o.Review(cmd.Context(), p)
+func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params, module []byte) error {
+	review, err := o.Review(cmd.Context(), p, module)
 	if err != nil {
 		return err
 	}

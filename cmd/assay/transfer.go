@@ -37,6 +37,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
 	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
+	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake")
 	totals := weights.Totals{}
 	totalFlag(cmd, totals, weights.TotalFlag, "amounts")
 	asJSON := jsonFlag(cmd)
@@ -71,6 +72,8 @@ If the receipt exists, just its rows are debited, unless they have been already.
 		for i := range rows {
 			rows[i].Earnings, rows[i].Deposit = rows[i].Earnings || *earnings, *deposit
 		}
+		// A debit with a receipt or by the payments key is a payout.
+		o.Cautious = !*force && *receipt == "" && f.paymentsKeyFile == ""
 		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file), *receipt)
 		if err != nil {
 			return err

@@ -17,6 +17,8 @@ import (
 type Operator struct {
 	Client *client.Client
 	Signer protocol.Signer
+	// Cautious makes Transfer refuse likely slips, with ErrNeedsForce.
+	Cautious bool
 }
 
 func (o Operator) sign(hash []byte) []byte { return ed25519.Sign(o.Signer.Key, hash) }

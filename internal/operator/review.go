@@ -42,8 +42,8 @@ func (r *Review) Objection() error {
 	return errors.Join(locks, r.unpaid, r.typo)
 }
 
-// Review foresees what new settings would do to the hosts that hold weight. It needs no key.
-func (o Operator) Review(ctx context.Context, proposed *pb.Params) (*Review, error) {
+// Review foresees what new settings would do to the hosts that hold weight. It needs no key. module is theirs, if they name a new one.
+func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte) (*Review, error) {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, err
@@ -56,6 +56,16 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params) (*Review, err
 	if err != nil {
 		return nil, err
 	}
+	if next := now.GetNextParams(); proposed.GetPuzzle() != next.GetPuzzle() {
+		source := func(ctx context.Context, kind string) ([]byte, error) {
+			if kind == proposed.GetPuzzle() {
+				return module, nil
+			}
+			return o.Client.Module(ctx, kind)
+		}
+		open := now.GetEpoch().GetParams()
+		speeds.efforts = timeEfforts(ctx, source, proposed, next, open, cmp.Or(speeds.newest, now.GetTableOrigin().GetParams(), open))
+	}
 	return review(now, accounts, speeds, proposed), nil
 }
 
@@ -66,7 +76,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	before, after := f.causes(accounts, next), f.causes(accounts, proposed)
 
 	r := &Review{Hosts: len(accounts), Guessed: len(accounts) - len(speeds.byKey)}
-	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed)
+	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed, speeds.efforts)
 	var locked, total uint64
 	var losers int
 	for i, a := range accounts {

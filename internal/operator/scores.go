@@ -16,6 +16,8 @@ type speed struct {
 // measured is how fast hosts have lately worked. A weight is no measure of that:
 // it trails the score by several epochs, and at genesis it is in any unit.
 type measured struct {
+	// efforts is set only for a change of puzzle.
+	efforts efforts
 	// byKey has each host's newest accepted claim.
 	byKey map[string]speed
 	// newest are the settings of the last epoch with such a claim, or nil.

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -83,9 +84,12 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 			if overtaken, err = o.findHosts(ctx, order, before == 0); overtaken {
 				return o.makeParts(ctx, id, rows, direction)
 			}
+			if err == nil {
+				err = o.refuseSlips(ctx, order, now.GetEpoch())
+			}
 		}
-		if reason := pb.ReasonOf(err); now.GetOrder() == nil && (reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_WRONG_KEY) {
-			// An earlier run may have found the name, or no machine. Only its first part that is not carried out can be on its way.
+		if now.GetOrder() == nil && isOwnRefusal(err) {
+			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
 			next := slices.IndexFunc(parts, func(p part) bool { return p.now.GetOrder() == nil })
 			if next < 0 {
 				next = len(parts)
@@ -102,6 +106,12 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		parts = append(parts, part{order, now})
 	}
 	return parts, nil
+}
+
+// isOwnRefusal reports whether an order was refused before any keeper saw it, for a cause that can come and go.
+func isOwnRefusal(err error) bool {
+	reason := pb.ReasonOf(err)
+	return reason == pb.Reason_REASON_NOT_FOUND || reason == pb.Reason_REASON_WRONG_KEY || errors.Is(err, ErrNeedsForce)
 }
 
 // voidTries makes a refusal final that no keeper has seen, by having one refuse an order under the ID.

@@ -22,12 +22,12 @@ const (
 type recent []*pb.Params
 
 // checkTypos reports the values of p that lock nobody out, yet are likely to be slips.
-func (r recent) checkTypos(p *pb.Params) error {
+func (r recent) checkTypos(p *pb.Params, timed efforts) error {
 	found := []error{
 		r.checkWindow(p, "work", (*pb.Params).GetWorkMs),
 		r.checkWindow(p, "validation", (*pb.Params).GetValidationMs),
 		r.checkWindow(p, "escalation", (*pb.Params).GetEscalationMs),
-		r.checkReward(p),
+		r.checkReward(p, timed),
 	}
 	// A short period only runs epochs back to back.
 	if p.GetPeriodMs() > protocol.PeriodMs(r[0]) {
@@ -46,9 +46,10 @@ func (r recent) checkWindow(p *pb.Params, name string, ms func(*pb.Params) int64
 	return nil
 }
 
-func (r recent) checkReward(p *pb.Params) error {
-	was, is := rewardRate(r[0]), rewardRate(p)
-	if p.GetPuzzle() == r[0].GetPuzzle() && was > 0 && is > was && r.farFromAll(p, rewardRate) {
+func (r recent) checkReward(p *pb.Params, timed efforts) error {
+	rate := func(q *pb.Params) float64 { return timed.rewardRate(p, q) }
+	was, is := rate(r[0]), rate(p)
+	if was > 0 && is > was && r.farFromAll(p, rate) {
 		return fmt.Errorf("the same work would earn %.0f times as much, which looks like a typo", is/was)
 	}
 	return nil
@@ -59,6 +60,3 @@ func (r recent) farFromAll(p *pb.Params, value func(*pb.Params) float64) bool {
 		return value(p) <= typoFactor*value(q) && value(q) <= typoFactor*value(p)
 	})
 }
-
-// rewardRate returns the reward for an amount of work that does not depend on the cost of a unit.
-func rewardRate(p *pb.Params) float64 { return float64(p.GetRewardPerUnit()) / float64(p.GetCost()) }

@@ -1,0 +1,110 @@
+package operator
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// ErrNeedsForce means that a credit or debit would change earnings in a way that is likely to be a slip.
+var ErrNeedsForce = errors.New("add --force if you mean it")
+
+const (
+	// undoEpochs is how far back a statement is searched for what an order may undo. It is 30 days of the default period.
+	undoEpochs = 1440
+	// rowsAtOnce is how many rows have their statements read at once.
+	rowsAtOnce = 8
+)
+
+// refuseSlips refuses a new order that may take or make earnings by mistake. Its transfers have their keys.
+func (o Operator) refuseSlips(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+	isDebit := slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 })
+	switch {
+	case !o.Cautious || order.GetDeposit():
+		return nil
+	case isDebit && !order.GetEarnings():
+		return eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error { return o.refuseUnclearDebit(ctx, t, open) })
+	case !isDebit && order.GetEarnings():
+		return o.refuseLargeEarnings(ctx, order, open)
+	}
+	return nil
+}
+
+// refuseUnclearDebit refuses a plain debit that takes earnings, as a payout should, but may be meant to undo a credit.
+func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, open *pb.Epoch) error {
+	answer, err := o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(t.GetHost())})
+	balance, earnings := answer.GetAccount().GetBalance(), answer.GetAccount().GetEarnings()
+	if earnings == 0 || t.GetDebit() > balance-min(balance, earnings) {
+		return err
+	}
+	credit, err := o.findLine(ctx, t.GetHost(), pb.LineKind_LINE_KIND_CREDIT, t.GetDebit(), open)
+	if credit == nil {
+		return err
+	}
+	return fmt.Errorf("key %x has %d of unpaid earnings, which this debit would take first. If it undoes a credit such as %q, add --deposit; "+
+		"if it pays earnings, add --earnings; or %w", t.GetHost(), earnings, credit.GetOrder(), ErrNeedsForce)
+}
+
+// refuseLargeEarnings refuses a credit that makes more earnings than an epoch does, beside those that may undo a debit.
+func (o Operator) refuseLargeEarnings(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+	var made atomic.Uint64
+	err := eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error {
+		debit, err := o.findLine(ctx, t.GetHost(), pb.LineKind_LINE_KIND_DEBIT, t.GetCredit(), open)
+		if debit == nil {
+			made.Add(t.GetCredit())
+		}
+		return err
+	})
+	if err != nil || made.Load() == 0 {
+		return err
+	}
+	accounts, err := o.Client.WeightedAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	var epochPay float64
+	for _, a := range accounts {
+		epochPay += float64(max(a.GetWeight(), open.GetParams().GetMinScore())) * float64(open.GetParams().GetRewardPerUnit())
+	}
+	if float64(made.Load()) <= epochPay {
+		return nil
+	}
+	return fmt.Errorf("this makes %d of new earnings, which the next payout would pay, while all hosts together earn about %.0f in an epoch: %w",
+		made.Load(), epochPay, ErrNeedsForce)
+}
+
+// findLine returns a recent line of a kind that moved at least an amount, or nil.
+func (o Operator) findLine(ctx context.Context, host []byte, kind pb.LineKind, amount uint64, open *pb.Epoch) (*pb.Line, error) {
+	first := open.GetNumber() - min(open.GetNumber(), undoEpochs)
+	for line, err := range o.Client.Statement(ctx, hex.EncodeToString(host), first, 0) {
+		if err != nil {
+			return nil, err
+		}
+		if line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
+			return line, nil
+		}
+	}
+	return nil, nil
+}
+
+// eachTransfer returns the first error of check. A key that has no account is left for the keepers to judge.
+func eachTransfer(ctx context.Context, order *pb.Order, check func(context.Context, *pb.Transfer) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rowsAtOnce)
+	for _, t := range order.GetTransfers() {
+		group.Go(func() error {
+			if err := check(ctx, t); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
