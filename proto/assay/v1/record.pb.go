@@ -4703,6 +4703,9 @@ type ClaimRecord struct {
 	// If outages lengthened the work phase, how much of the added time was left when the claim was logged.
 	// It is negative for a claim that was logged after Epoch.seal_at.
 	UnusedOvertimeMs int64 `protobuf:"varint,18,opt,name=unused_overtime_ms,json=unusedOvertimeMs,proto3" json:"unused_overtime_ms,omitempty"`
+	// The samples that one keeper found right outside its stripe, and that are neither covered by keepers nor disputed.
+	// It has the form of Ruling.clean, and is absent if there are none.
+	Unseconded []byte `protobuf:"bytes,19,opt,name=unseconded,proto3" json:"unseconded,omitempty"`
 	// Only for votes cast under rules 2: the hash of its brief, by which they can be recounted once the opening is pruned.
 	BriefHash []byte `protobuf:"bytes,14,opt,name=brief_hash,json=briefHash,proto3" json:"brief_hash,omitempty"`
 	// In its place under rules 1: the first 4 bytes of that hash.
@@ -4851,6 +4854,13 @@ func (x *ClaimRecord) GetUnusedOvertimeMs() int64 {
 		return x.UnusedOvertimeMs
 	}
 	return 0
+}
+
+func (x *ClaimRecord) GetUnseconded() []byte {
+	if x != nil {
+		return x.Unseconded
+	}
+	return nil
 }
 
 func (x *ClaimRecord) GetBriefHash() []byte {
@@ -5992,7 +6002,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04left\x18\r \x01(\bR\x04left\x12\x12\n" +
 	"\x04pace\x18\x0e \x01(\x04R\x04pace\x12\x16\n" +
 	"\x06weight\x18\x0f \x01(\x04R\x06weight\x12\x19\n" +
-	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xde\x04\n" +
+	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xfe\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -6016,7 +6026,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"acceptance\x12\x16\n" +
 	"\x06listed\x18\x10 \x01(\fR\x06listed\x12+\n" +
 	"\afinding\x18\x11 \x01(\v2\x11.assay.v1.FindingR\afinding\x12,\n" +
-	"\x12unused_overtime_ms\x18\x12 \x01(\x03R\x10unusedOvertimeMs\x12\x1d\n" +
+	"\x12unused_overtime_ms\x18\x12 \x01(\x03R\x10unusedOvertimeMs\x12\x1e\n" +
+	"\n" +
+	"unseconded\x18\x13 \x01(\fR\n" +
+	"unseconded\x12\x1d\n" +
 	"\n" +
 	"brief_hash\x18\x0e \x01(\fR\tbriefHash\x12\x14\n" +
 	"\x05check\x18\r \x01(\aR\x05check\"]\n" +
