@@ -34,9 +34,9 @@ func badIfDamaged(err error) error {
 func keeperBackupCommand(file *networkFile) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FOLDER",
-		Short: "Copy the settled epochs to a folder, while the keeper runs",
-		Long: `Copy the settled epochs that a backup folder lacks, while the keeper runs.
-A backup holds no key, and nothing of the open epoch.
+		Short: "Copy the record to a folder once, or verify a backup",
+		Long: `Copy the settled epochs and the committed log that a backup folder lacks. The keeper may
+be running. No payment waits for such a copy: for that, run the keeper with --backup.
 
 The exit code is 0 only if the folder then holds every settled epoch, all of one
 history. It is 1 if a file is damaged, missing or of another history, and 3 if the
@@ -67,7 +67,7 @@ answers. What could be copied is kept.`,
 			err = errUnconfirmed
 		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
-			err = errors.Join(err, b.Verify())
+			err = errors.Join(err, b.Verify(cmd.Context()))
 		}
 		if err != nil {
 			return badIfDamaged(err)

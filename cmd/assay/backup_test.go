@@ -1,20 +1,16 @@
 package main
 
 import (
-	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // settledOnDisk returns a network that has settled one epoch, and the data folder of keeper 1.
@@ -151,32 +147,4 @@ func TestABackupsDamagedNetworkFileOrGenesisHasTheExitCodeOfDamage(t *testing.T)
 	expectOn(t, c, keeperCommand(), exitBadAnswer, "genesis.bin is damaged", "restore", "--data", t.TempDir(), folder)
 	noError(t, os.Truncate(setup.Layout(folder).Network(), 10))
 	expectOn(t, c, keeperCommand(), exitBadAnswer, "network.json is damaged", "backup", "--data", t.TempDir(), folder)
-}
-
-func TestAnOffendersBondIsFreeToBeDebitedInANewNetwork(t *testing.T) {
-	t.Parallel()
-	c, folder := backedUp(t)
-	layout := setup.Layout(t.TempDir())
-	found := []string{"--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410", "--offender", "host-0", "--offender"}
-	if _, err := outputOf(initCommand(), append(found, "nobody")...); err == nil || !strings.Contains(err.Error(), `no account "nobody"`) {
-		t.Fatalf("an unknown offender gives %v", err)
-	}
-	_, err := outputOf(initCommand(), append(found, hex.EncodeToString(c.Hosts[1].Public()))...)
-	noError(t, err)
-	network, err := client.ReadNetwork(layout.Network())
-	noError(t, err)
-	genesis, err := setup.LoadGenesis(layout.Genesis(), network)
-	noError(t, err)
-	for _, a := range genesis.GetAccounts() {
-		answer, err := c.Client.GetAccounts(t.Context(), &pb.GetAccountsRequest{Hosts: []string{a.GetName()}})
-		noError(t, err)
-		old := answer.GetAccounts()[0]
-		weight, bond := old.GetWeight(), old.GetBond()
-		if a.GetName() == "host-0" || a.GetName() == "host-1" {
-			weight, bond = 0, 0
-		}
-		if old.GetBond() == 0 || a.GetWeight() != weight || a.GetBond() != bond || a.GetBalance() != old.GetBalance()+old.GetBond()-bond {
-			t.Errorf("the account is %v, and was %v", a, old)
-		}
-	}
 }

@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
@@ -25,7 +21,7 @@ import (
 type initFlags struct {
 	dir, name, hosts, backup string
 	deal, force              bool
-	relays, offenders        []string
+	relays, survivors        []string
 	params                   *paramChanges
 	totals                   weights.Totals
 }
@@ -47,8 +43,9 @@ The default fee follows --min-score and --reward-per-unit.
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
 invitation. All secrets are then made here, which suits a network on one machine.
 
-With --from-backup, the new network takes over the accounts, weights and settings of
-one whose keepers are lost. What happened after the backup's last epoch is lost too.`,
+With --from-backup, the new network takes over the accounts, weights, settings and
+order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
+where that is longer, and the claims of the open epoch are refunded.`,
 		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -59,7 +56,7 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	flags.StringVar(&f.name, "name", "assay", "the network's name")
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
-	flags.StringArrayVar(&f.offenders, "offender", nil, "with --from-backup, end the weight of a `HOST` that was caught after the backup, and free its bond to be debited, from its owner if it has one; may be repeated")
+	flags.StringArrayVar(&f.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -71,7 +68,7 @@ one whose keepers are lost. What happened after the backup's last epoch is lost 
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsOneRequired("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
-	cmd.MarkFlagsMutuallyExclusive("hosts", "offender")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "survivor")
 	return cmd
 }
 
@@ -82,7 +79,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if len(f.relays) > 0 && !f.deal {
 		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
 	}
-	start, lost, err := f.start(cmd)
+	start, report, err := f.start(cmd)
 	if err != nil {
 		return err
 	}
@@ -91,9 +88,6 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
-		if err := writeBackPay(layout, start); err != nil {
-			return nil, err
-		}
 		return start.Genesis(roster, layout.Hosts())
 	}}
 	plan.Relays = f.relays
@@ -105,12 +99,12 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if err != nil {
 		return err
 	}
-	f.print(cmd.OutOrStdout(), founded, start, lost)
+	f.print(cmd.OutOrStdout(), founded, start, report)
 	return nil
 }
 
-// start returns the first state, and a sentence on what it lacks if it comes from a backup.
-func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost string, err error) {
+// start returns the first state, and sentences on how far it reaches if it comes from a backup.
+func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report string, err error) {
 	if f.backup == "" {
 		params := protocol.DefaultParams()
 		rows, ignored, err := weights.ReadHostsFile(f.hosts, f.totals)
@@ -126,54 +120,16 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, lost strin
 		start.Module = module
 		return start, "", nil
 	}
-	b, err := backup.Open(f.backup)
+	start, report, err = succeed(cmd.Context(), f.backup, f.survivors)
 	if err != nil {
 		return nil, "", badIfDamaged(err)
-	}
-	defer b.Close()
-	last, err := b.Checkpoint()
-	if err != nil {
-		return nil, "", badIfDamaged(err)
-	}
-	lost = fmt.Sprintf("This is a new network. It starts from the end of epoch %d of %q, without any later verdict, payout or order.\n", b.Epoch, b.Network.GetName())
-	start = operator.Succeeding(last)
-	// A damaged old epoch must not keep the only backup from founding a network.
-	if err := start.Recall(cmd.Context(), b, last); err != nil {
-		if cmd.Context().Err() != nil {
-			return nil, "", err
-		}
-		lost += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", err)
-	}
-	for _, host := range f.offenders {
-		if err := start.EndWeight(host); err != nil {
-			return nil, "", fmt.Errorf("--offender: %w", err)
-		}
 	}
 	kind := start.Params.GetPuzzle()
 	module, err := f.params.apply(cmd.Context(), start.Params, load.From(start.Module))
 	if start.Params.GetPuzzle() != kind {
 		start.Module = module
 	}
-	return start, lost, err
-}
-
-func writeBackPay(layout setup.Layout, start *operator.Start) error {
-	if start.InheritsBackPay {
-		return nil // the lists here may be copies of the last network's
-	}
-	return errors.Join(writeList(layout.BackPay(), start.BackPay), writeList(layout.BackPayFees(), start.BackPayFees),
-		writeList(layout.UncoveredFees(), start.UncoveredFees))
-}
-
-// writeList leaves no file for an empty list, as a try that failed may have written one from another backup.
-func writeList(path string, rows []weights.Amount) error {
-	if len(rows) > 0 {
-		return disk.Replace(path, weights.FormatAmounts(rows), 0o644)
-	}
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return start, report, err
 }
 
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
@@ -204,9 +160,9 @@ func dealtHome(layout setup.Layout, id uint64) enrol.Home {
 	return enrol.Home{Dir: layout.Keeper(id), Public: layout, Data: layout.Data(id)}
 }
 
-func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Start, lost string) {
+func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Start, report string) {
 	layout := founded.Layout
-	fmt.Fprintf(w, "Founded %q with %d hosts, who hold %d in all.\n%s", f.name, len(start.Accounts), founded.Genesis.GetTotals().GetCredited(), lost)
+	fmt.Fprintf(w, "Founded %q with %d hosts, who hold %d in all.\n%s", f.name, len(start.Accounts), founded.Genesis.GetTotals().GetCredited(), report)
 	for _, k := range founded.Network.GetKeepers() {
 		fmt.Fprintf(w, "  keeper %d at %s", k.GetId(), k.GetAddress())
 		if f.deal {
@@ -225,21 +181,6 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		if note.hosts > 0 {
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
-	}
-	if len(start.BackPay) > 0 {
-		fmt.Fprintf(w, "%d of the hosts got back pay, which later rewards include. Before you make good anything that is lost, run: assay debit --network %s --id %s --csv %s\n",
-			len(start.BackPay), layout.Network(), operator.TakeBackID, layout.BackPay())
-	}
-	if len(start.BackPayFees) > 0 {
-		fmt.Fprintf(w, "Then debit %s with --deposit, and credit it with --earnings.\n", layout.BackPayFees())
-	}
-	if len(start.UncoveredFees) > 0 {
-		fmt.Fprintf(w, "%d of the hosts have fees that no reward covered, listed in %s. When you make good back pay, credit that much of it without --earnings.\n",
-			len(start.UncoveredFees), layout.UncoveredFees())
-	}
-	if start.InheritsBackPay {
-		fmt.Fprintf(w, "The last network was founded with back pay, and this one has it too. Make good what is lost with %s and the other lists of that founding. "+
-			"If they are gone, found this one from that founding's backup instead.\n", setup.Layout("").BackPay())
 	}
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",
 		layout.Network(), layout.OperatorKey(), layout.AuthorityKey())

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -30,7 +31,7 @@ type keeperFlags struct {
 	keys, data, genesis       string
 	listen, peerListen, pprof string
 	dial                      map[string]string
-	memory                    string
+	memory, backup            string
 	keepOpenings              uint64
 	faults                    keeperFaults
 	logs                      *logging
@@ -54,6 +55,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.keys, "keys", "", "the keeper's key `folder`")
 	flags.StringVar(&f.data, "data", "", "the keeper's data `folder`")
+	flags.StringVar(&f.backup, "backup", "", "stream the record to this `folder`, on another machine's disk; payments then wait for it")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` for the API (default: its address in the network file)")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`HOST:PORT` for other keepers (default: its peer address in the network file)")
@@ -129,6 +131,9 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 		return config, err
 	}
 	config.Network, config.Genesis, err = f.network.readWithGenesis(f.genesis)
+	if f.backup != "" {
+		config.Backup = &backup.Stream{Folder: f.backup, Data: f.data, Network: config.Network, Genesis: config.Genesis, KeepOpenings: f.keepOpenings}
+	}
 	config.OnRoster = func(roster *pb.Roster) error { return f.network.update(config.Network, roster) }
 	return config, err
 }

@@ -150,7 +150,7 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			}
 		}
 	}
-	notes = append(notes, diskNotes(status)...)
+	notes = slices.Concat(notes, diskNotes(status), backupNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}

@@ -21,6 +21,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -72,6 +73,8 @@ type Config struct {
 	Data disk.FS
 	// KeepOpenings is how many of the latest settled epochs keep their openings.
 	KeepOpenings uint64
+	// Backup, if set, is given the log and the settled epochs. Answers to orders then wait for it, on every keeper.
+	Backup backups.Target
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
 	Memory int64
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
@@ -108,6 +111,7 @@ type Keeper struct {
 	statements *statements.Index
 	replica    Replica
 	health     *health.Monitor
+	feeder     *backups.Feeder
 
 	peers   *peer.Transport
 	members *members.Group
@@ -215,6 +219,9 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
+	k.feeder = &backups.Feeder{
+		ID: k.ID(), Target: k.config.Backup, Core: k.core, Replica: k.replica, Latest: k.latest, Submitted: k.toPropose.Send, Logger: k.log,
+	}
 	k.openMender()
 	return err
 }
@@ -253,6 +260,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
+		k.feeder.Run,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

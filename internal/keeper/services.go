@@ -127,7 +127,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 	} else if damage := k.mender.Trouble(); damage != nil {
 		waiting = damage.Error()
 	}
-	moment, last := k.health.Moment(), k.latest.State()
+	moment, last, view := k.health.Moment(), k.latest.State(), k.core.View()
 	return &pb.GetStatusResponse{
 		Keeper: k.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
@@ -135,6 +135,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
+		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(),
 		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),
 	}, nil
 }

@@ -53,7 +53,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 		Version: l.rules(), Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
-		FactCount: l.nextFact(), FactsHash: l.factsHash, NextRoster: l.nextRoster,
+		FactCount: l.nextFact(), FactsHash: l.factsHash, NextRoster: l.nextRoster, Backups: l.backups,
 		Orders: l.lastingOrders(next), Cutoffs: l.lastingCutoffs(next),
 	}
 }

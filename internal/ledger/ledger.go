@@ -212,6 +212,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planJoin(kind.Join)
 	case *pb.Command_Backlog:
 		return s.planBacklog(kind.Backlog)
+	case *pb.Command_Backup:
+		return s.planBackup(kind.Backup)
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
 	case *pb.Command_OwnerOrder:

@@ -81,6 +81,10 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o, past.GetShort())
 	l.recall(o)
+	l.orderIndex = l.index
+	if o.ForgetBackup != nil {
+		l.forgetBackup(o.GetForgetBackup())
+	}
 	if o.PaymentsKey != nil {
 		l.paymentsKey = o.GetPaymentsKey()
 	}

@@ -24,7 +24,7 @@ func checkShape(cmd *pb.Command) error {
 		return checkKey(kind.Goodbye.GetHost())
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
-	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backlog:
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Backlog:
 		return nil
 	case *pb.Command_Share:
 		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {

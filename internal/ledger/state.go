@@ -33,6 +33,9 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
+	// backups is replaced whole. orderIndex is the last entry of this epoch that carried out an order.
+	backups    []*pb.Backup
+	orderIndex uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.
 	rekeyed bool
 
@@ -62,7 +65,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
-	l.nextRoster = from.GetNextRoster()
+	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),

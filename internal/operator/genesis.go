@@ -29,6 +29,8 @@ type Start struct {
 	// Module is the one that Params names, if any.
 	Module   []byte
 	Accounts []*pb.Account
+	// PaymentsKey may debit from the start, if it is set.
+	PaymentsKey []byte
 	// BackPay lists what rules 2 had left unpaid, which the accounts now hold.
 	BackPay []weights.Amount
 	// UncoveredFees lists the fees of rules 1 and 2 that no reward had covered. They come out of back pay, also of any that is made good.
@@ -154,6 +156,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
+	genesis.PaymentsKey = s.PaymentsKey
 	return genesis, nil
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"iter"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -23,3 +24,33 @@ func PeekState(log disk.FS) ([]byte, error) {
 	_, state, err := decodeSnapshot(snapshot.GetData())
 	return state, err
 }
+
+// Peeked is a log as it was at one moment.
+type Peeked struct {
+	// State is as PeekState gives it.
+	State []byte
+	// Commit is the last entry that the disk knows to be committed. The last few after it may be committed too.
+	Commit uint64
+	log    *wal.Log
+}
+
+// Peek opens a log that a keeper may be using, and changes nothing in it.
+func Peek(dir disk.FS) (*Peeked, error) {
+	log, err := wal.Peek(dir)
+	if err != nil {
+		return nil, err
+	}
+	hard, _, _ := log.InitialState() // neither call can fail
+	snapshot, _ := log.Snapshot()
+	_, state, err := decodeSnapshot(snapshot.GetData())
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return &Peeked{State: state, Commit: hard.GetCommit(), log: log}, nil
+}
+
+// Entries yields the proposals from one index to another, inclusive.
+func (p *Peeked) Entries(from, to uint64) iter.Seq2[Entry, error] { return Entries(p.log, from, to) }
+
+// Close releases the log's files.
+func (p *Peeked) Close() error { return p.log.Close() }

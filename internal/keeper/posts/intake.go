@@ -74,6 +74,8 @@ type Intake struct {
 	flow     flow
 	// readers bounds the ballots of settled epochs that are looked up at once.
 	readers *admit.Gate
+	// unbacked is the last entry for whose backup a post waited in vain. Repeats do not wait for it again.
+	unbacked atomic.Uint64
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
 	lastApplied [1 << 16]atomic.Uint64
 }

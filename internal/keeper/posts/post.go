@@ -95,6 +95,7 @@ func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	if err := s.confirmStale(ctx, posts); err != nil {
 		return nil, err
 	}
+	s.withholdUnlessBackedUp(ctx, posts)
 	results := make([]ledger.Result, len(posts))
 	for i, p := range posts {
 		results[i] = s.answerIfSettled(ctx, p)

@@ -3,6 +3,7 @@ package uplink
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -106,7 +107,7 @@ type part struct {
 func (p *part) add(question int, response proto.Message, err error, knownKey []byte) {
 	switch pb.ReasonOf(err) {
 	case pb.Reason_REASON_UNSPECIFIED, pb.Reason_REASON_UNAVAILABLE, pb.Reason_REASON_OVERLOADED:
-		if err != nil {
+		if err != nil && !errors.Is(err, posts.ErrNotBackedUp) {
 			p.retry = err
 			return
 		}

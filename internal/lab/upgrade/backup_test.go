@@ -24,7 +24,7 @@ func openReleasedBackup(t *testing.T, format uint32) *backup.Backup {
 func TestAReleasedBackupExportsAsBefore(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		b, answers := openReleasedBackup(t, format), unpackFolder(t, format, "answers")
-		check(t, b.Verify())
+		check(t, b.Verify(t.Context()))
 		expectReleasedExport(t, exportBytes(t, b.Export(1, false)), filepath.Join(answers, "pruned", epochName(1)))
 		expectReleasedExport(t, exportBytes(t, b.Export(2, true)), filepath.Join(answers, "exports", epochName(2)))
 	})
@@ -95,7 +95,7 @@ func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
 			check(t, b.Update(n.ctx, s.layout.Data(1), 1))
 			return b.Epoch == openEpoch
 		})
-		check(t, b.Verify())
+		check(t, b.Verify(t.Context()))
 		if string(exportBytes(t, b.Export(openEpoch, true))) != string(exportBytes(t, n.client.Export(n.ctx, openEpoch))) {
 			t.Error("the backup's export differs from the keepers'")
 		}

@@ -1,9 +1,7 @@
-// Package backup copies a keeper's settled epochs while it runs, and brings
-// them back.
+// Package backup keeps a copy of a network's settled epochs, and of the committed log that follows them.
 //
-// A backup holds nothing of the open epoch and none of the replicated log. So
-// a keeper that is restored from one has no vote to go back on, and cannot
-// make the record differ from what anyone has seen.
+// A keeper is restored from the epochs alone. So it has no vote to go back on, and cannot make the
+// record differ from what anyone has seen. The log is replayed only to found a new network.
 package backup
 
 import (
@@ -38,6 +36,7 @@ type Backup struct {
 	folder   disk.FS
 	dir      string
 	archive  *archive.Archive
+	log      *storedLog
 	lock     io.Closer
 }
 
@@ -51,8 +50,8 @@ func (b *Backup) commit() error {
 }
 
 // Verify reads every byte of the backup, and names each damaged or missing file.
-// If there is none, it checks that the epochs form one history from the genesis on.
-func (b *Backup) Verify() error {
+// If there is none, it checks that the epochs and the log form one history from the genesis on.
+func (b *Backup) Verify(ctx context.Context) error {
 	files, err := b.archive.Files()
 	if err != nil {
 		return err
@@ -64,7 +63,14 @@ func (b *Backup) Verify() error {
 	if err := errors.Join(damage...); err != nil {
 		return err
 	}
-	return b.checkHistory(b.archive)
+	if err := b.checkHistory(b.archive); err != nil {
+		return err
+	}
+	last, err := b.Checkpoint()
+	if err == nil {
+		_, err = b.log.reach(ctx, markAt(last))
+	}
+	return err
 }
 
 // checkHistory checks that an archive holds the backup's epochs, each of which follows from the one before.

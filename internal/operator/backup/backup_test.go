@@ -59,7 +59,7 @@ func TestBackupGrowsWithARunningKeeperAndRestoresOnlyWhereItIsSafe(t *testing.T)
 
 	name := archive.File{Epoch: 1, Part: archive.Record}.Name()
 	get(0, os.Truncate(filepath.Join(dir, "archive", name), 100))
-	wantError(t, name, b.Verify())
+	wantError(t, name, b.Verify(t.Context()))
 	if err := b.Restore(ctx, t.TempDir(), c.Network); !errors.Is(err, archive.ErrBadCopy) {
 		t.Errorf("restoring a damaged backup gives %v", err)
 	}

@@ -87,7 +87,7 @@ func TestAMissingEpochIsFoundAndAnotherVersionIsNamed(t *testing.T) {
 	b := get(Open(dir))
 	_, err := b.Checkpoint()
 	wantError(t, "0000000002.index", err)
-	wantError(t, "0000000002.index is damaged: it is missing", b.Verify())
+	wantError(t, "0000000002.index is damaged: it is missing", b.Verify(t.Context()))
 	get(0, b.Close())
 
 	get(0, os.WriteFile(filepath.Join(dir, manifestFile), []byte(`{"version":4,"epoch":"another type"}`), 0o600))
@@ -135,7 +135,7 @@ func TestAnyOneDeletedFileIsWrittenAgainByItsOwnNetworkOnly(t *testing.T) {
 				t.Fatalf("without %s, another network takes the folder", name)
 			}
 			b := get(OpenOrCreate(dir, old.Network, old.Genesis))
-			get(0, errors.Join(b.Update(t.Context(), data, 1), b.Verify(), b.Close()))
+			get(0, errors.Join(b.Update(t.Context(), data, 1), b.Verify(t.Context()), b.Close()))
 			if got, err := lastState(dir); err != nil || !proto.Equal(got, want) {
 				t.Errorf("after %s was deleted: %v", name, err)
 			}

@@ -84,7 +84,16 @@ func (b *Backup) read() (err error) {
 	if b.Genesis, err = setup.LoadGenesis(layout.Genesis(), b.Network); err != nil {
 		return asDamage(layout.Genesis(), err)
 	}
-	return b.findEpochs()
+	if err := b.findEpochs(); err != nil {
+		return err
+	}
+	return b.openLog()
+}
+
+func (b *Backup) openLog() error {
+	s, err := openStore(b.dir)
+	b.log = newStoredLog(s, protocol.NetworkID(b.Network))
+	return err
 }
 
 func (b *Backup) readNetwork() (err error) {
@@ -124,7 +133,10 @@ func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint) error {
 			return err
 		}
 	}
-	return b.commit()
+	if err := b.commit(); err != nil {
+		return err
+	}
+	return b.openLog()
 }
 
 func (b *Backup) isOf(network *pb.Network) error {

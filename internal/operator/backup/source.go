@@ -3,9 +3,13 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"path/filepath"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -54,6 +58,25 @@ func (b *Backup) openSource(data string) (*source, error) {
 		}
 	}
 	return s, nil
+}
+
+// openLog returns the committed part of the keeper's log as it is now.
+func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, io.Closer, error) {
+	folder, err := disk.OS(filepath.Join(s.data, setup.LogFolder))
+	if err != nil {
+		return backups.Log{}, nil, err
+	}
+	peeked, err := replica.Peek(folder)
+	if err != nil {
+		return backups.Log{}, nil, err
+	}
+	log := backups.Log{Start: genesis, End: peeked.Commit, Entries: peeked.Entries}
+	if len(peeked.State) > 0 {
+		if log.Start, err = core.DecodeSnapshot(peeked.State); err != nil {
+			return log, nil, errors.Join(err, peeked.Close())
+		}
+	}
+	return log, peeked, nil
 }
 
 // firstOpenings returns the epoch from which the keeper should have all openings, since it prunes the oldest first.

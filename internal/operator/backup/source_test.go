@@ -79,7 +79,7 @@ func (m *market) expectWhole(dir string, last uint64) {
 	m.t.Helper()
 	b := get(Open(dir))
 	defer b.Close()
-	if err := b.Verify(); err != nil || b.Epoch != last {
+	if err := b.Verify(m.t.Context()); err != nil || b.Epoch != last {
 		m.t.Fatalf("it holds %d epochs: %v", b.Epoch, err)
 	}
 	get(setup.Deal(m.t.TempDir(), setup.Plan{
@@ -161,7 +161,7 @@ func TestABackupTakesNoSecondHistory(t *testing.T) {
 	}
 	b := get(Open(dir))
 	defer b.Close()
-	for _, err := range []error{b.Verify(), b.Restore(t.Context(), t.TempDir(), m.Network)} {
+	for _, err := range []error{b.Verify(t.Context()), b.Restore(t.Context(), t.TempDir(), m.Network)} {
 		if !epochs.IsForeign(err) {
 			t.Errorf("a joined backup gives %v", err)
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,20 +23,21 @@ const (
 	poll            = 100 * time.Millisecond
 )
 
-// Update copies the epochs that the backup lacks from a data folder, which a keeper may be using. It checks each
+// Update copies the epochs and committed entries that the backup lacks from a data folder, which a keeper may be using. It checks each
 // byte that it copies, and that it continues the backup's history. It keeps the openings of the last keepOpenings epochs.
 //
 // It returns nil only if the backup then holds every epoch that the keeper has archived, and at least AtLeast.
 // After an error the backup has all epochs up to the first that could not be copied.
 func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) error {
-	from, err := b.openSource(data)
+	u, err := b.newUpdate(data, keepOpenings)
 	if err != nil {
 		return err
 	}
-	last := max(b.Epoch, b.AtLeast, from.last)
-	u := update{Backup: b, from: from, last: last, firstOpenings: last + 1 - min(last, keepOpenings)}
 	for giveUp := time.Now().Add(b.patience); ; {
 		err = u.run(ctx)
+		if u.from.doubt == nil && (err == nil || errors.Is(err, ErrIncomplete)) {
+			err = errors.Join(err, u.addLog(ctx))
+		}
 		if !errors.Is(err, ErrIncomplete) || time.Now().After(giveUp) {
 			return err
 		}
@@ -55,14 +57,18 @@ type update struct {
 	last, firstOpenings uint64
 }
 
-func (u update) run(ctx context.Context) error {
-	if u.from.settled != nil {
-		if err := u.from.joined.CheckEnd(u.from.settled); epochs.IsForeign(err) {
-			return u.explain(err)
-		}
+func (b *Backup) newUpdate(data string, keepOpenings uint64) (update, error) {
+	from, err := b.openSource(data)
+	if err != nil {
+		return update{}, err
 	}
-	skipped, err := u.copyEpochs(ctx)
-	if err := errors.Join(skipped, u.explain(err), u.commit()); err != nil {
+	last := max(b.Epoch, b.AtLeast, from.last)
+	return update{Backup: b, from: from, last: last, firstOpenings: last + 1 - min(last, keepOpenings)}, nil
+}
+
+func (u update) run(ctx context.Context) error {
+	skipped, err := u.addEpochs(ctx)
+	if err := errors.Join(skipped, err); err != nil {
 		return err
 	}
 	if err := u.archive.Prune(u.firstOpenings); err != nil {
@@ -71,37 +77,90 @@ func (u update) run(ctx context.Context) error {
 	return errors.Join(u.from.doubt, u.checkOpenings())
 }
 
-func (u update) explain(err error) error {
+// addEpochs also deletes the pieces of the log that the epochs replace. It names the openings and proofs that it skipped.
+func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
+	if u.from.settled != nil {
+		if err := u.from.joined.CheckEnd(u.from.settled); epochs.IsForeign(err) {
+			return nil, u.explain(err)
+		}
+	}
+	end, skipped, err := u.copyEpochs(ctx)
+	if err := errors.Join(u.explain(err), u.commit()); err != nil {
+		return skipped, err
+	}
+	return skipped, u.log.prune(ctx, end.GetIndex())
+}
+
+// addLog stores the entries that the keeper's disk knows to be committed.
+func (u update) addLog(ctx context.Context) error {
+	last, err := u.Checkpoint()
+	if err != nil {
+		return err
+	}
+	log, closer, err := u.from.openLog(u.Genesis)
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	_, err = u.log.extend(ctx, markAt(last), log)
+	// A keeper that runs may have archived another epoch since this update began.
+	if errors.Is(err, errBackupAhead) || errors.Is(err, errLacksEpochs) {
+		return nil
+	}
+	return u.explain(err)
+}
+
+func (u update) explain(err error) error { return explainForeign(err, u.from.data, u.dir) }
+
+func explainForeign(err error, data, backup string) error {
 	if epochs.IsForeign(err) {
-		return fmt.Errorf("%s and %s do not hold one history, so keep this backup and start another: %w", u.from.data, u.dir, err)
+		return fmt.Errorf("%s and %s do not hold one history, so keep this backup and start another: %w", data, backup, err)
 	}
 	return err
 }
 
 // copyEpochs checks each epoch where its files lie, and only then copies it. Bad openings or proofs are skipped.
-func (u update) copyEpochs(ctx context.Context) (skipped, _ error) {
+func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ error) {
 	held, err := listFiles(u.archive)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	first := u.firstLacking(held)
-	state, err := u.checkpointAfter(first - 1)
+	end, err = u.checkpointAfter(first - 1)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for number := first; number <= u.last; number++ {
 		if number > max(u.from.last, u.Epoch) {
-			return skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
+			return nil, skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
 		}
 		var unusable error
-		state, unusable, err = u.copyEpoch(ctx, state, held)
+		end, unusable, err = u.copyEpoch(ctx, end, held)
 		skipped = errors.Join(skipped, unusable)
 		if err != nil {
-			return skipped, err
+			return nil, skipped, err
 		}
 		u.Epoch = max(u.Epoch, number)
 	}
-	return skipped, nil
+	return end, skipped, nil
+}
+
+// checkAgainstLog refuses an epoch that would replace entries of another history, whose orders may have been paid.
+func (u update) checkAgainstLog(ctx context.Context, before, after *pb.Checkpoint) error {
+	held, piece, err := u.log.lastBetween(ctx, before.GetIndex(), after.GetIndex())
+	if err != nil || piece == "" || held.matches(markAt(after)) {
+		return err
+	}
+	err = u.from.joined.Export(u.Network, before.GetEpoch(), false, func(item *pb.ExportResponse) error {
+		if held.matches(mark{index: item.GetEntry().GetIndex(), stamp: item.GetEntry().GetStamp()}) {
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return cmp.Or(err, u.log.ofAnotherHistory(piece))
 }
 
 // wants reports whether a file is to be copied.
@@ -130,6 +189,9 @@ func (u update) copyEpoch(ctx context.Context, before *pb.Checkpoint, held fileS
 		}
 		return checkIn(u.from.both)(f, check)
 	})
+	if err == nil {
+		err = u.checkAgainstLog(ctx, before, after)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -34,7 +34,8 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		if b := command.GetBallot(); b != nil && len(r.logged) > 0 {
 			ballots[i] = protocol.BallotHash(r.id, b)
 		}
-		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil && command.GetJoin() == nil && command.GetBacklog() == nil {
+		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil && command.GetJoin() == nil &&
+			command.GetBackup() == nil && command.GetBacklog() == nil {
 			r.tally.Signatures++
 		}
 	}

@@ -23,25 +23,34 @@ func (l *Log) replay() error {
 		}
 		return err
 	}
-	c, err := l.readCheckpoint(names)
+	needless, err := l.scan(names)
 	if err != nil {
 		return err
 	}
-	l.index.base, l.index.baseTerm, l.state = c.base, c.baseTerm, c.state
-	needless, err := l.replaySegments(names, c)
-	if err != nil {
-		return err
-	}
-	if at := c.snapshot.GetMetadata().GetIndex(); at > l.index.last() {
-		return disk.Corrupt(l.dir, segmentName(l.tail().number), "the log ends before its snapshot at entry %d", at)
-	}
-	l.adopt(c.snapshot, l.state)
 	for _, name := range needless {
 		if err := l.dir.Remove(name); err != nil {
 			return err
 		}
 	}
 	return l.mend()
+}
+
+// scan reads the folder and changes nothing. It returns the names of the segments before the checkpoint.
+func (l *Log) scan(names []string) ([]string, error) {
+	c, err := l.readCheckpoint(names)
+	if err != nil {
+		return nil, err
+	}
+	l.index.base, l.index.baseTerm, l.state = c.base, c.baseTerm, c.state
+	needless, err := l.replaySegments(names, c)
+	if err != nil {
+		return nil, err
+	}
+	if at := c.snapshot.GetMetadata().GetIndex(); at > l.index.last() {
+		return nil, disk.Corrupt(l.dir, segmentName(l.tail().number), "the log ends before its snapshot at entry %d", at)
+	}
+	l.adopt(c.snapshot, l.state)
+	return needless, nil
 }
 
 // mend finishes what a stop has cut short. A roll may have marked the last segment but one, and failed to sync that.

@@ -1075,7 +1075,12 @@ type GetStatusResponse struct {
 	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost.
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
 	// Keepers that `roster` lacks, and that go on counting until their successor has caught up.
-	Leaving       []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	Leaving []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
+	// The backups that answers to orders wait for, and the last entry that carried out an order or settled an epoch.
+	Backups     []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
+	BookedIndex uint64    `protobuf:"varint,91,opt,name=booked_index,json=bookedIndex,proto3" json:"booked_index,omitempty"`
+	// Why this keeper cannot write its backup, if it cannot.
+	BackupTrouble string `protobuf:"bytes,92,opt,name=backup_trouble,json=backupTrouble,proto3" json:"backup_trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,6 +1281,27 @@ func (x *GetStatusResponse) GetLeaving() []*Keeper {
 		return x.Leaving
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetBackups() []*Backup {
+	if x != nil {
+		return x.Backups
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetBookedIndex() uint64 {
+	if x != nil {
+		return x.BookedIndex
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetBackupTrouble() string {
+	if x != nil {
+		return x.BackupTrouble
+	}
+	return ""
 }
 
 // What `assay status --json` prints.
@@ -3126,7 +3152,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xc8\x05\n" +
+	"\x10GetStatusRequest\"\xbe\x06\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3159,7 +3185,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"network_id\x18\x19 \x01(\tR\tnetworkId\x12\x18\n" +
 	"\aversion\x18\x1a \x01(\tR\aversion\x12'\n" +
 	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\x12*\n" +
-	"\aleaving\x18F \x03(\v2\x10.assay.v1.KeeperR\aleaving\"\xee\x02\n" +
+	"\aleaving\x18F \x03(\v2\x10.assay.v1.KeeperR\aleaving\x12*\n" +
+	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12!\n" +
+	"\fbooked_index\x18[ \x01(\x04R\vbookedIndex\x12%\n" +
+	"\x0ebackup_trouble\x18\\ \x01(\tR\rbackupTrouble\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
@@ -3380,15 +3409,16 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*OwnerOrder)(nil),            // 60: assay.v1.OwnerOrder
 	(*Finding)(nil),               // 61: assay.v1.Finding
 	(*Keeper)(nil),                // 62: assay.v1.Keeper
-	(*Succession)(nil),            // 63: assay.v1.Succession
-	(*Fact)(nil),                  // 64: assay.v1.Fact
-	(*HostRecord)(nil),            // 65: assay.v1.HostRecord
-	(*Line)(nil),                  // 66: assay.v1.Line
-	(*PastOrder)(nil),             // 67: assay.v1.PastOrder
-	(*Cutoff)(nil),                // 68: assay.v1.Cutoff
-	(*Network)(nil),               // 69: assay.v1.Network
-	(*Checkpoint)(nil),            // 70: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 71: assay.v1.Entry
+	(*Backup)(nil),                // 63: assay.v1.Backup
+	(*Succession)(nil),            // 64: assay.v1.Succession
+	(*Fact)(nil),                  // 65: assay.v1.Fact
+	(*HostRecord)(nil),            // 66: assay.v1.HostRecord
+	(*Line)(nil),                  // 67: assay.v1.Line
+	(*PastOrder)(nil),             // 68: assay.v1.PastOrder
+	(*Cutoff)(nil),                // 69: assay.v1.Cutoff
+	(*Network)(nil),               // 70: assay.v1.Network
+	(*Checkpoint)(nil),            // 71: assay.v1.Checkpoint
+	(*Entry)(nil),                 // 72: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	49, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3408,83 +3438,84 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	51, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
 	52, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
 	62, // 16: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	51, // 17: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	48, // 18: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	48, // 19: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	63, // 20: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	51, // 21: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	49, // 22: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	49, // 23: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	64, // 24: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	64, // 25: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	64, // 26: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	31, // 27: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	65, // 28: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	65, // 29: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	65, // 30: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	66, // 31: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	64, // 32: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	49, // 33: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	67, // 34: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	68, // 35: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	69, // 36: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	70, // 37: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	71, // 38: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	51, // 39: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	64, // 40: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	65, // 41: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	70, // 42: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	46, // 43: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 44: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 45: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 46: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 47: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 48: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 49: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 50: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 51: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 52: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 53: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 54: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 55: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 56: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 57: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 58: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 59: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 60: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 61: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 62: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	41, // 63: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	43, // 64: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	45, // 65: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 66: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 67: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 68: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 69: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 70: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 71: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 72: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 73: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 74: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 75: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 76: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 77: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 78: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 79: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 80: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 81: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 82: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 83: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 84: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	42, // 85: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	44, // 86: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	47, // 87: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 88: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	67, // [67:89] is the sub-list for method output_type
-	45, // [45:67] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	63, // 17: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	51, // 18: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	48, // 19: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	48, // 20: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	64, // 21: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	51, // 22: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	49, // 23: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	49, // 24: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	65, // 25: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	65, // 26: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	65, // 27: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	31, // 28: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	66, // 29: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	66, // 30: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	66, // 31: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	67, // 32: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	65, // 33: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	49, // 34: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	68, // 35: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	69, // 36: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	70, // 37: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	71, // 38: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	72, // 39: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	51, // 40: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	65, // 41: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	66, // 42: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	71, // 43: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	46, // 44: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	18, // 45: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 46: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 47: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 48: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 49: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 50: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	11, // 51: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13, // 52: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	15, // 53: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	17, // 54: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	22, // 55: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	24, // 56: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	26, // 57: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	28, // 58: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	30, // 59: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	33, // 60: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	35, // 61: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	37, // 62: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	39, // 63: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	41, // 64: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	43, // 65: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	45, // 66: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	20, // 67: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 68: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 69: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 70: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 71: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 72: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	12, // 73: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14, // 74: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	16, // 75: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	18, // 76: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	23, // 77: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	25, // 78: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	27, // 79: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	29, // 80: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	32, // 81: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	34, // 82: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	36, // 83: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	38, // 84: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	40, // 85: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	42, // 86: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	44, // 87: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	47, // 88: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	21, // 89: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	68, // [68:90] is the sub-list for method output_type
+	46, // [46:68] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

@@ -155,7 +155,9 @@ type GetSettingsResponse struct {
 	// The last log entry that this answer covers. An order names it as seen_index.
 	Index uint64 `protobuf:"varint,61,opt,name=index,proto3" json:"index,omitempty"`
 	// The order that was carried out under order_id, if one was.
-	Order         *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
+	Order *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
+	// The backups that answers to orders wait for.
+	Backups       []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *GetSettingsResponse) GetIndex() uint64 {
 func (x *GetSettingsResponse) GetOrder() *PastOrder {
 	if x != nil {
 		return x.Order
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetBackups() []*Backup {
+	if x != nil {
+		return x.Backups
 	}
 	return nil
 }
@@ -1054,7 +1063,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xea\x02\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\x96\x03\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1065,7 +1074,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
 	"nextRoster\x12\x14\n" +
 	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
-	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\"\x8c\x01\n" +
+	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\x12*\n" +
+	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1159,12 +1169,13 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Params)(nil),                 // 21: assay.v1.Params
 	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
 	(*PastOrder)(nil),              // 23: assay.v1.PastOrder
-	(*Account)(nil),                // 24: assay.v1.Account
-	(*Order)(nil),                  // 25: assay.v1.Order
-	(*Succession)(nil),             // 26: assay.v1.Succession
-	(*Keeper)(nil),                 // 27: assay.v1.Keeper
-	(*Network)(nil),                // 28: assay.v1.Network
-	(*Checkpoint)(nil),             // 29: assay.v1.Checkpoint
+	(*Backup)(nil),                 // 24: assay.v1.Backup
+	(*Account)(nil),                // 25: assay.v1.Account
+	(*Order)(nil),                  // 26: assay.v1.Order
+	(*Succession)(nil),             // 27: assay.v1.Succession
+	(*Keeper)(nil),                 // 28: assay.v1.Keeper
+	(*Network)(nil),                // 29: assay.v1.Network
+	(*Checkpoint)(nil),             // 30: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1174,40 +1185,41 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	22, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
 	19, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
 	23, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
-	24, // 7: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	24, // 8: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	19, // 9: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	25, // 10: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 11: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	26, // 12: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	27, // 13: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 14: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	28, // 15: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	29, // 16: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 17: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 18: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 19: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 20: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 21: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 22: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 23: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 24: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 25: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 26: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 27: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 28: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 29: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 30: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 31: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 32: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 33: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 34: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 35: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
+	25, // 8: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	25, // 9: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	19, // 10: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	26, // 11: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 12: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	27, // 13: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	28, // 14: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 15: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	29, // 16: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	30, // 17: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 18: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 19: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 20: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 21: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 22: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 23: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 24: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 25: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 26: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 27: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 28: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 29: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 30: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 31: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 32: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 33: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 34: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 35: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 36: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

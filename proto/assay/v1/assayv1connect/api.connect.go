@@ -102,7 +102,7 @@ type NodeServiceClient interface {
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
 	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
 	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
-	// Carries out an order of the operator's, or of an owner's.
+	// Carries out an order of the operator's, or of an owner's. One that moves funds succeeds only once every listed backup has it.
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
@@ -265,7 +265,7 @@ type NodeServiceHandler interface {
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
 	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
 	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
-	// Carries out an order of the operator's, or of an owner's.
+	// Carries out an order of the operator's, or of an owner's. One that moves funds succeeds only once every listed backup has it.
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/operator"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func init() { root.AddCommand(backupsCommand()) }
+
+func backupsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backups", Short: "Take a backup off the record's list"}
+	cmd.AddCommand(&cobra.Command{
+		Use:   "forget ID",
+		Short: "Let payments go on without a backup that is gone for good",
+		Long: `Let payments go on without a backup that is gone for good. "assay status" shows its ID.
+Never found a network from it afterwards. It is listed again if a keeper still feeds it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: operatorFlags(cmd).run(forgetBackup),
+	})
+	return cmd
+}
+
+func forgetBackup(cmd *cobra.Command, o operator.Operator, args []string) error {
+	id, err := strconv.ParseUint(args[0], 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a backup's ID, which is a number that `assay status` shows", args[0])
+	}
+	if err := o.ForgetBackup(cmd.Context(), id); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Payments no longer wait for backup %d.\n", id)
+	return err
+}
+
+// backupNotes says how far each backup reaches, by the keeper that has applied most, and what keeps any keeper from writing its own.
+func backupNotes(status *pb.NetworkStatus) (notes []string) {
+	var furthest *pb.GetStatusResponse
+	var troubles []string
+	for _, report := range reportsOf(status) {
+		s := report.GetStatus()
+		if furthest == nil || s.GetApplied() > furthest.GetApplied() {
+			furthest = s
+		}
+		if s.GetBackupTrouble() != "" {
+			troubles = append(troubles, fmt.Sprintf("keeper %d cannot write its backup: %s", report.GetKeeper(), s.GetBackupTrouble()))
+		}
+	}
+	if status.GetReady() && len(furthest.GetBackups()) == 0 {
+		notes = append(notes, "This network has no backup that payments wait for: give a keeper --backup.")
+	}
+	for _, b := range furthest.GetBackups() {
+		notes = append(notes, describeBackup(b, furthest))
+	}
+	return append(notes, troubles...)
+}
+
+func describeBackup(b *pb.Backup, s *pb.GetStatusResponse) string {
+	if b.GetId() == ledger.UnopenedBackup {
+		return fmt.Sprintf("Backup %d is set up on keeper %d, and has not caught up yet. Payments wait for it.", b.GetId(), b.GetKeeper())
+	}
+	age := (time.Duration(max(s.GetNow()-b.GetStamp(), 0)) * time.Millisecond).Round(time.Second)
+	text := fmt.Sprintf("Backup %d, fed by keeper %d, has %d settled epochs and the log until %v ago.", b.GetId(), b.GetKeeper(), b.GetEpoch(), age)
+	if b.GetIndex() < s.GetBookedIndex() {
+		text += " Payments wait for it."
+	}
+	return text
+}

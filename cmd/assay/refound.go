@@ -1,0 +1,49 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/backup"
+)
+
+// succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
+// The report says in sentences how far that state reaches.
+func succeed(ctx context.Context, folder string, survivors []string) (start *operator.Start, report string, _ error) {
+	b, err := backup.Open(folder)
+	if err != nil {
+		return nil, "", err
+	}
+	defer b.Close()
+	for _, data := range survivors {
+		if err := b.Salvage(ctx, data, keeper.DefaultKeepOpenings); err != nil {
+			return nil, "", fmt.Errorf("--survivor %s: %w", data, err)
+		}
+	}
+	books, err := b.Books(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	report = fmt.Sprintf("This is a new network. It takes over from %q at entry %d, in epoch %d", b.Network.GetName(), books.GetIndex(), books.GetEpoch())
+	if books.GetStamp() > 0 {
+		report += ", of " + time.UnixMilli(books.GetStamp()).UTC().Format(time.RFC3339)
+	}
+	report += ". That epoch's claims are refunded.\n"
+
+	start = operator.Succeeding(books)
+	if b.IsListedIn(ctx, books) {
+		// Only then can no revocation have been lost.
+		start.PaymentsKey = books.GetPaymentsKey()
+		report += "Payments waited for this backup, so if the old network ended then, no confirmed order is lost. Any payments key stays in force.\n"
+	} else {
+		report += "Payments did NOT wait for this backup, so any later order is lost. No payments key is in force.\n"
+	}
+	// A damaged old epoch must not keep the only backup from founding a network.
+	if err := start.Recall(ctx, b, books); err != nil {
+		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", err)
+	}
+	return start, report, ctx.Err()
+}

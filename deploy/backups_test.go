@@ -1,0 +1,215 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// backupDisk is a backup folder that a test can take away from the keepers that feed it.
+type backupDisk struct {
+	folder string
+	// down fails every write, and takesNoEpoch only the copies of settled epochs.
+	down, takesNoEpoch atomic.Bool
+	// hangs is locked while no write returns.
+	hangs sync.RWMutex
+}
+
+func newBackupDisk(t *testing.T) *backupDisk {
+	return &backupDisk{folder: filepath.Join(t.TempDir(), "backup")}
+}
+
+// onRealDisk moves a keeper to its data folder, which it returns.
+func onRealDisk(config *keeper.Config) string {
+	data := filepath.Join(filepath.Dir(string(config.Keys)), "data")
+	config.Data = get(disk.OS(data))
+	return data
+}
+
+func (d *backupDisk) feedFrom(config *keeper.Config) {
+	stream := &backup.Stream{Folder: d.folder, Data: onRealDisk(config), Network: config.Network, Genesis: config.Genesis, KeepOpenings: config.KeepOpenings}
+	config.Backup = faultyBackup{stream, d}
+}
+
+// fail returns once no write is under way.
+func (d *backupDisk) fail() {
+	d.hangs.Lock()
+	defer d.hangs.Unlock()
+	d.down.Store(true)
+}
+
+type faultyBackup struct {
+	backups.Target
+	*backupDisk
+}
+
+var errBackupDown = errors.New("the backup's disk is gone")
+
+func (b faultyBackup) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+	b.hangs.RLock()
+	defer b.hangs.RUnlock()
+	if b.down.Load() {
+		return nil, errBackupDown
+	}
+	return b.Target.Append(ctx, log)
+}
+
+func (b faultyBackup) CopyEpochs(ctx context.Context) error {
+	b.hangs.RLock()
+	defer b.hangs.RUnlock()
+	if b.down.Load() || b.takesNoEpoch.Load() {
+		return errBackupDown
+	}
+	return b.Target.CopyEpochs(ctx)
+}
+
+// awaitBackups waits until the record lists so many backups, and each has every order and settlement.
+func awaitBackups(c *keepertest.Cluster, count int) (listed []*pb.Backup) {
+	c.Until("the backups are up to date", func() bool {
+		status := c.Leader()
+		listed = status.GetBackups()
+		for _, b := range listed {
+			if b.GetId() == ledger.UnopenedBackup || b.GetIndex() < status.GetBookedIndex() {
+				return false
+			}
+		}
+		return len(listed) == count
+	})
+	return listed
+}
+
+// impatient returns an operator that soon gives up on an order.
+func impatient(t *testing.T, c *keepertest.Cluster, file *pb.Network) operator.Operator {
+	o := c.AsOperator()
+	o.Client = get(client.New(file, client.Options{Patience: time.Millisecond}))
+	t.Cleanup(o.Client.Close)
+	return o
+}
+
+func debit(t *testing.T, o operator.Operator, id string) error {
+	_, err := o.Transfer(t.Context(), id, []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit)
+	return err
+}
+
+func wantWithheld(t *testing.T, what string, err error) {
+	t.Helper()
+	if !client.Retryable(err) || !strings.Contains(err.Error(), "a backup lacks it") {
+		t.Errorf("with the backup down, %s gives %v", what, err)
+	}
+}
+
+func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
+	t.Parallel()
+	d, ctx := newBackupDisk(t), t.Context()
+	n := newNetwork(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	n.addRelay()
+	relayed, acme := proto.CloneOf(n.Network), n.NewHost("acme")
+	relayed.Relays = get(n.Client.Watch(ctx, new(pb.WatchRequest))).GetRelays()
+	direct, throughRelay := impatient(t, n.Cluster, n.Network), impatient(t, n.Cluster, relayed)
+	deposit := []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: 1_000_000}}
+	get(n.AsOperator().Transfer(ctx, "deposit", deposit, operator.Credit))
+	consent := n.Operator.Approve(n.Hosts[0].Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}))
+	drafter := get(owner.NewDrafter(ctx, n.Client, acme.Name))
+	adopt := func(o operator.Operator, name string) error {
+		_, err := owner.Send(ctx, o.Client, acme.OwnerOrder(get(drafter.Adopt(ctx, consent, name, 500_000))))
+		return err
+	}
+
+	d.hangs.Lock()
+	for way, o := range map[string]operator.Operator{"directly": direct, "through a relay": throughRelay} {
+		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))
+		wantWithheld(t, "an adoption "+way, adopt(o, ""))
+	}
+	wantWithheld(t, "a payments key", direct.SetPaymentsKey(ctx, acme.Public()))
+	get(0, throughRelay.Release(ctx))
+	n.Play()
+	n.Play()
+
+	d.hangs.Unlock()
+	get(0, debit(t, n.AsOperator(), "payout"))
+	awaitBackups(n.Cluster, 1)
+	get(0, debit(t, throughRelay, "payout"))
+}
+
+func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
+	t.Parallel()
+	disks := map[uint64]*backupDisk{1: newBackupDisk(t), 2: newBackupDisk(t)}
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if d := disks[id]; d != nil {
+			d.feedFrom(config)
+		}
+	}})
+	c.Play()
+	listed := awaitBackups(c, 2)
+	// Keeper 3 has no backup, and learns of the others' from a checkpoint.
+	c.Stop(3)
+	c.Disk(3).Wipe()
+	disks[1].fail()
+	c.Play()
+	c.Start(3)
+	c.Leader()
+	c.Stop(1)
+	c.Leader()
+	atThird := c.AsOperator()
+	atThird.Client = c.Client.At(3)
+	wantWithheld(t, "a debit", debit(t, atThird, "payout"))
+
+	if c.AsOperator().ForgetBackup(t.Context(), 17) == nil {
+		t.Error("a mistyped ID is forgotten")
+	}
+	for _, b := range listed {
+		if b.GetKeeper() == 1 {
+			get(0, c.AsOperator().ForgetBackup(t.Context(), b.GetId()))
+		}
+	}
+	get(0, debit(t, c.AsOperator(), "payout"))
+}
+
+func TestABackupThatHasNeverWorkedDoesNotCountAsNone(t *testing.T) {
+	t.Parallel()
+	d := newBackupDisk(t)
+	d.fail()
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "payout"))
+	c.Until("the status says why", func() bool { return c.Status(1).GetBackupTrouble() == errBackupDown.Error() })
+	d.down.Store(false)
+	get(0, debit(t, c.AsOperator(), "payout"))
+}
+
+func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
+	t.Parallel()
+	d := newBackupDisk(t)
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	for id, order := range map[uint64]string{1: "first", 2: "second", 3: "third"} {
+		c.Stop(id)
+		c.Play()
+		get(0, debit(t, c.AsOperator(), order))
+		c.Start(id)
+		awaitBackups(c, 1)
+	}
+	b := get(backup.Open(d.folder))
+	defer b.Close()
+	get(0, b.Verify(t.Context()))
+	if books := get(b.Books(t.Context())); books.GetEpoch() != 4 || len(books.GetOrders()) != 3 {
+		t.Errorf("the backup ends in epoch %d with the orders %v", books.GetEpoch(), books.GetOrders())
+	}
+}

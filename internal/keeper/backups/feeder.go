@@ -1,0 +1,183 @@
+// Package backups streams a keeper's committed log and settled epochs to a backup, and puts on the record how far
+// that reaches. Nothing in the keeper waits for it, but for the answers to orders that move funds.
+package backups
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// streamEvery is the longest that an entry waits. An order or a settlement is streamed at once.
+	streamEvery = 10 * time.Second
+	// After a failure, the pause doubles from firstPause. A try at copying epochs reads far more than one at streaming.
+	firstPause, longestStreamPause, longestCopyPause = 20 * time.Millisecond, time.Second, 15 * time.Second
+	// stopPatience is how long a keeper that stops waits for a backup that hangs.
+	stopPatience = 2 * time.Second
+	// troubleAfter passes over the short waits for proofs, or for another keeper that feeds the same backup.
+	troubleAfter = 5 * time.Second
+	warnEvery    = time.Minute
+)
+
+// Feeder keeps one backup up to date.
+type Feeder struct {
+	ID      uint64
+	Target  Target
+	Core    *core.Core
+	Replica core.Log
+	Latest  *latest.Record
+	// Submitted is called when the core has more to propose.
+	Submitted func()
+	Logger    *slog.Logger
+
+	streaming, copying outcome
+}
+
+// outcome is how the last tries at one job ended.
+type outcome struct {
+	failingSince time.Time
+	// failure is nil unless they have failed for a while.
+	failure  atomic.Pointer[error]
+	warnings rate.Sometimes
+}
+
+// Trouble says why the backup cannot be written, or nothing if it can.
+func (f *Feeder) Trouble() string {
+	failure := cmp.Or(f.copying.failure.Load(), f.streaming.failure.Load())
+	if failure == nil {
+		return ""
+	}
+	return (*failure).Error()
+}
+
+func (f *Feeder) note(o *outcome, err error) {
+	if err == nil {
+		o.failingSince = time.Time{}
+		o.failure.Store(nil)
+		return
+	}
+	if o.failingSince.IsZero() {
+		o.failingSince = time.Now()
+	}
+	if time.Since(o.failingSince) < troubleAfter {
+		return
+	}
+	o.failure.Store(&err)
+	o.warnings.Do(func() { f.Logger.Warn("cannot write the backup", "reason", err) })
+}
+
+// Run feeds the target, if there is one, until ctx ends. No failure of a backup halts the keeper.
+func (f *Feeder) Run(ctx context.Context) error {
+	if f.Target == nil {
+		return nil
+	}
+	f.streaming.warnings.Interval, f.copying.warnings.Interval = warnEvery, warnEvery
+	ended := make(chan struct{})
+	go func() {
+		var jobs sync.WaitGroup
+		jobs.Go(func() { f.keepListed(ctx) })
+		jobs.Go(func() { f.streamLog(ctx) })
+		jobs.Go(func() { f.copyEpochs(ctx) })
+		jobs.Wait()
+		close(ended)
+	}()
+	<-ctx.Done()
+	wake.Sleep(context.WithoutCancel(ctx), stopPatience, ended)
+	return nil
+}
+
+// keepListed keeps a backup that has never worked from counting as none. It does not touch the target, which may hang.
+func (f *Feeder) keepListed(ctx context.Context) {
+	for ctx.Err() == nil {
+		applied := f.Latest.OnEntry.Wait()
+		_ = f.report(ctx, &pb.Backup{Id: ledger.UnopenedBackup}) // it is tried again after the next entry
+		wake.Sleep(ctx, streamEvery, applied)
+	}
+}
+
+func (f *Feeder) streamLog(ctx context.Context) {
+	pauses := retry.Doubling(firstPause, longestStreamPause)
+	for ctx.Err() == nil {
+		// The start is read first, so that it is never past the end.
+		log := Log{Start: f.Core.LastArchived(), Entries: f.Replica.Entries}
+		log.End = f.Core.View().Index()
+		word, err := f.Target.Append(ctx, log)
+		f.note(&f.streaming, err)
+		if err == nil {
+			err = f.report(ctx, word)
+		}
+		if err != nil {
+			wake.Sleep(ctx, pauses.NextBackOff(), nil)
+			continue
+		}
+		pauses.Reset()
+		f.awaitBooking(ctx, log.End)
+	}
+}
+
+// awaitBooking waits up to streamEvery for an order or a settlement after the given entry.
+func (f *Feeder) awaitBooking(ctx context.Context, after uint64) {
+	ctx, cancel := context.WithTimeout(ctx, streamEvery)
+	defer cancel()
+	for {
+		applied := f.Latest.OnEntry.Wait()
+		if f.Core.View().BookedIndex() > after || !wake.Sleep(ctx, streamEvery, applied) {
+			return
+		}
+	}
+}
+
+// report returns nil once the record has a word, or has no use for it.
+func (f *Feeder) report(ctx context.Context, word *pb.Backup) error {
+	word.Keeper = f.ID
+	if !f.Core.View().WantsBackup(word) {
+		return nil
+	}
+	logged := make(chan error, 1)
+	f.Core.ReportBackup(word, func(result ledger.Result) { logged <- result.Err })
+	f.Submitted()
+	select {
+	case err := <-logged:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (f *Feeder) copyEpochs(ctx context.Context) {
+	pauses := retry.Doubling(firstPause, longestCopyPause)
+	for ctx.Err() == nil {
+		archived := f.Latest.Archived()
+		err := f.Target.CopyEpochs(ctx)
+		f.note(&f.copying, err)
+		if err != nil {
+			wake.Sleep(ctx, pauses.NextBackOff(), f.Latest.OnArchive.Wait())
+			continue
+		}
+		pauses.Reset()
+		f.awaitEpoch(ctx, archived)
+	}
+}
+
+// awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be started anew.
+func (f *Feeder) awaitEpoch(ctx context.Context, after uint64) {
+	for {
+		grown := f.Latest.OnArchive.Wait()
+		if f.Latest.Archived() > after || !wake.Sleep(ctx, streamEvery, grown) || f.streaming.failure.Load() != nil {
+			return
+		}
+	}
+}

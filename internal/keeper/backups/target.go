@@ -1,0 +1,26 @@
+package backups
+
+import (
+	"context"
+	"iter"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Log is the part of a keeper's log that is committed and not archived.
+type Log struct {
+	// Start is the checkpoint that it follows, and End the index of its last entry.
+	Start *pb.Checkpoint
+	End   uint64
+	// Entries yields those from one index to another, inclusive.
+	Entries func(from, to uint64) iter.Seq2[replica.Entry, error]
+}
+
+// Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
+type Target interface {
+	// Append stores the entries that the backup lacks. It returns how far the backup durably reaches, with no gap since the genesis.
+	Append(ctx context.Context, log Log) (*pb.Backup, error)
+	// CopyEpochs stores the archived epochs that the backup lacks, and starts the backup if there is none yet.
+	CopyEpochs(ctx context.Context) error
+}

@@ -1,0 +1,80 @@
+package posts
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// backupWait is how long an answer waits for the backups. It is short, since a relay passes on one order at a time.
+const backupWait = 2 * time.Second
+
+// ErrNotBackedUp answers an order whose entry a backup lacks. Every keeper would say the same.
+var ErrNotBackedUp error = &pb.Refusal{
+	Reason: pb.Reason_REASON_UNAVAILABLE,
+	Message: "the order is on the record, but a backup lacks it, so do not act on it yet; " +
+		"repeat it once `assay status` shows that every backup is up to date",
+}
+
+// needsBackup reports whether a client may act on a post's result in a way that a refounding could not undo.
+func (p *post) needsBackup() bool {
+	if o := p.command.GetOrder(); o != nil {
+		return p.result.Err == nil && (len(o.GetTransfers()) > 0 || o.PaymentsKey != nil)
+	}
+	// An owner learns from a conflict that an earlier try was carried out.
+	return p.command.GetOwnerOrder() != nil && (p.result.Err == nil || pb.ReasonOf(p.result.Err) == pb.Reason_REASON_CONFLICT)
+}
+
+// withholdUnlessBackedUp replaces the results that need the backups, if those do not get their entries soon.
+func (s *Intake) withholdUnlessBackedUp(ctx context.Context, posts []*post) {
+	if !slices.ContainsFunc(posts, (*post).needsBackup) {
+		return
+	}
+	err := s.awaitBackups(ctx)
+	for _, p := range posts {
+		if err != nil && p.needsBackup() {
+			p.result = ledger.Result{Err: err}
+		}
+	}
+}
+
+// awaitBackups returns nil once every listed backup has all orders that were carried out before the call.
+func (s *Intake) awaitBackups(ctx context.Context) error {
+	if len(s.Core.View().Backups()) == 0 {
+		return nil
+	}
+	// A repeat may have been answered from an entry that was still being applied.
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return err
+	}
+	wanted, wait := view.BookedIndex(), backupWait
+	if s.unbacked.Load() == wanted {
+		wait = 0
+	}
+	err = s.awaitBackedUp(ctx, wanted, time.After(wait))
+	if errors.Is(err, ErrNotBackedUp) {
+		s.unbacked.Store(wanted)
+	}
+	return err
+}
+
+func (s *Intake) awaitBackedUp(ctx context.Context, index uint64, timeout <-chan time.Time) error {
+	for {
+		applied := s.Latest.OnEntry.Wait()
+		if s.Core.View().BackupLacking(index) == nil {
+			return nil
+		}
+		woken, err := s.Health.Await(ctx, applied, timeout)
+		if err != nil {
+			return err
+		}
+		if !woken {
+			return ErrNotBackedUp
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// The record lists its backups, and how far each reaches. So every keeper knows of one, even while it is down.
+// No rule depends on the list: keepers only hold back their answers to orders by it.
+
+const (
+	// UnopenedBackup is the ID that stands for a backup which is set up and has never worked.
+	UnopenedBackup = 0
+	maxBackups     = 8
+)
+
+// Backups returns the listed backups, in ascending order of ID.
+func (v *View) Backups() []*pb.Backup { return v.backups }
+
+// Backup returns the backup that is listed under an ID, or nil.
+func (v *View) Backup(id uint64) *pb.Backup { return v.findBackup(id) }
+
+// BookedIndex returns the last entry that carried out an order or settled an epoch. A backup that has it has all funds as they stand.
+func (v *View) BookedIndex() uint64 { return max(v.orderIndex, v.before.GetIndex()) }
+
+// BackupLacking returns a listed backup that lacks an entry, or nil if there is none.
+func (v *View) BackupLacking(index uint64) *pb.Backup {
+	for _, b := range v.backups {
+		if b.GetIndex() < index {
+			return b
+		}
+	}
+	return nil
+}
+
+// WantsBackup reports whether a keeper's word on a backup would change the list.
+func (v *View) WantsBackup(word *pb.Backup) bool { return !v.Upgrading() && v.isNews(word) }
+
+func (s *state) findBackup(id uint64) *pb.Backup {
+	for _, b := range s.backups {
+		if b.GetId() == id {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *state) isNews(word *pb.Backup) bool {
+	listed := s.findBackup(word.GetId())
+	switch {
+	case !s.isKeeper(word.GetKeeper()):
+		return false
+	case word.GetId() == UnopenedBackup:
+		return len(s.backups) == 0
+	case listed == nil:
+		return len(s.backups) < maxBackups
+	}
+	return word.GetIndex() > listed.GetIndex()
+}
+
+func (s *state) planBackup(word *pb.Backup) (change, error) {
+	if word.GetIndex() >= s.index || !s.isNews(word) {
+		return nil, nil
+	}
+	return func(l *Ledger) {
+		l.forgetBackup(UnopenedBackup)
+		l.forgetBackup(word.GetId())
+		l.backups = append(l.backups, word)
+		slices.SortFunc(l.backups, func(a, b *pb.Backup) int { return cmp.Compare(a.GetId(), b.GetId()) })
+	}, nil
+}
+
+// forgetBackup replaces the list, which Views share.
+func (l *Ledger) forgetBackup(id uint64) {
+	l.backups = slices.DeleteFunc(slices.Clone(l.backups), func(b *pb.Backup) bool { return b.GetId() == id })
+}

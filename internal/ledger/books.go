@@ -1,0 +1,22 @@
+package ledger
+
+import (
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Books returns what a new network takes over if this one ends with the last entry. Every order stands.
+// The open epoch is dropped: its claims are refunded, and it pays, burns and weighs nothing.
+func (l *Ledger) Books() *pb.Checkpoint {
+	books := &pb.Checkpoint{
+		Version: protocol.Version, Epoch: l.number(), Index: l.index, Stamp: l.now,
+		Params: l.nextParams, Module: l.nextModule, TableOrigin: l.before.GetTableOrigin(),
+		Orders: l.orders, PaymentsKey: l.paymentsKey, Backups: l.backups,
+	}
+	for _, a := range l.bank.sorted() {
+		h := a.read()
+		h.refund()
+		books.Accounts = append(books.Accounts, a.message(h))
+	}
+	return books
+}

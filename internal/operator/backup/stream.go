@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// idFile has the number under which the record lists the backup. Only one that a keeper has streamed to has it.
+	idFile = "id"
+	// An ID has nine digits.
+	leastID, mostID = 100_000_000, 999_999_999
+)
+
+// Stream is a backup folder as a running keeper feeds it. It locks the folder only while it copies epochs,
+// so other keepers can feed it too, and commands can read it.
+type Stream struct {
+	// Folder is the backup, and Data the keeper's data folder.
+	Folder, Data string
+	Network      *pb.Network
+	Genesis      *pb.Checkpoint
+	// KeepOpenings is how many of the latest epochs keep their openings.
+	KeepOpenings uint64
+
+	// log follows start, which is the end of the backup's last epoch. These belong to Append.
+	log   *storedLog
+	epoch uint64
+	start mark
+}
+
+// CopyEpochs implements [backups.Target].
+func (s *Stream) CopyEpochs(ctx context.Context) error {
+	b, err := OpenOrCreate(s.Folder, s.Network, s.Genesis)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	_, err = readID(ctx, b.log.store)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+rand.N(mostID-leastID+1)))
+	}
+	if err != nil {
+		return err
+	}
+	u, err := b.newUpdate(s.Data, s.KeepOpenings)
+	if err != nil {
+		return err
+	}
+	return u.run(ctx)
+}
+
+func readID(ctx context.Context, s store) (uint64, error) {
+	text, err := s.Get(ctx, idFile)
+	if err != nil {
+		return 0, err
+	}
+	id, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil || id < leastID {
+		return 0, &disk.CorruptError{Path: s.Path(idFile), Reason: "it holds no backup's ID"}
+	}
+	return id, nil
+}
+
+// Append implements [backups.Target]. It finds out anew each time what the folder holds, since it may have been swapped or emptied.
+func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+	if err := s.findStart(); err != nil {
+		return nil, err
+	}
+	id, err := readID(ctx, s.log.store)
+	if err != nil {
+		return nil, err
+	}
+	end, err := s.log.extend(ctx, s.start, log)
+	if err != nil {
+		return nil, explainForeign(err, s.Data, s.Folder)
+	}
+	return &pb.Backup{Id: id, Index: end.index, Stamp: end.stamp, Epoch: s.epoch}, nil
+}
+
+// findStart reads where the backup's last epoch ends. It needs no lock, since the manifest is written after the epochs that it names.
+func (s *Stream) findStart() error {
+	b := &Backup{dir: s.Folder, Network: s.Network}
+	err := b.readManifest()
+	if err != nil || s.log != nil && b.Epoch == s.epoch {
+		return err
+	}
+	end := s.Genesis
+	if b.Epoch > 0 {
+		folder, err := disk.OS(filepath.Join(s.Folder, setup.ArchiveFolder))
+		if err != nil {
+			return err
+		}
+		if end, err = b.storeOf(archive.View(folder)).End(b.Epoch); err != nil {
+			return err
+		}
+	}
+	if err := b.openLog(); err != nil {
+		return err
+	}
+	s.log, s.epoch, s.start = b.log, b.Epoch, markAt(end)
+	return nil
+}

@@ -1,0 +1,22 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// ForgetBackup takes a backup off the record's list, so that no answer waits for it.
+func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(now.GetBackups(), func(b *pb.Backup) bool { return b.GetId() == id }) {
+		return fmt.Errorf("backup %d is not listed, or no longer: see `assay status`", id)
+	}
+	_, err = o.give(ctx, now, &pb.Order{ForgetBackup: &id})
+	return err
+}
