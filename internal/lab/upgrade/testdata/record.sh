@@ -195,7 +195,9 @@ freeze undecided escalation
 if ((format >= 3)); then
 	begin market
 	"$assay" params --puzzle "$here/../../../../examples/matmul/matmul.wasm" --cost 1 --min-score 200 --at-once --force >/dev/null
-	"$assay" owner add "$("$assay" host consent --dir net/hosts/dave acme)" 900000 >/dev/null
+	consent=$("$assay" host consent --dir net/hosts/dave acme)
+	if ((format >= 4)); then consent=$("$assay" approve dave acme "$consent"); fi
+	"$assay" owner add "$consent" 900000 >/dev/null
 	"$assay" release >/dev/null
 	await '.phase == "PHASE_WORK" and .counts.claims == 5'
 	stop erin
