@@ -15,8 +15,9 @@ const (
 	Version2 = 2
 	Version3 = 3
 	Version4 = 4
+	Version5 = 5
 	// Version is the one that this program writes and runs under.
-	Version = Version4
+	Version = Version5
 	// HostRules is the last version that changed what a host must do. Hosts and keepers work together if theirs are equal.
 	HostRules = Version3
 	// ModuleRules is the first version whose programs give a module's right outputs. Earlier ones could be wrong
@@ -41,6 +42,14 @@ func CheckVersion(what string, version uint32) error {
 
 // RulesOf returns the version of the rules that an epoch runs and settles under.
 func RulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetVersion(), HostRulesOf(e)) }
+
+// FormatOf returns the version of an epoch's export. That of an epoch which was closed out has batches of the next rules.
+func FormatOf(e *pb.Epoch) uint32 {
+	if e.GetClosedOutAt() != 0 {
+		return RulesOf(e) + 1
+	}
+	return RulesOf(e)
+}
 
 // HostRulesOf returns the version of the rules that hosts must follow in an epoch.
 func HostRulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }

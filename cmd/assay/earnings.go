@@ -35,16 +35,9 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 			return err
 		}
 		defer c.Close()
-		accounts, recallIsDue, err := operator.Earners(cmd.Context(), c)
+		accounts, err := operator.Earners(cmd.Context(), c)
 		if err != nil {
 			return err
-		}
-		if recallIsDue {
-			const advice = "some earnings are from before the upgrade, and can be debited once the operator has run `assay recall`"
-			if *file != "" {
-				return exitError{exitBadAnswer, errors.New("no file is written, as " + advice)}
-			}
-			cmd.PrintErrln(advice)
 		}
 		var rows []weights.Amount
 		for _, a := range accounts {

@@ -111,7 +111,6 @@ func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
 	for range 2 {
 		expectOn(t, c, ownerCommand(), 0, "alpha holds 300", append(ownerKey, "add", approved, "300")...)
 	}
-	expectOn(t, c, recallCommand(), 0, "earnings of 0 in 0 accounts, and 0 orders")
 }
 
 // The host is adopted between the file and its debit, with an allowance above all that it holds, and later leaves.

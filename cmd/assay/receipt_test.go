@@ -1,14 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func TestADebitDoesNotObeyAnotherOrdersReceipt(t *testing.T) {
@@ -51,29 +49,4 @@ func TestAfterARefoundingARepeatByAFormerNameIsSaidToBeCarriedOut(t *testing.T) 
 	expectOn(t, c, debitCommand(), 0, "1 already", "--id", "out", "--name", "x", key, "500")
 	expectOn(t, c, debitCommand(), 0, "1 already", "--id", "stays", "host-0", "5")
 	expectBalance(t, c, "x", 500)
-}
-
-func TestAfterARefoundingALoanLetsAPayoutOfLockedEarningsBeTakenOnce(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	account := func() *pb.Account {
-		answer, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: "host-0"})
-		noError(t, err)
-		return answer.GetAccount()
-	}
-	// The host's bond is earnings too. In the lost network it left, and was paid those.
-	bond, receipt := account().GetBond(), filepath.Join(t.TempDir(), "paid.csv")
-	order := &pb.Order{Id: "earned", Epoch: 1, Recall: &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: account().GetKey(), Amount: protocol.Total(account())}}}}
-	_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
-	noError(t, err)
-	row := fmt.Sprintf("%x,%d", account().GetKey(), protocol.Total(account()))
-	noError(t, os.WriteFile(receipt, []byte("key,amount\n"+row+"\n"), 0o600))
-	noError(t, os.WriteFile(receipt+idSuffix, []byte("week-1\n"), 0o600))
-	take := []string{"--id", "week-1", "--csv", fileHolding(t, "key,amount,only_earnings\n"+row+",yes\n"), "--receipt", receipt}
-	expectOn(t, c, debitCommand(), exitBadInput, fmt.Sprint(bond, " more that are locked"), take...)
-	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "loan", "host-0", fmt.Sprint(bond))
-	expectOn(t, c, debitCommand(), 0, "1 debited now", take...)
-	if a := account(); a.GetEarnings() != 0 || protocol.Total(a) != bond {
-		t.Errorf("with a loan of %d, the host is left as {%v}", bond, a)
-	}
 }

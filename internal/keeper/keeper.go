@@ -258,7 +258,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	group, ctx := errgroup.WithContext(parent)
 	k.stopped = ctx.Done()
 	for _, loop := range []func(context.Context) error{
-		k.replica.Run, k.propose, k.runChecks, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
+		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
 		k.feeder.Run,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },

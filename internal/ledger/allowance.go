@@ -39,7 +39,7 @@ func (l *Ledger) setAllowance(owner, machine *account, allowance uint64) {
 	machine.change(func(h *holding) { h.earnings = 0 })
 	l.move(machine, out)
 	l.move(owner, in)
-	owner.change(func(h *holding) { h.earnings = l.sweptEarnings(h.earnings, now, amount) })
+	owner.change(func(h *holding) { h.earnings = l.sweptEarnings(h.earnings, now) })
 }
 
 // sweepMachines gives each machine's surplus to its owner. It takes the next checkpoint's accounts, in order of key.
@@ -54,7 +54,7 @@ func (l *Ledger) sweepMachines(accounts []*pb.Account) {
 		out, in := linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.GetKey(), owner.GetKey(), amount)
 		l.moveAtSettlement(machine, out)
 		l.moveAtSettlement(owner, in) // guard: sweep-in
-		owner.Earnings = l.sweptEarnings(owner.GetEarnings(), machine, amount)
+		owner.Earnings = l.sweptEarnings(owner.GetEarnings(), machine)
 		machine.Earnings = 0
 	}
 }

@@ -24,9 +24,6 @@ const (
 
 // noteCongestion is called as the midpoint passes. An attacker has too little weight to cause congestion by holding its own openings back.
 func (l *Ledger) noteCongestion() {
-	if l.rules() < protocol.Version4 {
-		return
-	}
 	var unopened uint64
 	for index, c := range l.snapshot.claims {
 		if !l.voting.opened(uint32(index)) {
@@ -40,9 +37,6 @@ func (l *Ledger) noteCongestion() {
 
 // noteLateOpening puts off the abandonment of the claims that may be queued behind one that was opened after the midpoint.
 func (l *Ledger) noteLateOpening() {
-	if l.rules() < protocol.Version4 {
-		return
-	}
 	c, worthMs := &l.clock, int64(leastOpeningWorthMs)
 	if c.congested {
 		worthMs = max(worthMs, congestedWindows*(l.windows.validationMs+l.windows.escalationMs)/int64(len(l.snapshot.claims)))
@@ -55,7 +49,7 @@ func (s *state) backlogWordMs() int64 { return min(s.windows.validationMs, longe
 
 // backlogEnd returns the end of the backlog that a keeper's word at a stamp asks for, or 0 if it cannot count.
 func (s *state) backlogEnd(keeper uint64, stamp int64) int64 {
-	if s.rules() < protocol.Version4 || s.phase() < pb.Phase_PHASE_VALIDATION || !s.isKeeper(keeper) {
+	if s.phase() < pb.Phase_PHASE_VALIDATION || !s.isKeeper(keeper) {
 		return 0
 	}
 	latest := max(s.summary.GetDeadline(), s.clock.abandonAt) + congestedWindows*(s.windows.validationMs+s.windows.escalationMs)
@@ -109,9 +103,6 @@ func (s *state) firstLate(b *ballot) iter.Seq2[int, lateSlot] {
 
 // newlyDelayed counts those, which a keeper's word may yet excuse. A slot has only one, so they fill the log no more than timely votes.
 func (s *state) newlyDelayed(b *ballot) (votes int) {
-	if s.rules() < protocol.Version4 {
-		return 0
-	}
 	for range s.firstLate(b) {
 		votes++
 	}
@@ -120,9 +111,6 @@ func (s *state) newlyDelayed(b *ballot) (votes int) {
 
 // noteLate does not wait for a keeper's word, which follows the ballot that it was held up with.
 func (l *Ledger) noteLate(b *ballot) {
-	if l.rules() < protocol.Version4 {
-		return
-	}
 	for i, slot := range l.firstLate(b) {
 		l.voting.delayed.Store(slot, b.marks[i])
 	}

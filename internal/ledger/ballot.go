@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -16,7 +17,7 @@ import (
 const maxRefusedVotes = 64
 
 // ErrOtherBriefs refuses a ballot whose validator was told of other claims than the record has.
-var ErrOtherBriefs = pb.Refuse(pb.Reason_REASON_DRIFTED, "the ballot rests on briefs that are not the record's; fetch them again")
+var ErrOtherBriefs = rules4.ErrOtherBriefs
 
 // voter is what the record notes of a validator's ballots.
 type voter struct {
@@ -169,7 +170,7 @@ func (s *state) fateNow(b *ballot, i int, p committee.Place) pb.Fate {
 
 func (s *state) votingClosed(round uint32) bool {
 	if round == protocol.FirstRound {
-		return s.phase() > pb.Phase_PHASE_VALIDATION || s.summary.GetInheritedVotes()
+		return s.phase() > pb.Phase_PHASE_VALIDATION
 	}
 	return s.clock.pastSecondDeadline
 }
@@ -211,7 +212,7 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 		switch result.Receipt = l.firstReceipt(b); {
 		case result.Receipt != nil:
 		// A false brief can make an honest validator compute just what a fake has opened.
-		case l.rules() >= protocol.Version4 && !b.rightBriefs && !l.restsOnRecord(b):
+		case !b.rightBriefs && !l.restsOnRecord(b):
 			result.Err = ErrOtherBriefs
 		default:
 			ballots, from = append(ballots, b), append(from, i)

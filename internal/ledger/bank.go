@@ -28,8 +28,6 @@ type account struct {
 	ties atomic.Pointer[ties]
 	// claim and position are its places in the sealed list and among the members. The seal sets them.
 	claim, position int32
-	// backPay is what an upgrade from rules 2 paid it in this epoch.
-	backPay uint64
 	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
 	uncoveredLoss uint64
 	holding       atomic.Pointer[holding]

@@ -10,7 +10,7 @@ import (
 func (l *Ledger) Books() *pb.Checkpoint {
 	books := &pb.Checkpoint{
 		Version: protocol.Version, Epoch: l.number(), Index: l.index, Stamp: l.now,
-		Params: l.nextParams, Module: l.nextModule, TableOrigin: l.before.GetTableOrigin(),
+		Params: l.nextParams, Module: l.nextModule, TableOrigin: &pb.TableOrigin{Params: l.tableUnits, CarriedEpochs: l.summary.GetCarriedEpochs()},
 		Orders: l.orders, PaymentsKey: l.paymentsKey, Backups: l.backups,
 	}
 	for _, a := range l.bank.sorted() {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -50,11 +49,11 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.Checkpoint {
 	next := l.number() + 1
 	return &pb.Checkpoint{
-		Version: l.rules(), Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
+		Version: protocol.Version, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash, NextRoster: l.nextRoster, Backups: l.backups,
-		Orders: l.lastingOrders(next), Cutoffs: l.lastingCutoffs(next),
+		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
 	}
 }
 
@@ -62,12 +61,6 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckVersion("it", c.GetVersion()); err != nil {
 		return err
-	}
-	if c.GetVersion() < protocol.Version2 && rules2.HoldsRules2State(c) {
-		return malformed("it has fields that rules 1 do not")
-	}
-	if c.GetVersion() < protocol.Version3 && protocol.HoldersHash(c) != nil || c.GetVersion() < protocol.Version4 && len(c.GetCutoffs()) > 0 {
-		return malformed("it has fields that rules %d do not", c.GetVersion())
 	}
 	if err := protocol.CheckParams(c.GetParams()); err != nil {
 		return err

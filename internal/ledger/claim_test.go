@@ -182,9 +182,9 @@ func TestTheLogHoldsTheDigestOfAProofInItsPlace(t *testing.T) {
 		t.Fatalf("the log would hold {%v}", logged)
 	}
 	logged.Proof = verified.Proof()
-	accept(t, ledger.Result{Err: verifier.VerifyStored(protocol.Version, verified.Command())})
+	accept(t, ledger.Result{Err: verifier.VerifyStored(verified.Command())})
 	logged.ProofDigest[0]++
-	wantRefusal(t, ledger.Result{Err: verifier.VerifyStored(protocol.Version, verified.Command())}, pb.Reason_REASON_BAD_PROOF)
+	wantRefusal(t, ledger.Result{Err: verifier.VerifyStored(verified.Command())}, pb.Reason_REASON_BAD_PROOF)
 }
 
 func TestOneBadCommandSpoilsNoOtherInItsBatch(t *testing.T) {

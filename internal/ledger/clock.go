@@ -1,13 +1,10 @@
 package ledger
 
-import (
-	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
-)
+import pb "kestrelgrid.example/assay/proto/assay/v1"
 
 // clock holds the open epoch's timers that are not published.
 type clock struct {
-	// lostMs is how much of the work or validation phase fell in outages.
+	// lostMs is how much of the work phase fell in outages.
 	lostMs int64
 	// graceUntil is when hosts have had time to come back from the last outage.
 	// The seal, the abandonment of claims and the settlement wait for it.
@@ -38,8 +35,6 @@ const (
 	longestGraceMs = 30_000
 	// A work phase starts again after losing this part of its time, and gets as much after any outage.
 	workLossDivisor = 4
-	// Under rules 3, duties were excused only once the validation window had lost this part of its time.
-	excuseDivisor = 50
 )
 
 // TickMs returns how often the log must show that the record is up.
@@ -50,8 +45,8 @@ func TickMs(p *pb.Params) int64 {
 
 // NextTick returns the record time by which the log needs another entry, if it needs one.
 func (v *View) NextTick() (stamp int64, wanted bool) {
-	if v.rules() < protocol.Version {
-		return v.now, true // the tick upgrades the rules
+	if v.upgrading {
+		return v.now, v.stopped == nil // the tick stops the epoch
 	}
 	if v.phase() == pb.Phase_PHASE_WAITING {
 		return v.summary.GetDueAt(), !v.held()
@@ -111,8 +106,7 @@ func (l *Ledger) noteOutage(from, to int64) {
 			l.revise()
 		}
 	case pb.Phase_PHASE_VALIDATION:
-		l.clock.lostMs += min(to, e.GetDeadline()) - from
-		e.DutiesExcused = e.GetDutiesExcused() || l.rules() >= protocol.Version4 || l.clock.lostMs > l.windows.validationMs/excuseDivisor
+		e.DutiesExcused = true
 	case pb.Phase_PHASE_ESCALATION:
 		l.clock.abandonAt += to - from
 		e.DutiesExcused = e.GetDutiesExcused() || l.awaitsSecondRound()

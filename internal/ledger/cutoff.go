@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // Anyone who has seen a signed order can send it again, at any time. So an order says how far its signer had read
@@ -24,10 +23,6 @@ const (
 	paymentsSubject = "payments key"
 	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
 	someParamsSubject = "some params"
-	// debitSubject is cut off by a plain debit, which takes the deposit in place of earnings that are not recalled yet.
-	debitSubject = "debit"
-	// lossSubject is cut off by the settlement of an epoch in which a fee or a burn does so.
-	lossSubject = "loss"
 )
 
 func idSubject(id string) string { return "id " + id }
@@ -84,9 +79,6 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 	if o.GetParams() != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
 		subjects = append(subjects, someParamsSubject)
 	}
-	if len(o.GetRecall().GetEarnings()) > 0 {
-		subjects = append(subjects, debitSubject, lossSubject)
-	}
 	return subjects
 }
 
@@ -95,15 +87,12 @@ func subjectsDisturbedBy(o *pb.Order) (subjects []string) {
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, someParamsSubject)
 	}
-	if !o.GetEarnings() && !o.GetDeposit() && slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
-		subjects = append(subjects, debitSubject)
-	}
 	return subjects
 }
 
 // needLive refuses an order that is dated too early or too late, or that a cutoff on one of the subjects has made void.
 func (s *state) needLive(o dated, subjects ...string) error {
-	if err := s.needRecent("order", o.GetEpoch()); err != nil || s.rules() < protocol.Version4 {
+	if err := s.needRecent("order", o.GetEpoch()); err != nil {
 		return err
 	}
 	if o.GetSeenIndex() > s.index {
@@ -131,10 +120,6 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "the rules were upgraded"
 	case c.GetSubject() == keepersSubject:
 		cause = "a new keeper joined"
-	case c.GetSubject() == debitSubject:
-		cause, remedy = "an account was debited", "work out the recall again, while no debit is given"
-	case c.GetSubject() == lossSubject:
-		cause, remedy = "an epoch settled that took a fee or a burn from a deposit", "run `assay hold`, let the open epoch settle, and work out the recall again"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
 		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "opened "):
@@ -151,19 +136,8 @@ func whyRefused(dead, refusal error) error {
 	return dead
 }
 
-// refuseForGood is the plan for a live order that cannot be carried out now. The refusal is logged, so that it never can be.
-func (s *state) refuseForGood(refusal error, cutOff change) (change, error) {
-	if s.rules() < protocol.Version4 {
-		return nil, refusal
-	}
-	return cutOff, refusal
-}
-
 // cutOff voids all orders on the subjects that were signed before the entry being applied.
 func (l *Ledger) cutOff(subjects ...string) {
-	if l.rules() < protocol.Version4 {
-		return
-	}
 	for _, subject := range subjects {
 		l.addCutoff(&pb.Cutoff{Subject: subject, Epoch: l.number(), Index: l.index})
 	}
@@ -179,14 +153,4 @@ func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 	return slices.DeleteFunc(l.cutoffs, func(c *pb.Cutoff) bool {
 		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch)
 	})
-}
-
-// checkPredatesCutoffs refuses a command of rules 1 to 3 with a field of an order that those would not look at.
-func checkPredatesCutoffs(cmd *pb.Command) error {
-	o, c := cmd.GetOrder(), cmd.GetOwnerOrder().GetConsent()
-	if o.GetSeenIndex()|o.GetSetsParams()|cmd.GetOwnerOrder().GetSeenIndex() != 0 || o.GetEarnings() || o.GetDeposit() || o.GetRecall() != nil ||
-		o.GetNamesMachines() || len(o.GetLeaveOut())+len(o.GetListHash())+len(c.GetApprover())+len(c.GetApproval()) > 0 {
-		return malformed("rules 1 to 3 have no such order")
-	}
-	return nil
 }

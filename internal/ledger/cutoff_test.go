@@ -149,20 +149,6 @@ func TestAnOwnerCannotFillTheLogWithRefusals(t *testing.T) {
 	accept(t, owner.Give(owner.Adoption(n.NewHost("machine"), 1)))
 }
 
-func TestAnUpgradeVoidsTheOrdersThatEarlierRulesRefused(t *testing.T) {
-	n, version := smallNet(t), uint32(protocol.Version3)
-	n.Genesis.Version = version
-	n.Join(n.Network)
-	n.OnEntry = func(e *pb.Entry) { e.Batch.Version = version }
-	key := n.NewHost("payee").Public()
-	refused := orderCommand(n.Operator.Order(&pb.Order{Id: "refund", Epoch: 1, Transfers: []*pb.Transfer{{Host: key, Debit: 5}}}))
-	wantRefusal(t, n.Log(refused)[0], unfunded)
-	version = protocol.Version
-	n.Log()
-	credit(t, n, key, 5)
-	wantVoid(t, n, refused)
-}
-
 func TestIDsOutlastOrdersAndCutoffsDoNot(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
 	gift := func() *pb.Order {

@@ -68,16 +68,6 @@ func (s *state) checkSuccession(r *pb.Roster) error {
 	return nil
 }
 
-// checkPredatesOwners refuses a command of rules 1 or 2 with a field that those would not look at.
-func checkPredatesOwners(cmd *pb.Command) error {
-	o := cmd.GetOrder()
-	signers := slices.Concat(cmd.GetClaim().GetSigner(), cmd.GetOpening().GetSigner(), cmd.GetBallot().GetSigner(), cmd.GetGoodbye().GetSigner(), o.GetSigner())
-	if len(signers) > 0 || o != nil && (o.GetSkipShort() || o.PaymentsKey != nil || len(o.GetRoster().GetSuccessions()) > 0) {
-		return malformed("rules 1 and 2 have no such command")
-	}
-	return nil
-}
-
 // PaymentsKey returns the key that may order debits, or nothing if there is none.
 func (v *View) PaymentsKey() []byte { return v.paymentsKey }
 

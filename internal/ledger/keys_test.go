@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -280,8 +281,8 @@ func TestTheOperatorsKeyIsReplacedOnlyByASoundSuccession(t *testing.T) {
 func TestACommandOfOlderRulesCannotNameASigner(t *testing.T) {
 	k := newKeyring(t)
 	for _, cmd := range []*pb.Command{k.machine.ClaimCommand(k.machine.Work(score, score)), orderCommand(k.Operator.Order(&pb.Order{Id: "a"}))} {
-		accept(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version3, cmd)})
-		wantRefusal(t, ledger.Result{Err: ledger.NewVerifier(k.Network).VerifySigned(protocol.Version2, cmd)}, pb.Reason_REASON_MALFORMED)
+		accept(t, ledger.Result{Err: rules4.NewVerifier(k.Network, protocol.Version3).VerifySigned(cmd)})
+		wantRefusal(t, ledger.Result{Err: rules4.NewVerifier(k.Network, protocol.Version2).VerifySigned(cmd)}, pb.Reason_REASON_MALFORMED)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -24,10 +24,8 @@ type Ledger struct {
 	state
 	published atomic.Pointer[View]
 	combine   Combine
-	// old replays entries of rules 1 and 2. It is nil once the rules are upgraded.
-	old *rules2.Ledger
-	// oldOrders are those that it has carried out in the open epoch.
-	oldOrders []CarriedOut
+	// old runs the epochs of earlier rules. It is nil once those have ended.
+	old *rules4.Ledger
 
 	// orders lists the orders that are remembered, as they were carried out.
 	orders []*pb.PastOrder
@@ -63,27 +61,33 @@ type Applied struct {
 	Results []Result
 	// Settled is the epoch that this entry settled, if any. It never changes again.
 	Settled Record
-	// oldOrders are that epoch's, if it ran under rules 1 or 2.
-	oldOrders []CarriedOut
+	// bookedFor gives an account's lines in that epoch, if it ran under earlier rules.
+	bookedFor func(protocol.Key) []*pb.Line
 }
 
 // New returns the ledger at a checkpoint.
 func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, error) {
 	l := &Ledger{state: state{network: protocol.NetworkID(network), firstOperator: network.GetOperatorKey(), verifier: NewVerifier(network)}, combine: combine}
-	err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule()))
-	switch {
-	case err != nil:
-	case from.GetVersion() < protocol.Version3:
-		l.old, err = rules2.New(network, from, combine)
+	var err error
+	if isEarlier(from.GetVersion()) {
+		l.old, err = rules4.New(network, from, combine)
 		l.index, l.now = from.GetIndex(), from.GetStamp()
-	default:
-		err = l.openEpoch(from)
+	} else {
+		err = l.start(from)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint of epoch %d: %w", from.GetEpoch(), err)
 	}
 	l.publish()
 	return l, nil
+}
+
+// start opens the first epoch of today's rules that this ledger runs.
+func (l *Ledger) start(from *pb.Checkpoint) error {
+	if err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule())); err != nil {
+		return err
+	}
+	return l.openEpoch(from)
 }
 
 // View returns the state after the last entry that was applied whole. Any goroutine may call it.
@@ -99,7 +103,7 @@ func (l *Ledger) publish() {
 	l.published.Store(v)
 }
 
-// Apply runs one entry: first the upgrade, if its version is a later one, then what
+// Apply runs one entry: first what
 // its stamp brings about, then its commands with the ballots last, then the review of the claims
 // that they touched, then the settlement if one is due. The commands must have passed Verify,
 // which is done again only for orders and goodbyes.
@@ -116,8 +120,8 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 		return Applied{}, fmt.Errorf("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)
 	}
 	l.index = entry.GetIndex()
-	if l.old != nil && version < protocol.Version3 {
-		applied, err = l.replay(entry.Entry)
+	if l.old != nil {
+		applied, err = l.applyOld(entry.Entry)
 	} else {
 		applied, err = l.apply(entry)
 	}
@@ -128,14 +132,6 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 }
 
 func (l *Ledger) apply(entry *Reading) (Applied, error) {
-	if l.old != nil {
-		if err := l.upgradeToRules3(entry.GetStamp()); err != nil {
-			return Applied{}, err
-		}
-	}
-	if l.rules() < protocol.Version4 && entry.GetBatch().GetVersion() >= protocol.Version4 {
-		l.upgradeToRules4(entry.GetStamp())
-	}
 	l.advance(entry.GetStamp())
 	applied := Applied{Results: l.run(entry)}
 	l.announceCalls()
@@ -151,7 +147,7 @@ func (l *Ledger) run(entry *Reading) []Result {
 	batch := entry.GetBatch()
 	commands := batch.GetCommands()
 	results := make([]Result, len(commands))
-	if batch.GetVersion() < protocol.Version3 {
+	if batch.GetVersion() < protocol.Version {
 		for i := range results {
 			results[i].Err = protocol.ErrOutdatedHost
 		}
@@ -166,7 +162,7 @@ func (l *Ledger) run(entry *Reading) []Result {
 			ballots = append(ballots, i)
 			continue
 		}
-		if err := entry.forged[i]; err != nil && l.rules() >= protocol.Version4 {
+		if err := entry.forged[i]; err != nil {
 			results[i].Err = err
 			continue
 		}
@@ -214,6 +210,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planBacklog(kind.Backlog)
 	case *pb.Command_Backup:
 		return s.planBackup(kind.Backup)
+	case *pb.Command_Closing:
+		return nil, nil // earlier rules have ended without it
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
 	case *pb.Command_OwnerOrder:

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -21,10 +22,10 @@ func TestAnOldLineHasTheTimeOfTheTryThatCounted(t *testing.T) {
 	files, err := archive.Open(memdisk.New())
 	must(t, err)
 	store := epochs.NewStore(files, protocol.NetworkID(log.network))
-	store.NewLedger = func(from *pb.Checkpoint) (*ledger.Ledger, error) {
-		return ledger.New(log.network, from, ledgertest.Combine)
+	store.NewLedger = func(from *pb.Checkpoint) (*rules4.Ledger, error) {
+		return rules4.New(log.network, from, ledgertest.Combine)
 	}
-	l, err := store.NewLedger(log.genesis)
+	l, err := ledger.New(log.network, log.genesis, ledgertest.Combine)
 	must(t, err)
 	// After the seed come a debit that only a stake refuses, one that is too early, and that one again in time.
 	var applied ledger.Applied

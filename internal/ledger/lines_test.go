@@ -50,7 +50,7 @@ func TestAnUpgradedEpochHasTheLinesOfOrdersFromBeforeTheUpgrade(t *testing.T) {
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}))
 	*version = protocol.Version
-	n.Log()
+	n.Upgrade(nil)
 	accept(t, n.Order(&pb.Order{Id: "more", Transfers: []*pb.Transfer{{Host: key[:], Credit: 1}}}))
 
 	var got []string

@@ -4,7 +4,6 @@ import (
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // readOpening checks an opening against the seal, and returns its host's account.
@@ -19,12 +18,8 @@ func (s *state) readOpening(o *pb.Opening) (*account, error) {
 	if a == nil || a.claim == absent {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no claim in the snapshot of epoch %d", o.GetEpoch())
 	}
-	h, size := a.read(), puzzle.Samples*protocol.Layout(s.summary).OutputSize()
-	switch {
-	case !h.claims(o.GetScore(), o.GetRoot()):
+	if h := a.read(); !h.claims(o.GetScore(), o.GetRoot()) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", h.score, h.root)
-	case len(o.GetOutputs()) != size:
-		return nil, malformed("an opening in epoch %d has %d bytes of outputs, not %d", o.GetEpoch(), size, len(o.GetOutputs()))
 	}
 	if err := protocol.CheckSamples(s.summary, o.GetOutputs()); err != nil {
 		return nil, err

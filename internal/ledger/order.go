@@ -15,14 +15,6 @@ func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpoch
 // PastOrder returns the order that was carried out under an ID, or nil.
 func (v *View) PastOrder(id string) *pb.PastOrder { return v.ordersByID.get(id) }
 
-// lastingOrders returns the orders that an epoch starts with. From rules 4 on none is forgotten, so a repeat is never too late.
-func (l *Ledger) lastingOrders(epoch uint64) []*pb.PastOrder {
-	if l.rules() >= protocol.Version4 {
-		return l.orders
-	}
-	return slices.DeleteFunc(l.orders, func(o *pb.PastOrder) bool { return orderExpired(o.GetEpoch(), epoch) })
-}
-
 func (s *state) planOrder(o *pb.Order) (change, error) {
 	byOperator, err := s.checkOrderer(o)
 	if err != nil {
@@ -42,7 +34,8 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	case dead != nil:
 		return nil, whyRefused(dead, refusal)
 	case refusal != nil:
-		return s.refuseForGood(refusal, func(l *Ledger) { l.cutOff(idSubject(o.GetId())) })
+		// The refusal is logged, so that the order can never be carried out.
+		return func(l *Ledger) { l.cutOff(idSubject(o.GetId())) }, refusal
 	}
 	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short}
 	return func(l *Ledger) {
@@ -80,7 +73,6 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o, past.GetShort())
-	l.recall(o)
 	l.orderIndex = l.index
 	if o.ForgetBackup != nil {
 		l.forgetBackup(o.GetForgetBackup())

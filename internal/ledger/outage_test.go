@@ -126,24 +126,6 @@ func TestTheShortestOutageInValidationExcusesDuties(t *testing.T) {
 	}
 }
 
-func TestRules3ExcuseDutiesOnlyOnceOverAFiftiethOfTheWindowIsLost(t *testing.T) {
-	const validationMs = 600_000
-	for lostMs, excused := range map[int64]bool{validationMs / 50: false, validationMs/50 + 1: true} {
-		tr := newTrial(t, ledgertest.Config{Tune: func(p *pb.Params) { p.ValidationMs = validationMs }})
-		tr.Genesis.Version, tr.BatchVersion = protocol.Version3, protocol.Version3
-		tr.Start("rules 3")
-		for tr.Open().Phase() < pb.Phase_PHASE_VALIDATION {
-			tr.Now += 1000
-			tr.Log()
-			tr.Sign()
-		}
-		tr.outage(lostMs / 2)
-		tr.outage(lostMs - lostMs/2)
-		equal(t, "the rules", protocol.RulesOf(tr.Open().Summary()), protocol.Version3)
-		equal(t, "excused", tr.Open().Summary().GetDutiesExcused(), excused)
-	}
-}
-
 func TestAnOutageInEscalationPutsOffAbandonmentByAsLong(t *testing.T) {
 	tr := sealedTrial(t, score)
 	tr.pastDeadline()

@@ -78,7 +78,7 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
 	}
 	if refusal != nil {
-		return s.refuseForGood(refusal, func(l *Ledger) { l.cutOffOwner(owner) })
+		return func(l *Ledger) { l.cutOffOwner(owner) }, refusal
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
 }
@@ -140,7 +140,7 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x has an owner already, or is one", o.GetMachine())
 	case len(owners.owner) > 0 || owner != nil && owner.weight > 0 || owner.read().score > 0:
 		return wrongKey("key %x is a host's, and an owner needs a key that no machine has", o.GetOwner())
-	case s.rules() >= protocol.Version4 && owner != nil && owner.weightedEpoch > 0 && owners.nonce == 0:
+	case owner != nil && owner.weightedEpoch > 0 && owners.nonce == 0:
 		// A thief would otherwise leave with a host's key, and pass its funds to a machine of its own.
 		return wrongKey("key %x has been a host's, and an owner needs a key that no machine has had", o.GetOwner())
 	case len(owners.machines) >= protocol.MaxMachines:
@@ -153,7 +153,7 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 func (s *state) needApproval(c *pb.Consent, owner, machine *account) error {
 	const needs = "needs the approval of the operator's present key: ask the operator to run `assay approve` on the consent"
 	switch {
-	case s.rules() < protocol.Version4 || bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())):
+	case bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())):
 	case machine != nil:
 		return wrongKey("host %x has an account, so its adoption %s", c.GetHost(), needs)
 	case owner.readTies().nonce == 0 && !protocol.HasOwnersMark(c.GetOwner()):
@@ -221,8 +221,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	if o.Allowance != nil {
 		l.setAllowance(owner, machine, o.GetAllowance())
 	}
-	l.noteUncoveredFee(owner, fee)
-	owner.change(func(h *holding) { l.chargeEarnings(h, fee) })
+	owner.change(func(h *holding) { h.earnings = netEarnings(h.earnings, 0, fee) })
 	l.noteEarners(owner, machine)
 }
 

@@ -63,8 +63,6 @@ func (s *state) feeOf(claim uint32, staked uint64) uint64 {
 		return staked // or a fake would add zeros, and open too late to be checked
 	case s.voting.opened(claim):
 		return s.params().GetFee()
-	case s.summary.GetWideOpenings():
-		return 0 // its host may not have been upgraded in time
 	}
 	return staked
 }

@@ -52,9 +52,6 @@ func (v *View) Read(entry *pb.Entry) *Reading {
 
 // findForged checks again the commands that move funds at once or change who may, so that no one keeper can make them up.
 func (v *View) findForged(batch *pb.Batch) (forged map[int]error) {
-	if batch.GetVersion() < protocol.Version3 {
-		return nil // later rules refuse all its commands
-	}
 	for i, cmd := range batch.GetCommands() {
 		if cmd.GetOrder() == nil && cmd.GetOwnerOrder() == nil && cmd.GetGoodbye() == nil {
 			continue

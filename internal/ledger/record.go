@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Record reads one epoch, open or settled, under any rules. Results must not be modified.
@@ -40,6 +42,25 @@ type Record interface {
 	Name(key []byte) string
 	// Host returns the record of the host at a position.
 	Host(position int) *pb.HostRecord
+}
+
+// Details reads what an epoch has beside its Record, unless that is of rules 1 or 2.
+type Details interface {
+	Record
+	// Account returns the account of a host given by name or by key in hex, or nil.
+	Account(host string) *pb.Account
+	// Lines returns an account's lines so far, oldest first.
+	Lines(key protocol.Key) []*pb.Line
+	// Booked yields a settled epoch's lines but those of its payouts, one account's at a time, in order of key.
+	Booked() iter.Seq[[]*pb.Line]
+	// Brief returns a sealed claim's brief in a round.
+	Brief(claim, round uint32) vote.Brief
+	// LoggedBallot returns what the epoch knows of the ballot with a hash, or nil if it has none.
+	LoggedBallot(hash [32]byte) LoggedBallot
+	// LoggedBallots yields a settled epoch's ballots in order of hash.
+	LoggedBallots() iter.Seq2[[]byte, LoggedBallot]
+	// Module returns the module with the given name, if it is this or the next epoch's puzzle.
+	Module(kind string) []byte
 }
 
 // Number is part of Record.
@@ -139,12 +160,6 @@ func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
 	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
 		record.FirstVotes = first.recorded(v.voting.rounds[0])
 	}
-	if old := known.inherited; old != nil {
-		record.SecondVotes, record.CalledAt, record.BriefHash = old.GetSecondVotes(), old.GetCalledAt(), old.GetBriefHash()
-		if len(old.GetFirstVotes()) > 0 {
-			record.FirstVotes = old.GetFirstVotes() // these name the samples that were accused
-		}
-	}
 	if second := known.second; second != nil {
 		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
 		record.SecondVotes = panel(second.votes[:]).recorded(v.voting.rounds[1])
@@ -162,7 +177,7 @@ func (v *View) published(f *pb.Fact) *pb.Fact {
 
 // finding returns the wrong sample of a false claim, which is the only opened output that is public before settlement.
 func (v *View) finding(index uint32, known *status) *pb.Finding {
-	if !known.ruledFalse || known.inherited != nil {
+	if !known.ruledFalse {
 		return nil
 	}
 	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: v.voting.outputs[index].At(int(known.wrongSample))}

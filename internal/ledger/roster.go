@@ -42,8 +42,6 @@ func (s *state) checkRoster(r *pb.Roster) error {
 		return s.checkSuccession(r)
 	case r.GetGeneration() != generation:
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", generation, r.GetGeneration())
-	case s.rules() < protocol.Version4:
-		return checkShares(r, s.roster)
 	case !protocol.IsProposal(r):
 		return cmp.Or(checkShares(r, s.roster), protocol.CheckChange(s.roster.GetKeepers(), r.GetKeepers()))
 	}
@@ -67,7 +65,7 @@ func (l *Ledger) orderRoster(r *pb.Roster) {
 	case protocol.IsProposal(r): // it is on the record, and that is all
 	case r.GetGeneration() == l.roster.GetGeneration():
 		l.replaceOperator(r)
-	case addsKeeper && l.rules() >= protocol.Version4: // guard: await-newcomer
+	case addsKeeper: // guard: await-newcomer
 		l.nextRoster = r
 		l.revise()
 	default:
@@ -110,20 +108,10 @@ func checkNextRoster(c *pb.Checkpoint) error {
 	switch {
 	case next == nil:
 		return nil
-	case c.GetVersion() < protocol.Version4 || next.GetGeneration() <= c.GetRoster().GetGeneration():
+	case next.GetGeneration() <= c.GetRoster().GetGeneration():
 		return malformed("it cannot have a next roster of generation %d", next.GetGeneration())
 	case !protocol.IsWaiting(next):
 		return nil
 	}
 	return cmp.Or(protocol.CheckKeepers(next.GetKeepers()), checkShares(next, c.GetRoster()))
-}
-
-// checkPredatesJoins refuses a command that the version of its batch does not have.
-func checkPredatesJoins(version uint32, cmd *pb.Command) error {
-	// Rules 1 sign no roster, so they take a proposal for one whose threshold is wrong.
-	proposes := version > protocol.Version1 && protocol.IsProposal(cmd.GetOrder().GetRoster())
-	if version < protocol.Version4 && (cmd.GetJoin() != nil || proposes) {
-		return malformed("rules %d have neither joins nor proposals", version)
-	}
-	return nil
 }

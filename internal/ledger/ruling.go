@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -90,7 +89,7 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 
 // planGivingUp ends a claim that would keep its epoch open. Until the time of abandonment, other keepers may yet decide it.
 func (s *state) planGivingUp(r *pb.Ruling) change {
-	if !s.clock.pastAbandon || s.rules() < protocol.Version4 {
+	if !s.clock.pastAbandon {
 		return nil
 	}
 	return func(l *Ledger) {

@@ -65,14 +65,14 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 
 // waitsTooLong reports whether the open epoch is further off than its own period allows, as the last one's was longer.
 func (s *state) waitsTooLong() bool {
-	return s.rules() >= protocol.Version4 && s.phase() == pb.Phase_PHASE_WAITING && s.summary.GetDueAt() > s.before.GetStamp()+s.windows.periodMs
+	return s.phase() == pb.Phase_PHASE_WAITING && s.summary.GetDueAt() > s.before.GetStamp()+s.windows.periodMs
 }
 
 // shortenWindows ends each of a sealed epoch's windows no later than if it began now with the new length.
 func (l *Ledger) shortenWindows(to windows) {
 	// Validators plan by the sealed settings, so a deadline counts as moved even if it is not published yet.
 	cut := to.escalationMs < l.windows.escalationMs || l.phase() == pb.Phase_PHASE_SEALED && to.validationMs < l.windows.validationMs
-	if cut && l.rules() >= protocol.Version4 {
+	if cut {
 		l.summary.DutiesExcused = true
 	}
 	l.windows = windows{min(l.windows.validationMs, to.validationMs), min(l.windows.escalationMs, to.escalationMs), to.periodMs}

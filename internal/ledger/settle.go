@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,7 +23,7 @@ func (s *state) hostsHadTheirTime() bool {
 // awaitsSecondRound reports whether validators may owe second-round votes, and still have time for them.
 func (s *state) awaitsSecondRound() bool {
 	first := s.clock.firstCallAt
-	return s.rules() >= protocol.Version4 && first != 0 && first <= protocol.LastOwedCall(s.summary) &&
+	return first != 0 && first <= protocol.LastOwedCall(s.summary) &&
 		!s.clock.pastSecondDeadline && !s.summary.GetDutiesExcused()
 }
 
@@ -55,9 +54,6 @@ func (l *Ledger) settle() (Record, error) {
 		}
 	}
 	l.sweepMachines(accounts)
-	if slices.ContainsFunc(l.bank.all, func(a *account) bool { return a.uncoveredLoss > 0 || len(a.readTies().uncoveredFees) > 0 }) {
-		l.cutOff(lossSubject)
-	}
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)
@@ -72,7 +68,7 @@ func (l *Ledger) settle() (Record, error) {
 // keeps reports whether an account goes into the next epoch. Those with nothing left are forgotten, so that throwaway identities do not pile up.
 func (s *state) keeps(next *pb.Account) bool {
 	return next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), s.number()+1) ||
-		protocol.Tied(next) || s.rules() >= protocol.Version4 && protocol.IsMarkedHost(next)
+		protocol.Tied(next) || protocol.IsMarkedHost(next)
 }
 
 // due says what the slots of one committee answer for.
@@ -88,9 +84,6 @@ const (
 
 // dues returns what is due of each claim's committee, by round. It has nil for a round with no votes to look at.
 func (s *state) dues() (dues [2][]due) {
-	if s.summary.GetInheritedVotes() {
-		return dues
-	}
 	dues[0] = make([]due, len(s.voting.claims))
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.voting.claims))
@@ -117,7 +110,7 @@ func (s *state) dues() (dues [2][]due) {
 // assess returns a member's duties, offence and pace. places is room to work in.
 func (s *state) assess(a *account, dues [2][]due, places *[]committee.Place) *pb.Payout {
 	h := a.read()
-	p := &pb.Payout{Left: h.leaving, BackPay: a.backPay}
+	p := &pb.Payout{Left: h.leaving}
 	for i, round := range s.voting.rounds {
 		if a.row != absent && dues[i] != nil {
 			*places = round.Places(s.table.Seat(int(a.row)), (*places)[:0])

@@ -24,7 +24,7 @@ func checkShape(cmd *pb.Command) error {
 		return checkKey(kind.Goodbye.GetHost())
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
-	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Backlog:
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Backlog, *pb.Command_Closing:
 		return nil
 	case *pb.Command_Share:
 		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {
@@ -49,16 +49,8 @@ func checkCommitment(host []byte, score uint64, root []byte) error {
 	return checkKey(host)
 }
 
-// layoutOf returns the layout that an opening's size implies.
-func layoutOf(o *pb.Opening) puzzle.Layout {
-	if len(o.GetOutputs()) == puzzle.Samples*puzzle.Wide.OutputSize() {
-		return puzzle.Wide
-	}
-	return puzzle.Compact
-}
-
 func checkOpeningShape(o *pb.Opening) error {
-	layout := layoutOf(o)
+	layout := puzzle.Compact
 	if size := puzzle.Samples * layout.OutputSize(); len(o.GetOutputs()) != size || len(o.GetProof()) > layout.MaxProofSize() {
 		return malformed("an opening has %d bytes of outputs and at most %d of proof", size, layout.MaxProofSize())
 	}
@@ -108,8 +100,11 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := cmp.Or(checkLeaveOut(o), checkRecallShape(o.GetRecall())); err != nil {
+	if err := checkLeaveOut(o); err != nil {
 		return err
+	}
+	if o.GetRecall() != nil {
+		return malformed("no order has a recall: the keepers have put back all that earlier rules forgot")
 	}
 	if o.GetEarnings() && o.GetDeposit() {
 		return malformed("an order cannot have both earnings and deposit")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -18,8 +19,9 @@ type state struct {
 	verifier      Verifier
 	index         uint64
 	now           int64
-	// upgrading is set in a View of rules 1 or 2, which has little more than the summary.
+	// upgrading is set in a View of earlier rules, which has little more than the summary. stopped is set once those have been stopped.
 	upgrading bool
+	stopped   *rules4.Stop
 
 	roster     *pb.Roster
 	nextRoster *pb.Roster
@@ -44,10 +46,12 @@ type state struct {
 	before, after *pb.Checkpoint
 	beforeHash    []byte
 	table         *committee.Table
-	facts         []*pb.Fact
-	signing       signing
-	clock         clock
-	windows       windows
+	// tableUnits are the settings under which the table's weights were measured, or nil if that is not known.
+	tableUnits *pb.Params
+	facts      []*pb.Fact
+	signing    signing
+	clock      clock
+	windows    windows
 
 	// snapshot is nil until the seal, voting until the seed, and payouts until the settlement.
 	snapshot *snapshot
@@ -59,20 +63,18 @@ type state struct {
 
 // openEpoch starts the epoch that follows a checkpoint.
 func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
-	if err := l.load(from, from.GetAccounts(), from.GetTotals(), from.GetOrders()); err != nil {
+	if err := l.load(from); err != nil {
 		return err
 	}
 	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
+	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{
-		Number: from.GetEpoch(), Rules: protocol.Version3, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
+		Number: from.GetEpoch(), Version: protocol.Version, Rules: protocol.HostRules, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
-	}
-	if from.GetVersion() > protocol.Version3 {
-		l.summary.Version = from.GetVersion()
 	}
 	l.bookOpeningFunds()
 	l.setParams(from.GetParams())
@@ -81,15 +83,16 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	return nil
 }
 
-// load starts a new state with the weights of a checkpoint, and with accounts and orders as they stand.
-func (l *Ledger) load(before *pb.Checkpoint, accounts []*pb.Account, sums *pb.Totals, orders []*pb.PastOrder) error {
+// load starts a new state with the weights, accounts and orders of a checkpoint.
+func (l *Ledger) load(before *pb.Checkpoint) error {
+	accounts, orders := before.GetAccounts(), before.GetOrders()
 	table, err := weightTable(before)
 	if err != nil {
 		return err
 	}
 	l.state = state{
 		network: l.network, firstOperator: l.firstOperator, verifier: l.verifier, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
-		table: table, bank: newBank(accounts), totals: totalsOf(sums), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
+		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
 	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)
 	for _, c := range before.GetCutoffs() {
@@ -124,9 +127,6 @@ func (l *Ledger) addFact(f *pb.Fact) *pb.Fact {
 }
 
 func (s *state) number() uint64 { return s.summary.GetNumber() }
-
-// rules returns the version of the rules in force.
-func (s *state) rules() uint32 { return protocol.RulesOf(s.summary) }
 
 func (s *state) phase() pb.Phase { return s.summary.GetPhase() }
 

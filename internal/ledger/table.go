@@ -26,11 +26,11 @@ func stays(p *pb.Payout) bool {
 
 // weigh gives each member its weight in this epoch's units and its next weight. It returns the next table's origin.
 func (l *Ledger) weigh() *pb.TableOrigin {
-	e, was := l.summary, l.tableUnits()
+	e, was := l.summary, l.tableUnits
 	for _, p := range l.payouts {
 		e.TotalPace += p.GetPace()
 	}
-	e.PacesCapped = l.rules() >= protocol.Version4 && was.GetPuzzle() != l.params().GetPuzzle() && l.tableCarriesOn()
+	e.PacesCapped = was.GetPuzzle() != l.params().GetPuzzle() && l.tableCarriesOn()
 	origin := &pb.TableOrigin{Params: l.params()}
 	convert, rule := l.conversion(was)
 	if rule == pb.TableRule_TABLE_RULE_STANDS {
@@ -72,26 +72,6 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 		}
 	}
 	return origin
-}
-
-// tableUnits returns the settings under which the table's weights were measured, or nil if that is not known.
-func (s *state) tableUnits() *pb.Params {
-	if s.rules() >= protocol.Version4 {
-		return OriginOf(s.before).GetParams()
-	}
-	return s.before.GetTableOrigin().GetParams()
-}
-
-// OriginOf returns where the weights of a checkpoint of any version come from, in the terms of today's rules. It may be nil.
-func OriginOf(c *pb.Checkpoint) *pb.TableOrigin {
-	switch {
-	case c.GetVersion() >= protocol.Version3:
-		return c.GetTableOrigin()
-	case c.GetVersion() == protocol.Version1 && c.GetTotals().GetRewarded() > 0:
-		// Rules 1 kept no origin, but their weights were scores once any claim had been paid.
-		return &pb.TableOrigin{Params: c.GetParams()}
-	}
-	return &pb.TableOrigin{Params: c.GetTableOrigin().GetParams()}
 }
 
 // tableCarriesOn reports whether the keys that have weight can make up the next table and give it a scale, with no newcomer.

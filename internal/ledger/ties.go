@@ -23,8 +23,6 @@ type ties struct {
 	lastOrders [][]byte
 	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
 	ordersRefused int
-	// uncoveredFees are those of the open epoch that its earnings did not cover, from rules 4 on. They are only added to.
-	uncoveredFees []uncoveredFee
 }
 
 func (t *ties) lastOrder() []byte {

@@ -1,132 +1,120 @@
 package ledger
 
 import (
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"encoding/hex"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// AssumeBriefs lets an audit recount entries of rules 1 and 2 whose openings are pruned.
-// Their votes are then held against these hashes, by claim, whatever outputs are opened.
-func (l *Ledger) AssumeBriefs(hashes map[uint32]rules2.BriefHash) {
-	if l.old != nil {
-		l.old.AssumeBriefs(hashes)
-	}
+// Today's rules know one version. A Ledger that starts from an earlier checkpoint hands
+// its entries to package rules4, until that has closed its last epoch and gives a checkpoint back.
+
+var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
+
+func isEarlier(version uint32) bool {
+	return protocol.Version1 <= version && version < protocol.Version
 }
 
-// replay applies an entry under rules 1 or 2.
-func (l *Ledger) replay(entry *pb.Entry) (Applied, error) {
+// Upgrading reports whether the open epoch is still under earlier rules.
+// Such a View has the summary, the facts and the rosters, but no account, host or claim.
+func (v *View) Upgrading() bool { return v.upgrading }
+
+// Stopped returns what keepers need to close an epoch of earlier rules. It is nil unless the record waits for that.
+func (v *View) Stopped() *rules4.Stop { return v.stopped }
+
+// Earlier returns the ledger of earlier rules, or nil once those have ended. Only the applying goroutine may use it.
+func (l *Ledger) Earlier() *rules4.Ledger { return l.old }
+
+// OpenRecord returns the whole open epoch, under any rules. Only the applying goroutine may use it, until the next entry.
+func (l *Ledger) OpenRecord() Record {
+	if l.old != nil {
+		return recordOf(l.old.Open())
+	}
+	return l.View()
+}
+
+// oldEpoch gives an epoch of rules 3 or 4 all its Details.
+type oldEpoch struct{ *rules4.Epoch }
+
+func (e oldEpoch) Lines(key protocol.Key) []*pb.Line { return linesIn(e, key, e.BookedFor(key)) }
+
+func recordOf(old rules4.Record) Record {
+	if epoch, hasDetails := old.(*rules4.Epoch); hasDetails {
+		return Details(oldEpoch{epoch})
+	}
+	return old
+}
+
+// Lines is Details.Lines for the epoch that the entry settled, under any rules.
+func (a Applied) Lines(key protocol.Key) []*pb.Line {
+	if epoch, hasLines := a.Settled.(Details); hasLines {
+		return epoch.Lines(key)
+	}
+	return linesIn(a.Settled, key, a.bookedFor(key))
+}
+
+func linesIn(epoch Record, key protocol.Key, booked []*pb.Line) []*pb.Line {
+	var host *pb.HostRecord
+	if position, found := epoch.Find(hex.EncodeToString(key[:])); found {
+		host = epoch.Host(position)
+	}
+	return JoinLines(booked, host, epoch.Summary())
+}
+
+func (l *Ledger) oldView() *View {
+	e := l.old.Open()
+	v := &View{state{
+		network: l.network, verifier: l.verifier, index: l.index, now: l.now, upgrading: true, stopped: l.old.Stopped(),
+		bank: newBank(nil), summary: proto.CloneOf(e.Summary()), before: e.Before(), table: e.Table(), facts: e.Facts(),
+	}}
+	v.roster, v.nextRoster = l.old.Rosters()
+	return v
+}
+
+// applyOld runs an entry under earlier rules, and starts today's if it ends those.
+func (l *Ledger) applyOld(entry *pb.Entry) (Applied, error) {
 	old, err := l.old.Apply(entry)
+	if err != nil {
+		return Applied{}, err
+	}
 	l.now = entry.GetStamp()
-	applied := Applied{Results: make([]Result, len(old.Results))}
+	applied := Applied{Results: make([]Result, len(old.Results)), Settled: recordOf(old.Settled), bookedFor: old.BookedFor}
 	for i, result := range old.Results {
 		applied.Results[i] = Result{Err: result.Err, Changes: result.Changes, Receipt: result.Receipt}
 	}
-	if old.Settled != nil {
-		applied.Settled = old.Settled
+	switch {
+	case old.Restart != nil:
+		l.old = nil
+		err = l.restart(old.Restart)
+	case old.Settled != nil && !isEarlier(old.Settled.After().GetVersion()):
+		l.old = nil
+		err = l.start(old.Settled.After())
 	}
-	applied.oldOrders = l.noteOldOrders(entry, applied)
 	return applied, err
 }
 
-// oldView shows as much of an epoch of rules 1 or 2 as a keeper needs to upgrade it.
-func (l *Ledger) oldView() *View {
-	e := l.old.Open()
-	return &View{state{
-		network: l.network, verifier: l.verifier, index: l.index, now: l.now, upgrading: true, roster: l.old.Roster(), bank: newBank(nil),
-		summary: e.Summary(), before: e.Before(), table: e.Table(), facts: e.Facts(),
-	}}
-}
-
-// upgradeToRules3 moves the open epoch to rules 3, in whatever phase it is. The log itself
-// says when, so every keeper and every audit does so at the same entry.
-func (l *Ledger) upgradeToRules3(stamp int64) error {
-	h := l.old.HandOver(stamp)
-	l.old = nil
-	if err := l.load(h.Before(), h.Accounts, h.Totals, h.Orders); err != nil {
+// restart begins an epoch again that earlier rules had opened. It still follows its first checkpoint, and keeps its lines.
+func (l *Ledger) restart(r *rules4.Restart) error {
+	if err := l.start(r.Books); err != nil {
 		return err
 	}
-	l.roster, l.nextParams, l.facts, l.factsHash = h.Roster, h.NextParams, h.Facts(), h.FactsHash
-	l.windows = windows{h.ValidationMs, h.EscalationMs, h.PeriodMs}
-	l.clock = clock{
-		lostMs: h.LostMs, graceUntil: h.GraceUntil, abandonAt: h.AbandonAt,
-		pastMidpoint: h.PastMidpoint, pastSecondDeadline: h.PastSecondDeadline, pastAbandon: h.PastAbandon,
+	l.before, l.beforeHash = r.Before, protocol.CheckpointHash(r.Before)
+	l.summary.Attempt, l.summary.UpgradedAt = r.Attempt, l.now
+	l.setParams(r.Params)
+	l.module = r.Module
+	booked := map[protocol.Key][]*pb.Line{}
+	for _, line := range r.Lines {
+		key := protocol.Key(line.GetHost())
+		booked[key] = append(booked[key], line)
 	}
-	e := h.Summary()
-	l.summary, l.clock.announced = e, e.GetCounts().GetCalled()
-	e.Rules, e.UpgradedAt, e.CarriedEpochs = protocol.Version3, stamp, 0
-	e.WideOpenings, e.InheritedVotes = e.GetPhase() >= pb.Phase_PHASE_WORK, e.GetPhase() >= pb.Phase_PHASE_VALIDATION
-	// Hosts cannot vote until they too are upgraded.
-	e.DutiesExcused = e.GetDutiesExcused() || e.GetPhase() >= pb.Phase_PHASE_WORK
-	l.inheritLines()
-	l.inheritAccounts(h, stamp)
-	if e.GetPhase() >= pb.Phase_PHASE_SEALED {
-		l.freeze()
-		for i := range l.snapshot.members {
-			l.snapshot.members[i].name = h.Name(l.snapshot.members[i].key[:])
-		}
+	for _, a := range l.bank.all {
+		a.change(func(h *holding) { h.lines, h.leaving = booked[a.key], r.Leaving[a.key] })
 	}
-	if e.GetInheritedVotes() {
-		l.inheritVoting(h)
-	}
-	l.revise()
+	l.noteEarners(slices.Clone(l.bank.all)...)
 	return nil
-}
-
-// upgradeToRules4 changes nothing that a host acts on, so the epoch goes on as it is.
-func (l *Ledger) upgradeToRules4(stamp int64) {
-	l.summary.Version, l.summary.UpgradedAt = protocol.Version4, stamp
-	// Earlier rules kept no trace of the orders that they refused.
-	l.cutOff(allOrders)
-}
-
-// inheritAccounts takes over claims and goodbyes, and pays what rules 2 had left unpaid.
-func (l *Ledger) inheritAccounts(h rules2.Handover, stamp int64) {
-	for i, a := range l.bank.all {
-		a.backPay = l.totals.reward(h.Accounts[i].GetUnpaid())
-		l.move(a, &pb.Line{Kind: pb.LineKind_LINE_KIND_BACK_PAY, Amount: int64(a.backPay), Stamp: stamp})
-		a.change(func(to *holding) {
-			to.score, to.root, to.leaving = h.Claims[a.key].Score, h.Claims[a.key].Root, h.Leaving[a.key]
-		})
-	}
-}
-
-// inheritVoting takes over openings, tallies and facts. Old votes proved no check,
-// so they cover nothing. Keepers run every sample of each claim that is not final.
-func (l *Ledger) inheritVoting(h rules2.Handover) {
-	l.beginVoting()
-	for position, m := range l.snapshot.members {
-		record := h.Host(position)
-		if refused := record.GetRefusedVotes(); m.row != absent {
-			l.voting.voters[m.row].refused.Store(&refused)
-		}
-		old := record.GetClaim()
-		if old == nil {
-			continue
-		}
-		index := old.GetIndex()
-		if outputs := h.Claims[m.key].Outputs; outputs != nil {
-			l.voting.open(index, outputs, old.GetOpenedAt())
-		}
-		first, _ := l.voting.panel(index, protocol.FirstRound)
-		for slot, recorded := range old.GetFirstVotes() {
-			switch position := l.voting.rounds[0].Position(uint16(slot)); recorded {
-			case protocol.SlotSilent:
-			case protocol.SlotValid:
-				first.set(position, valid)
-			default:
-				first.set(position, invalid)
-			}
-		}
-		known := &status{
-			verdict: old.GetVerdict(), resolution: old.GetResolution(), inherited: old,
-			accepted: protocol.ClaimAccepted(old),
-			evidence: evidence{rulings: old.GetRulings(), ruledFalse: old.GetRuledFalse()},
-		}
-		if known.accepted {
-			l.counts().Accepted++
-		}
-		l.voting.statuses[index].Store(known)
-		l.touch(index)
-	}
 }

@@ -25,10 +25,7 @@ func (l *Ledger) reviewAll() {
 
 // uncovered returns the samples of a claim that nobody has vouched for.
 func (s *state) uncovered(index uint32, known *status) vote.Samples {
-	var byVotes vote.Samples
-	if !s.summary.GetInheritedVotes() {
-		byVotes = panel(s.voting.claims[index].first[:]).covered(vote.All())
-	}
+	byVotes := panel(s.voting.claims[index].first[:]).covered(vote.All())
 	return byVotes.Union(known.bySecond()).Without(known.disputed).Union(known.byKeepers).Complement()
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 
-	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -71,41 +70,21 @@ func (v Verifier) VerifyAllSigned(commands []*pb.Command) []error {
 	return errs
 }
 
-// VerifyStored checks a command in an exported batch of the given version, where an opening has its proof.
-func (v Verifier) VerifyStored(version uint32, cmd *pb.Command) error {
-	if err := v.VerifySigned(version, cmd); err != nil {
+// VerifyStored checks a command in an exported batch, where an opening has its proof.
+func (v Verifier) VerifyStored(cmd *pb.Command) error {
+	if err := v.VerifySigned(cmd); err != nil {
 		return err
 	}
 	o := cmd.GetOpening()
-	if digest := sha256.Sum256(o.GetProof()); o != nil && version >= protocol.Version3 && !bytes.Equal(digest[:], o.GetProofDigest()) {
+	if digest := sha256.Sum256(o.GetProof()); o != nil && !bytes.Equal(digest[:], o.GetProofDigest()) {
 		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the proof is not the one whose digest is in the log")
-	}
-	if o == nil && version < protocol.Version2 {
-		return nil
 	}
 	return v.verifyContent(cmd)
 }
 
 // VerifySigned is the part of VerifyStored that needs no proof: the command's form and its signature.
-func (v Verifier) VerifySigned(version uint32, cmd *pb.Command) (err error) {
-	if version < protocol.Version3 {
-		err = cmp.Or(checkPredatesOwners(cmd), rules2.CheckShape(version, cmd))
-	} else {
-		err = checkShape(cmd)
-	}
-	if version < protocol.Version4 && cmd.GetBacklog() != nil {
-		return malformed("rules %d have no backlog", version)
-	}
-	if version < protocol.Version4 {
-		err = cmp.Or(err, checkPredatesCutoffs(cmd))
-	}
-	if err := cmp.Or(err, checkPredatesJoins(version, cmd)); err != nil {
-		return err
-	}
-	if message, ok := v.signed(cmd); ok {
-		return protocol.CheckStoredSignature(version, message.Key, message.Hash, message.Signature)
-	}
-	return nil
+func (v Verifier) VerifySigned(cmd *pb.Command) error {
+	return v.VerifyAllSigned([]*pb.Command{cmd})[0]
 }
 
 // signed returns the signature that a command must carry, if any.
@@ -183,7 +162,7 @@ func checkCredited(transfers []*pb.Transfer) error {
 
 func (v Verifier) verifyProof(o *pb.Opening) error {
 	salt, picks := puzzle.NewSalt(v.id, o.GetEpoch(), o.GetHost()), puzzle.Pick(o.GetSealId(), o.GetHost(), o.GetScore())
-	if err := layoutOf(o).Verify(salt, o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
+	if err := puzzle.Compact.Verify(salt, o.GetRoot(), o.GetScore(), picks, o.GetOutputs(), o.GetProof()); err != nil {
 		return pb.Refuse(pb.Reason_REASON_BAD_PROOF, "the outputs are not the ones that the claim committed to: %v", err)
 	}
 	return nil

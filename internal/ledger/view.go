@@ -13,12 +13,6 @@ import (
 // An account or a claim's votes may show later entries too, all of which are committed.
 type View struct{ state }
 
-var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
-
-// Upgrading reports whether the open epoch is still under rules 1 or 2. Such a View has
-// the summary, the facts and the roster, but no account, host or claim. The next tick upgrades it.
-func (v *View) Upgrading() bool { return v.upgrading }
-
 // Index returns the log index of the last entry applied.
 func (v *View) Index() uint64 { return v.index }
 
@@ -90,9 +84,7 @@ func (v *View) Standing(key []byte) *pb.Standing {
 // Preview says what a command would do if no other came first. It checks no signature, so it
 // can turn away hopeless requests before they cost anything.
 func (v *View) Preview(cmd *pb.Command) Result {
-	// An order would be logged under today's rules, so older ones cannot say what becomes of it.
-	isOrder := cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil
-	if v.upgrading || isOrder && v.rules() < protocol.Version {
+	if v.upgrading {
 		return Result{Err: errUpgrading}
 	}
 	if b := cmd.GetBallot(); b != nil {

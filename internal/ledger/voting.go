@@ -49,8 +49,6 @@ type status struct {
 	evidence
 	// second is nil until the claim is called.
 	second *secondCommittee
-	// inherited is the claim's record under rules 2, if its voting began under those.
-	inherited *pb.ClaimRecord
 }
 
 // secondCommittee is a claim's call and the votes that answer it.

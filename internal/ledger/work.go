@@ -24,7 +24,7 @@ func (l *Ledger) restartWork() {
 	}
 	l.counts().Claims = 0
 	l.summary.Attempt++
-	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt, l.summary.WideOpenings = nil, 0, 0, false
+	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt = nil, 0, 0
 	l.enter(pb.Phase_PHASE_CHALLENGE)
 }
 
@@ -71,9 +71,6 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 
 // unusedOvertime returns how much of the time that outages added to the work phase was left when a sealed claim was logged.
 func (s *state) unusedOvertime(h *holding) int64 {
-	if s.rules() < protocol.Version4 || s.summary.GetWideOpenings() {
-		return 0
-	}
 	return s.summary.GetSealAt() - max(h.claimedAt, s.summary.GetWorkAt()+s.params().GetWorkMs())
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -22,11 +23,14 @@ func backPayMark() *pb.PastOrder {
 
 // refuseBeforeTakeBack keeps the make-good, which comes before epoch 1, from adding to the back pay or taking from it.
 func (o Operator) refuseBeforeTakeBack(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
-	plainCredit := !order.GetEarnings() && credits(order)
+	plainCredit := !order.GetEarnings() && slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetCredit() > 0 })
 	if firstNotBegun(now.GetEpoch()) > 1 || plainCredit || IsPartOf(order.GetId(), TakeBackID) {
 		return nil
 	}
-	find := pastOrders(ctx, o.Client, new(uint64))
+	find := func(id string) (*pb.PastOrder, error) {
+		answer, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+		return answer.GetOrder(), err
+	}
 	if mark, err := find(backPayMark().GetId()); mark == nil {
 		return err
 	}

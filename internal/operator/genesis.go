@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -72,7 +73,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 // settings, and the IDs of its orders, so that none is carried out twice.
 // What rules 2 had left unpaid is paid, as in an upgrade.
 func Succeeding(last *pb.Checkpoint) *Start {
-	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(ledger.OriginOf(last)), unbonded: map[string]bool{}}
+	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(rules4.OriginOf(last)), unbonded: map[string]bool{}}
 	if last.GetVersion() < protocol.Version2 {
 		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
 		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))

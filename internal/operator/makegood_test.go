@@ -2,7 +2,6 @@ package operator
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -52,25 +51,6 @@ func TestAMachinesLostOffenceIsMadeGoodAsItWasSettled(t *testing.T) {
 			t.Errorf("after a burn of %d the account is %v, and was %v", lost.GetBurnt(), got, want)
 		}
 	}
-}
-
-func TestAnUpgradeAndARefoundingRecallTheSame(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for seed := range uint64(5) {
-			m := newModel(t, seed, protocol.Version2)
-			m.playEpoch()
-			last := m.settled[0].ending
-			start := Succeeding(last)
-			m.must(start.Recall(t.Context(), m.settled, last))
-			m.upgrade(protocol.Version)
-			m.recall(-1, func() {})
-			for _, a := range start.Accounts {
-				if want := m.account(a.GetKey()).GetEarnings(); a.GetEarnings() != want {
-					t.Errorf("%.4x starts with earnings of %d, and an upgrade gives it %d", a.GetKey(), a.GetEarnings(), want)
-				}
-			}
-		}
-	})
 }
 
 func TestASecondRefoundingKnowsOfTheFirstOnesBackPayUntilAnEpochSettles(t *testing.T) {

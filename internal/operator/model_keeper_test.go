@@ -25,29 +25,15 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// history is a network's settled epochs, from epoch 1 on. Its start is a backup.
-type history []settledEpoch
-
-type settledEpoch struct {
-	ending *pb.Checkpoint
-	lines  []*pb.Line
-}
-
-func (h history) Ending(epoch uint64) (*pb.Checkpoint, error) { return h[epoch-1].ending, nil }
-func (h history) Lines(epoch uint64) ([]*pb.Line, error)      { return slices.Clone(h[epoch-1].lines), nil }
-
 // modelKeeper serves a real ledger to the operator's tools, in virtual time.
 type modelKeeper struct {
 	api.UnimplementedNodeServiceHandler
 	api.UnimplementedRecordServiceHandler
 	api.UnimplementedOperatorServiceHandler
 
-	n       *ledgertest.Net
-	settled history
+	n *ledgertest.Net
 	// beforeRead, if set, is told of each account that is asked for.
 	beforeRead func(host string)
-	// beforeStatement, if set, is told of each statement that is asked for.
-	beforeStatement func(host string)
 	// aroundOrder, if set, decides whether and when each order is posted. Its error is the answer.
 	aroundOrder func(post func()) error
 	// dealer, if set, takes part in a change of keepers.
@@ -70,14 +56,6 @@ func (k *modelKeeper) GetSettings(_ context.Context, r *pb.GetSettingsRequest) (
 	return &pb.GetSettingsResponse{Epoch: v.Summary(), Index: v.Index(), Order: v.PastOrder(r.GetOrderId())}, nil
 }
 
-func (k *modelKeeper) GetEpoch(_ context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
-	return &pb.GetEpochResponse{Epoch: &pb.Epoch{Number: r.GetEpoch(), Version: k.settled[r.GetEpoch()-1].ending.GetVersion()}}, nil
-}
-
-func (k *modelKeeper) Export(_ context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	return stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_After{After: k.settled[r.GetEpoch()-1].ending}})
-}
-
 func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
 	if k.beforeRead != nil {
 		k.beforeRead(r.GetHost())
@@ -95,21 +73,6 @@ func (k *modelKeeper) ListAccounts(_ context.Context, r *pb.ListAccountsRequest)
 		owner, accounts = k.n.Open().Owner(r.GetOwner()), k.n.Open().Machines(r.GetOwner(), protocol.Key{})
 	}
 	return &pb.ListAccountsResponse{Owner: owner, Accounts: slices.Collect(accounts)}, nil
-}
-
-func (k *modelKeeper) ListStatement(_ context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	if k.beforeStatement != nil {
-		k.beforeStatement(r.GetHost())
-	}
-	key, _ := protocol.ParseKey(r.GetHost())
-	var lines []*pb.Line
-	for _, e := range k.settled {
-		lines = append(lines, e.lines...)
-	}
-	lines = slices.DeleteFunc(append(lines, k.n.Open().Lines(key)...), func(l *pb.Line) bool {
-		return protocol.Key(l.GetHost()) != key || l.GetEpoch() < r.GetFirstEpoch() || r.GetLastEpoch() > 0 && l.GetEpoch() > r.GetLastEpoch()
-	})
-	return &pb.ListStatementResponse{Host: key[:], Lines: lines}, nil
 }
 
 func (k *modelKeeper) PostOrder(_ context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {

@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAStepOfAChangeOutlastsAnElectionButNoOutage(t *testing.T) {
@@ -94,7 +93,7 @@ func (k *modelKeeper) Prepare(_ context.Context, r *pb.PrepareRequest) (*pb.Prep
 
 func TestAChangeOutlastsAnElectionAtEachStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newModel(t, 1, protocol.Version)
+		m := newModel(t)
 		var keepers []*pb.Keeper
 		for id := uint64(1); id <= 2; id++ {
 			keepers = append(keepers, &pb.Keeper{

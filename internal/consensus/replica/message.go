@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const messageVersion = 4
+const messageVersion = 5
 
 type messageKind byte
 

@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -53,12 +52,6 @@ func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover ledger.Co
 		defer p.mu.Unlock()
 		c.givingUp = false
 	})
-}
-
-// spansReleases reports whether an epoch's claims may hold the outputs that an earlier release gave for its module.
-// A wrong sample then shows no cheat, so its claim is given up.
-func spansReleases(e *pb.Epoch) bool {
-	return puzzle.IsModule(e.GetParams().GetPuzzle()) && (protocol.RulesOf(e) < protocol.ModuleRules || e.GetUpgradedAt() != 0)
 }
 
 // unloadable stands for a module that this keeper cannot load. No unit of it has a result.

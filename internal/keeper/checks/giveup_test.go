@@ -168,17 +168,3 @@ func TestALateDisagreementWaitsForTheThirdKeeper(t *testing.T) {
 	slow.hung = false
 	w.wantEnding(upheld)
 }
-
-func TestAWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded(t *testing.T) {
-	for upgradedAt, want := range map[int64]pb.Outcome{0: rejected, 1: abandoned} {
-		n := ledgertest.New(t, ledgertest.Config{Keepers: 3, Weights: equalWeights(1), Module: wasmtest.Mix()})
-		n.Log(n.Hosts[0].ClaimCommand(bytes.Repeat([]byte{1}, score*puzzle.OutputSize)))
-		w := worldAfterSeal(t, n)
-		w.open(w.Hosts)
-		for w.Settled == nil && w.now < time.Hour {
-			w.Open().Summary().UpgradedAt = upgradedAt
-			w.step()
-		}
-		w.wantEnding(want)
-	}
-}

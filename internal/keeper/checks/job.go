@@ -126,11 +126,6 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 		}
 		_, opened := j.view.Opened(t.claim)
 		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], opened)
-		if ruling.GetWrong() && spansReleases(j.view.Summary()) {
-			j.noteNoResult(t)
-			j.finish(t)
-			continue
-		}
 		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
 		rulings++
 	}

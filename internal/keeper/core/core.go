@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
@@ -103,8 +104,8 @@ func New(config Config) (*Core, error) { // guard: new-core
 		config: config, network: network, store: epochs.NewStore(config.Archive, network), ledger: first,
 		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
 	}
-	c.store.NewLedger = func(from *pb.Checkpoint) (*ledger.Ledger, error) {
-		return ledger.New(config.Network, from, config.Combine)
+	c.store.NewLedger = func(from *pb.Checkpoint) (*rules4.Ledger, error) {
+		return rules4.New(config.Network, from, config.Combine)
 	}
 	// A folder that was filled from another network's backup has its epochs from the first on.
 	if err := c.store.OfAnotherNetwork(1); err != nil {
@@ -234,4 +235,9 @@ func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
 		return
 	}
 	c.outbox.add(command.Command(), done)
+}
+
+// SubmitOwn is Submit for a command of this keeper's. Done is told whether it is in the log, or has been given up.
+func (c *Core) SubmitOwn(command *pb.Command, done func(isLogged bool)) {
+	c.outbox.add(command, func(result ledger.Result) { done(isLogged(result)) })
 }

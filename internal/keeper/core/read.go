@@ -45,7 +45,7 @@ func (c *Core) InMemory(number uint64) ledger.Record {
 
 // LoggedBallot returns what a settled epoch knows of the ballot with a hash, or nil if it has none.
 func (c *Core) LoggedBallot(number uint64, hash [32]byte) (ledger.LoggedBallot, error) {
-	if view, ok := c.InMemory(number).(*ledger.View); ok {
+	if view, ok := c.InMemory(number).(ledger.Details); ok {
 		return view.LoggedBallot(hash), nil
 	}
 	if number > c.Archived() {

@@ -55,11 +55,11 @@ type exporter struct {
 	openings *openings
 }
 
-// start sends the network, with the epoch's rules and first roster, and the checkpoint before.
+// start sends the network, with the epoch's format and first roster, and the checkpoint before.
 // A network file's own version and keepers depend on when it was written.
 func (x exporter) start(file *pb.Network, before *pb.Checkpoint) error {
 	network := &pb.Network{
-		Version: protocol.RulesOf(x.summary), Keepers: before.GetRoster().GetKeepers(),
+		Version: protocol.FormatOf(x.summary), Keepers: before.GetRoster().GetKeepers(),
 		Name: file.GetName(), GroupKey: file.GetGroupKey(), OperatorKey: file.GetOperatorKey(),
 		GenesisHash: file.GetGenesisHash(),
 	}

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -26,13 +26,13 @@ func (s *Store) OldLines(number uint64) ([]archive.Row, error) {
 		rows = append(rows, archive.Row{Key: key, Value: value})
 		return nil
 	}}
-	w.putLines(ledger.BookedUnderOldRules(before, orders), func([]byte) string { return "" })
+	w.putLines(rules4.BookedUnderOldRules(before, orders), func([]byte) string { return "" })
 	return rows, w.err
 }
 
 // carriedOut finds in the log the orders that the epoch added to its checkpoint. The
 // log may also hold refused orders and repeats, and only a replay tells which try of an order counted.
-func (e stored) carriedOut(before, after *pb.Checkpoint) (found []ledger.CarriedOut, _ error) {
+func (e stored) carriedOut(before, after *pb.Checkpoint) (found []rules4.CarriedOut, _ error) {
 	// An order's epoch would not do: a network made from a backup starts with the old network's orders.
 	earlier := make(map[string]bool, len(before.GetOrders()))
 	for _, o := range before.GetOrders() {
@@ -57,7 +57,7 @@ func (e stored) carriedOut(before, after *pb.Checkpoint) (found []ledger.Carried
 				continue
 			}
 			if next := sought[len(found)]; order.GetId() == next.GetId() && bytes.Equal(protocol.OrderContentHash(order), next.GetContentHash()) {
-				found = append(found, ledger.CarriedOut{Order: order, Stamp: entry.GetStamp()})
+				found = append(found, rules4.CarriedOut{Order: order, Stamp: entry.GetStamp()})
 			}
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,7 +23,7 @@ import (
 // *disk.CorruptError. So is a ForeignError. One in a later layout is a *disk.VersionError.
 type Store struct {
 	// NewLedger returns the ledger at a checkpoint. Without it, a line of rules 1 or 2 may have the time of its order's refused try.
-	NewLedger func(*pb.Checkpoint) (*ledger.Ledger, error)
+	NewLedger func(*pb.Checkpoint) (*rules4.Ledger, error)
 
 	archive *archive.Archive
 	network []byte

@@ -120,7 +120,7 @@ func (w *writer) entry(entry *pb.Entry, rules uint32) {
 
 func (w *writer) index(epoch ledger.Record) {
 	summary := epoch.Summary()
-	view, hasLines := epoch.(*ledger.View)
+	view, hasLines := epoch.(ledger.Details)
 	if hasLines && protocol.RulesOf(summary) >= protocol.Version4 {
 		for hash, logged := range view.LoggedBallots() {
 			w.put(textKey(sectionBallots, hash), logged)

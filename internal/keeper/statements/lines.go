@@ -15,14 +15,14 @@ import (
 var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
 
 // readEpoch reads an epoch that has begun, from memory or else from the archive.
-// One of rules 1 or 2 has lines only once it is archived or upgraded.
-func readEpoch[T any](x *Index, number uint64, inMemory func(*ledger.View) T, archived func(epochs.Books) (T, error)) (answer T, err error) {
+// One of earlier rules has no lines while it is open, and under rules 1 or 2 until it is archived.
+func readEpoch[T any](x *Index, number uint64, inMemory func(ledger.Details) T, archived func(epochs.Books) (T, error)) (answer T, err error) {
 	if record := x.record.InMemory(number); record != nil {
-		view, isCurrent := record.(*ledger.View)
-		if !isCurrent || view.Upgrading() {
+		epoch, hasLines := record.(ledger.Details)
+		if view, isView := record.(*ledger.View); !hasLines || isView && view.Upgrading() {
 			return answer, errUpgrading
 		}
-		return inMemory(view), nil
+		return inMemory(epoch), nil
 	}
 	err = x.readBooks(span{number, 1}, func(b epochs.Books) (err error) {
 		answer, err = archived(b)
@@ -34,7 +34,7 @@ func readEpoch[T any](x *Index, number uint64, inMemory func(*ledger.View) T, ar
 // Lines returns a key's lines, oldest first, in an epoch that has begun.
 func (x *Index) Lines(number uint64, key protocol.Key) ([]*pb.Line, error) {
 	return readEpoch(x, number,
-		func(v *ledger.View) []*pb.Line { return v.Lines(key) },
+		func(v ledger.Details) []*pb.Line { return v.Lines(key) },
 		func(b epochs.Books) ([]*pb.Line, error) { return b.Lines(key) })
 }
 
@@ -42,7 +42,7 @@ func (x *Index) Lines(number uint64, key protocol.Key) ([]*pb.Line, error) {
 func (x *Index) KeyOf(name string, last uint64) (Found[[]byte], error) {
 	return Find(x, Search{Host: name, First: 1, Last: last, Want: 1}, func(number uint64) ([][]byte, error) {
 		key, err := readEpoch(x, number,
-			func(v *ledger.View) []byte { return v.Account(name).GetKey() },
+			func(v ledger.Details) []byte { return v.Account(name).GetKey() },
 			func(b epochs.Books) ([]byte, error) { return b.KeyOf(name) })
 		if key == nil {
 			return nil, err

@@ -194,10 +194,6 @@ func (n *network) waitsForTime(e *pb.Epoch) bool {
 	case pb.Phase_PHASE_WORK:
 		return counts.GetClaims() == all
 	case pb.Phase_PHASE_VALIDATION:
-		// No more votes count in an epoch whose voting began before the upgrade.
-		if e.GetInheritedVotes() {
-			return counts.GetAccepted() == all
-		}
 		if counts.GetAccepted() < all {
 			return false
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/lab/upgrade"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
@@ -74,45 +75,31 @@ func (n *network) unpaidByStatements() map[string]int64 {
 }
 
 func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
-	for _, format := range []uint32{protocol.Version1, protocol.Version2} {
+	for _, format := range upgrade.Formats {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			s := unpackPhase(t, format, "work")
 			n := startKeepers(t, s.layout, s.atMs)
 			n.awaitUpgrade()
 			o := operator.Operator{Client: n.client, Signer: n.operator()}
-			expectListed := func(recallIsDue bool) (rows []weights.Amount) {
+			expectListed := func() (rows []weights.Amount) {
 				t.Helper()
-				accounts, due, err := operator.Earners(n.ctx, n.client)
+				accounts, err := operator.Earners(n.ctx, n.client)
 				check(t, err)
 				listed := map[string]int64{}
 				for _, a := range accounts {
 					listed[string(a.GetKey())] = int64(a.GetEarnings())
 					rows = append(rows, weights.Amount{Key: a.GetKey(), Amount: a.GetEarnings(), Earnings: true})
 				}
-				if want := n.unpaidByStatements(); !maps.Equal(listed, want) || due != recallIsDue {
-					t.Fatalf("it lists %x for %x, and says %v of a recall", listed, want, due)
+				if want := n.unpaidByStatements(); !maps.Equal(listed, want) {
+					t.Fatalf("it lists %x for %x", listed, want)
 				}
 				return rows
 			}
-			first := expectListed(true)[0]
+			first := expectListed()[0]
 			first.Amount, first.Earnings, first.Deposit = 1, false, true
-			if _, err := o.Transfer(n.ctx, "take back", []weights.Amount{first}, operator.Debit); err == nil || !strings.Contains(err.Error(), "assay recall") {
-				t.Errorf("a debit of the deposit before the recall gives %v", err)
-			}
-			// No other order ends the recall by taking its ID.
-			for _, id := range []string{"assay recall", "assay recall 2"} {
-				get(o.Transfer(n.ctx, id, []weights.Amount{{Key: first.Key, Amount: 1}}, operator.Debit))
-			}
-			expectListed(true)
-			if count := get(o.Recall(n.ctx)); count.Earnings == 0 {
-				t.Errorf("the recall gives %+v", count)
-			}
-			if count := get(o.Recall(n.ctx)); count != (operator.Recalled{}) {
-				t.Errorf("a repeat gives %+v", count)
-			}
-			get(o.Transfer(n.ctx, "payout", expectListed(false), operator.Debit))
-			if left := expectListed(false); len(left) > 0 {
+			get(o.Transfer(n.ctx, "payout", expectListed(), operator.Debit))
+			if left := expectListed(); len(left) > 0 {
 				t.Errorf("the payout leaves %v", left)
 			}
 			get(o.Transfer(n.ctx, "take back", []weights.Amount{first}, operator.Debit))

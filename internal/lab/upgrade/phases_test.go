@@ -67,10 +67,11 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	n.awaitUpgrade()
 	// The epoch may have settled by now.
 	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
-	if protocol.RulesOf(upgraded) != protocol.Version {
+	closedOut := s.epoch.GetSeal() != nil
+	if protocol.FormatOf(upgraded) != protocol.Version || (upgraded.GetClosedOutAt() != 0) != closedOut {
 		t.Errorf("the open epoch kept its rules: %v", upgraded)
 	}
-	if s.epoch.GetSeal() != nil && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
+	if closedOut && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
 		t.Errorf("the seal is %v, and was %v", upgraded.GetSeal(), s.epoch.GetSeal())
 	}
 	if phase == "waiting" {
@@ -85,7 +86,11 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	for _, seen := range s.seen {
 		n.expectStillProven(seen)
 	}
-	n.expectAllAccepted(openEpoch)
+	if closedOut {
+		n.expectClosedOut(s.epoch)
+	} else {
+		n.expectAllAccepted(openEpoch)
+	}
 	n.expectFundsKept(format)
 	n.expectAllAccepted(further)
 	kinds, provenLines := n.expectStatementsAddUp(further)
@@ -93,11 +98,22 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 		t.Errorf("the statements have %v", kinds)
 	}
 
+	n.expectCleanAudits(s, format, further, provenLines)
+
+	// What the upgraded keepers stored opens again.
+	n.stop()
+	again := startKeepers(t, s.layout, n.wallMs.Load())
+	again.expectAllAccepted(further)
+}
+
+// expectCleanAudits wants the epochs up to last to bear out all that clients were told before the upgrade and after it.
+func (n *network) expectCleanAudits(s stopped, format uint32, last uint64, provenLines []*pb.Proof) {
+	t := n.t
 	for _, withOpenings := range []bool{true, false} {
 		options := audit.Options{Network: n.Network, Receipts: s.receipts, Proofs: slices.Concat(s.seen, provenLines)}
 		options.WithoutOpenings = !withOpenings
 		var receipts, proven int
-		for _, e := range cleanAudit(t, n.saveExports(further, withOpenings), options).Epochs {
+		for _, e := range cleanAudit(t, n.saveExports(last, withOpenings), options).Epochs {
 			rules := format
 			if e.Number >= openEpoch {
 				rules = protocol.Version
@@ -115,11 +131,6 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 			t.Errorf("the audit bears out %d receipts and %d verdicts", receipts, proven)
 		}
 	}
-
-	// What the upgraded keepers stored opens again.
-	n.stop()
-	again := startKeepers(t, s.layout, n.wallMs.Load())
-	again.expectAllAccepted(further)
 }
 
 // settleAlone upgrades a fixture's keepers and no host, and returns once they have finished the open epoch from what the log holds.
@@ -140,30 +151,44 @@ func (n *network) settleWithoutHosts(number uint64) {
 	})
 }
 
-func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
-	eachFormat(t, func(t *testing.T, format uint32) {
-		if format >= protocol.HostRules {
-			return // its hosts go on as they are
+// expectClosedOut wants each claim that was opened before the upgrade to be paid in full, and every other host to be left as it was.
+func (n *network) expectClosedOut(was *pb.Epoch) {
+	n.t.Helper()
+	var accepted uint32
+	for h, err := range n.client.Hosts(n.ctx, was.GetNumber()) {
+		check(n.t, err)
+		claim, p := h.GetClaim(), h.GetPayout()
+		fee, reward, next := uint64(0), uint64(0), p.GetWeight()
+		opened := claim.GetOpenedAt() != 0
+		if opened {
+			accepted++
+			fee, next = was.GetParams().GetFee(), (4*p.GetWeight()+p.GetPace())/5
+			reward = was.GetParams().GetRewardPerUnit() * (4*p.GetPace() + min(p.GetWeight(), p.GetPace())) / 5
 		}
+		if claim != nil && protocol.FinalFact(claim) == nil || isAccepted(claim) != opened || (p.GetPace() > 0) != opened ||
+			p.GetFee() != fee || p.GetReward() != reward || p.GetNextWeight() != next || p.GetBurnt() > 0 {
+			n.t.Errorf("the epoch is closed out with %v", h)
+		}
+	}
+	if accepted < was.GetCounts().GetOpened() || accepted == was.GetCounts().GetClaims() {
+		n.t.Errorf("%d claims are accepted of %v", accepted, was.GetCounts())
+	}
+}
+
+func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for _, fixture := range []string{"sealed", "validation", "escalation"} {
 			runBeside(t, &networks, fixture, func(t *testing.T) {
 				n, number := settleAlone(t, format, fixture)
 				n.expectFundsKept(format)
-				abandoned := 0
 				for h, err := range n.client.Hosts(n.ctx, number) {
 					check(t, err)
 					opened, p := h.GetClaim().GetOpenedAt() != 0, h.GetPayout()
-					if h.GetClaim() != nil && !opened {
-						abandoned++
-					}
-					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != opened || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 {
+					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != opened || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 || opened && h.GetName() == "erin" {
 						t.Errorf("the epoch ends with %v", h)
 					}
-				}
-				if abandoned == 0 {
-					t.Error("every claim was opened")
 				}
 			})
 		}
@@ -171,8 +196,15 @@ func TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds(t *testing.T) {
 }
 
 func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	n, number := settleAlone(t, protocol.Version2, "cheating")
+	eachFormat(t, func(t *testing.T, format uint32) {
+		if format > protocol.Version1 {
+			finishWithCheats(t, format)
+		}
+	})
+}
+
+func finishWithCheats(t *testing.T, format uint32) {
+	n, number := settleAlone(t, format, "cheating")
 	if kinds, _ := n.expectStatementsAddUp(number); kinds[pb.LineKind_LINE_KIND_BURN] == 0 {
 		t.Errorf("the statements have %v", kinds)
 	}
@@ -195,14 +227,12 @@ func isAccepted(claim *pb.ClaimRecord) bool {
 // workedMs returns how long each claim of a settled epoch had to work, by the log.
 func (n *network) workedMs(e *pb.Epoch) func(*pb.ClaimRecord) uint64 {
 	loggedAt := map[string]int64{}
-	if e.GetVersion() >= protocol.Version4 && !e.GetWideOpenings() {
-		for item, err := range n.client.ExportWithoutOpenings(n.ctx, e.GetNumber()) {
-			check(n.t, err)
-			entry := item.GetEntry()
-			for _, command := range entry.GetBatch().GetCommands() {
-				if root := string(command.GetClaim().GetRoot()); root != "" {
-					loggedAt[root] = cmp.Or(loggedAt[root], entry.GetStamp())
-				}
+	for item, err := range n.client.ExportWithoutOpenings(n.ctx, e.GetNumber()) {
+		check(n.t, err)
+		entry := item.GetEntry()
+		for _, command := range entry.GetBatch().GetCommands() {
+			if root := string(command.GetClaim().GetRoot()); root != "" {
+				loggedAt[root] = cmp.Or(loggedAt[root], entry.GetStamp())
 			}
 		}
 	}
@@ -231,10 +261,8 @@ func (n *network) expectAllAccepted(number uint64) {
 			weight = p.GetWeight()
 		}
 		reward, slots := e.GetParams().GetRewardPerUnit()*(4*pace+min(weight, pace))/5, p.GetSlotsOwed()
-		// Rules 3 excuse no host that was away until the deadline, and the upgrade leaves that so.
-		wasAway := !e.GetDutiesExcused() && (claim == nil || e.GetDeadline() < min(e.GetUpgradedAt(), claim.GetOpenedAt()))
-		if wasAway {
-			reward, slots = e.GetParams().GetRewardPerUnit()*4*pace/5, 0
+		if claim == nil && !e.GetDutiesExcused() {
+			slots = 0 // this host never runs
 		}
 		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetFee() != fee ||
 			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != slots {
@@ -254,10 +282,10 @@ func (n *network) expectFundsKept(format uint32) {
 		check(n.t, err)
 		p, old := h.GetPayout(), releasedAccount(n.t, format, h.GetName())
 		had := old.GetBalance() + old.GetBond() + old.GetUnpaid()
-		if p.GetBackPay() != old.GetUnpaid() || p.GetBalance()+p.GetBond() != had+p.GetReward()-p.GetFee() {
+		if p.GetBalance()+p.GetBond() != had+p.GetReward()-p.GetFee() {
 			n.t.Errorf("%v ends the upgraded epoch with %v", old, p)
 		}
-		backPay += p.GetBackPay()
+		backPay += old.GetUnpaid()
 	}
 	if (backPay > 0) != (format == protocol.Version2) {
 		n.t.Errorf("the upgrade from format %d pays %d", format, backPay)

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // It is not parallel, because it changes the working folder.
@@ -35,8 +36,10 @@ func TestReleasedExportsAuditAsBefore(t *testing.T) {
 			t.Run(fmt.Sprintf("format-%d/%s/%s", format, c.fixture, c.exports), func(t *testing.T) {
 				t.Chdir(upgrade.Unpack(t, format, c.fixture)) // a report names its files
 				report := cleanAudit(t, c.fixture+"/"+c.exports, c.options)
-				// The releases said that a proof would do for the ending, which it does not.
-				report.Unchecked[0] = strings.Replace(report.Unchecked[0], "takes epoch 3.", "takes epoch 3, or a proof of its settlement.", 1)
+				if format < protocol.Version4 {
+					// These releases said that a proof would do for the ending, which it does not.
+					report.Unchecked[0] = strings.Replace(report.Unchecked[0], "takes epoch 3.", "takes epoch 3, or a proof of its settlement.", 1)
+				}
 				expectAnswer(t, get(json.Marshal(report)), filepath.Join(c.fixture, c.report))
 				for _, e := range report.Epochs {
 					if e.Rules != format || e.Upgraded {
@@ -119,6 +122,9 @@ func (n *network) expectReleasedAnswers(format uint32) {
 		want := readMessage(path, new(pb.Account))
 		want.Balance, want.Unpaid = want.GetBalance()+want.GetUnpaid(), 0 // the upgrade has paid it
 		got := get(n.client.GetAccount(n.ctx, &pb.GetAccountRequest{Host: want.GetName()})).GetAccount()
+		if format < protocol.Version3 {
+			want.Earnings = uint64(n.unpaidByStatements()[string(want.GetKey())]) // these releases kept none
+		}
 		if !proto.Equal(got, want) {
 			t.Errorf("an account is %v, and was %v", got, want)
 		}

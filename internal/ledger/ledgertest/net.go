@@ -3,7 +3,6 @@
 package ledgertest
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -44,8 +43,6 @@ type Net struct {
 	Operator protocol.Signer
 	// Now is the stamp of the next entry.
 	Now int64
-	// BatchVersion, if set, keeps a genesis of that version from being upgraded. Time must then be moved by hand.
-	BatchVersion uint32
 	// Stalled keeps keepers from ruling as time passes, as if they were slow.
 	Stalled bool
 	// Settled is the last epoch settled.
@@ -168,7 +165,7 @@ func (n *Net) puzzle() puzzle.Puzzle {
 // Log applies one entry that holds the commands, unverified.
 func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	n.tb.Helper()
-	entry := &pb.Entry{Index: n.Open().Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: cmp.Or(n.BatchVersion, protocol.Version), Commands: commands}}
+	entry := &pb.Entry{Index: n.Open().Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: protocol.Version, Commands: commands}}
 	if n.OnEntry != nil {
 		n.OnEntry(entry)
 	}

@@ -40,7 +40,7 @@ func (o *Owner) Give(order *pb.OwnerOrder) ledger.Result { return o.net.Post(o.C
 func (o *Owner) Adoption(h *Host, allowance uint64) *pb.OwnerOrder {
 	consent := h.Consent(&pb.Consent{Epoch: o.net.Open().Number(), Owner: o.Public()})
 	unproven := o.net.AccountOf(o.Public()).GetNonce() == 0 && !protocol.HasOwnersMark(o.Public())
-	if (unproven || o.net.AccountOf(h.Public()) != nil) && o.net.Open().Summary().GetVersion() >= protocol.Version4 {
+	if unproven || o.net.AccountOf(h.Public()) != nil {
 		o.net.Operator.Approve(consent)
 	}
 	return &pb.OwnerOrder{Machine: h.Public(), Consent: consent, Allowance: &allowance}

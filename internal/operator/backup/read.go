@@ -41,6 +41,15 @@ func (b *Backup) Lines(number uint64) ([]*pb.Line, error) {
 	return store.AllLines(number)
 }
 
+// Transfers returns the orders that moved funds in an epoch.
+func (b *Backup) Transfers(number uint64) ([]*pb.Order, error) {
+	store, err := b.storeWith(number)
+	if err != nil {
+		return nil, err
+	}
+	return store.Transfers(number)
+}
+
 func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
 	return epochs.NewStore(a, protocol.NetworkID(b.Network))
 }

@@ -69,7 +69,7 @@ type Epoch struct {
 	// Before and After are the hashes of its two checkpoints, in hex.
 	Before string `json:"before"`
 	After  string `json:"after"`
-	// Rules is the version that it settled under. Upgraded is set if it began under an earlier one.
+	// Rules is the version that it ended in. Upgraded is set if it began under an earlier one.
 	Rules    uint32 `json:"rules"`
 	Upgraded bool   `json:"upgraded"`
 	// Pruned is set if it lacks opening proofs, and so was only recounted.

@@ -60,7 +60,7 @@ func (s *briefs) check(epoch ledger.Record, b *pb.Ballot) error {
 }
 
 func briefOf(epoch ledger.Record, claim, round uint32) vote.Brief {
-	view, hasBriefs := epoch.(*ledger.View)
+	view, hasBriefs := epoch.(ledger.Details)
 	if seal := epoch.Summary().GetSeal(); !hasBriefs || seal.GetSeed() == nil || claim >= seal.GetClaims() {
 		return vote.Brief{Claim: claim}
 	}

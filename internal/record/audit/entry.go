@@ -34,8 +34,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		if b := command.GetBallot(); b != nil && len(r.logged) > 0 {
 			ballots[i] = protocol.BallotHash(r.id, b)
 		}
-		if command.GetRuling() == nil && command.GetShare() == nil && command.GetCall() == nil && command.GetJoin() == nil &&
-			command.GetBackup() == nil && command.GetBacklog() == nil {
+		if isSigned(command) {
 			r.tally.Signatures++
 		}
 	}
@@ -45,7 +44,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 	}
 	r.tally.Entries++
 	r.settled, r.linesOf = applied.Settled, applied.Lines
-	epoch := cmp.Or[ledger.Record](r.settled, r.ledger.View())
+	epoch := cmp.Or(r.settled, r.ledger.OpenRecord())
 	if challenge := epoch.Summary().GetChallenge(); challenge != nil {
 		r.challenges[string(challenge)] = true
 	}
@@ -67,6 +66,15 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		}
 	}
 	return nil
+}
+
+// isSigned reports whether a command has a signature of its own, as all do but keepers'.
+func isSigned(command *pb.Command) bool {
+	switch command.GetKind().(type) {
+	case *pb.Command_Claim, *pb.Command_Opening, *pb.Command_Ballot, *pb.Command_Goodbye, *pb.Command_Order, *pb.Command_OwnerOrder:
+		return true
+	}
+	return false
 }
 
 // note keeps what later checks need of a command that counted.

@@ -67,11 +67,11 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if r.ledger, err = ledger.New(options.Network, before, r.combineShares); err != nil {
 		return nil, discrepancy("the rules cannot run from its first checkpoint: %v", err)
 	}
-	if options.WithoutOpenings && x.network.GetVersion() < protocol.Version3 {
+	if earlier := r.ledger.Earlier(); earlier != nil && options.WithoutOpenings && x.network.GetVersion() < protocol.Version3 {
 		if r.standIns, err = findStandIns(x); err != nil {
 			return nil, err
 		}
-		r.ledger.AssumeBriefs(r.standIns)
+		earlier.AssumeBriefs(r.standIns)
 	}
 	next, err := r.runLog(ctx, in)
 	if err != nil {
@@ -83,7 +83,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs(), r.checkProvenLines(), checkEnd(options.Network, r.settled.After())); err != nil {
 		return nil, err
 	}
-	r.tally.Rules = protocol.RulesOf(r.settled.Summary())
+	r.tally.Rules = protocol.FormatOf(r.settled.Summary())
 	r.tally.Upgraded = r.tally.Rules > before.GetVersion()
 	if version := x.network.GetVersion(); version != r.tally.Rules {
 		return nil, discrepancy("the export has version %d, but the log settles under rules %d", version, r.tally.Rules)

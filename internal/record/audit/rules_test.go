@@ -29,7 +29,7 @@ func TestAnExportIsHeldToTheRulesThatItNames(t *testing.T) {
 		t.Errorf("the report is %+v", e)
 	}
 	f.network.Version = protocol.Version1
-	expect(t, Options{}, []*file{f}, "version 1", "rules 4")
+	expect(t, Options{}, []*file{f}, "version 1", "rules 5")
 }
 
 func TestARecountMarksVotesAgainstTheOutputs(t *testing.T) {

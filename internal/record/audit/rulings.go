@@ -105,7 +105,7 @@ func (r *replay) checkRulings(ctx context.Context) error {
 
 // module returns the settled epoch's module, which its first checkpoint or one of its orders has brought.
 func (r *replay) module(_ context.Context, kind string) ([]byte, error) {
-	view, ok := r.settled.(*ledger.View)
+	view, ok := r.settled.(ledger.Details)
 	if !ok {
 		return nil, discrepancy("it names a module, which rules 1 and 2 do not have")
 	}

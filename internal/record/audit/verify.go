@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -26,7 +27,7 @@ func (r *replay) verify(run []item) {
 	for i := range run {
 		batch := run[i].GetEntry().GetBatch()
 		for _, command := range batch.GetCommands() {
-			if hasTodaysForm(batch.GetVersion(), command) && !lacksProof(command.GetOpening()) {
+			if batch.GetVersion() == protocol.Version && !lacksProof(command.GetOpening()) {
 				together, places = append(together, command), append(places, &run[i])
 			} else {
 				fail(&run[i], command, r.verifyAlone(batch.GetVersion(), command))
@@ -46,21 +47,25 @@ func (r *replay) verify(run []item) {
 	}
 }
 
-// hasTodaysForm reports whether a batch's version allows a command just what today's does.
-func hasTodaysForm(version uint32, command *pb.Command) bool {
-	byHost := command.GetClaim() != nil || command.GetOpening() != nil || command.GetBallot() != nil
-	return version == protocol.Version || byHost && version >= protocol.HostRules
-}
-
 // lacksProof reports whether an opening of today's rules has a proof that the export leaves out.
 // A claim whose every unit is sampled has an empty one.
 func lacksProof(o *pb.Opening) bool {
 	return o != nil && len(o.GetProof()) == 0 && !bytes.Equal(o.GetProofDigest(), emptyDigest[:])
 }
 
+// storedVerifier checks the commands of one version's batches.
+type storedVerifier interface {
+	VerifyStored(*pb.Command) error
+	VerifySigned(*pb.Command) error
+}
+
 // verifyAlone checks a command of older rules, or an opening that may lack its proof.
 func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
-	o, err := command.GetOpening(), r.verifier.VerifyStored(version, command)
+	var verifier storedVerifier = r.verifier
+	if version < protocol.Version {
+		verifier = rules4.NewVerifier(r.Network, version)
+	}
+	o, err := command.GetOpening(), verifier.VerifyStored(command)
 	if o != nil && err == nil {
 		r.proofs.Add(1)
 	}
@@ -77,5 +82,5 @@ func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
 	if r.standIns != nil && lacksOutputs(o) {
 		return protocol.CheckStoredSignature(version, o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
 	}
-	return r.verifier.VerifySigned(version, command)
+	return verifier.VerifySigned(command)
 }

@@ -1,0 +1,34 @@
+package epochs
+
+import (
+	"bytes"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Transfers returns the orders that moved funds in an epoch. It reads the epoch's whole log.
+func (s *Store) Transfers(number uint64) (orders []*pb.Order, _ error) {
+	end, err := s.End(number)
+	if err != nil {
+		return nil, err
+	}
+	// The log may also hold refused orders under the same IDs, and repeats.
+	sought := map[string][]byte{}
+	for _, past := range end.GetOrders() {
+		sought[past.GetId()] = past.GetContentHash()
+	}
+	for entry, err := range (stored{store: s, number: number}).entries() {
+		if err != nil {
+			return nil, err
+		}
+		for _, command := range entry.GetBatch().GetCommands() {
+			o := command.GetOrder()
+			if len(o.GetTransfers()) > 0 && bytes.Equal(protocol.OrderContentHash(o), sought[o.GetId()]) {
+				orders = append(orders, o)
+				delete(sought, o.GetId())
+			}
+		}
+	}
+	return orders, nil
+}

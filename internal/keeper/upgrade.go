@@ -1,0 +1,17 @@
+package keeper
+
+import (
+	"context"
+
+	"kestrelgrid.example/assay/internal/keeper/closing"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// closeEarlierRules does this keeper's part in an upgrade, if its record has an open epoch of earlier rules.
+func (k *Keeper) closeEarlierRules(ctx context.Context) error {
+	closing.Closer{
+		Keeper: k.ID(), Network: protocol.NetworkID(k.config.Network), Genesis: k.config.Genesis,
+		Core: k.core, Workers: checkWorkers(), Log: k.log,
+	}.Run(ctx)
+	return nil
+}

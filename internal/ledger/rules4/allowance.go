@@ -1,0 +1,60 @@
+package rules4
+
+import (
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Funds go to a machine only by its owner's order, and come back unasked. So whoever
+// has a machine's key can lose what it holds, but none of its owner's balance.
+
+// lack returns by how much a machine holds less than an allowance.
+func lack(machine *pb.Account, allowance uint64) uint64 {
+	return allowance - min(allowance, protocol.Total(machine))
+}
+
+// surplus returns what a machine holds above its allowance, as far as that is free.
+func surplus(machine *pb.Account) uint64 {
+	total := protocol.Total(machine)
+	return min(total-min(total, machine.GetAllowance()), machine.GetBalance())
+}
+
+// linesBetween returns the two lines of an amount that goes from one key's account to another's.
+func linesBetween(kind pb.LineKind, from, to []byte, amount uint64) (out, in *pb.Line) {
+	return &pb.Line{Kind: kind, Amount: -int64(amount), Other: to}, &pb.Line{Kind: kind, Amount: int64(amount), Other: from}
+}
+
+// setAllowance also fills the machine up to it, or sweeps what is above it.
+func (l *Ledger) setAllowance(owner, machine *account, allowance uint64) {
+	machine.changeTies(func(t *ties) { t.allowance = allowance })
+	now := machine.message(machine.read())
+	out, in := linesBetween(pb.LineKind_LINE_KIND_FUNDING, owner.key[:], machine.key[:], lack(now, allowance))
+	l.move(owner, out)
+	l.move(machine, in)
+
+	amount := surplus(now)
+	out, in = linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.key[:], owner.key[:], amount)
+	machine.change(func(h *holding) { h.earnings = 0 })
+	l.move(machine, out)
+	l.move(owner, in)
+	owner.change(func(h *holding) { h.earnings = l.sweptEarnings(h.earnings, now, amount) })
+}
+
+// sweepMachines gives each machine's surplus to its owner. It takes the next checkpoint's accounts, in order of key.
+func (l *Ledger) sweepMachines(accounts []*pb.Account) {
+	for _, machine := range accounts {
+		if len(machine.GetOwner()) == 0 {
+			continue
+		}
+		at, _ := slices.BinarySearchFunc(accounts, machine.GetOwner(), storedByKey)
+		owner := accounts[at]
+		amount := surplus(machine)
+		out, in := linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.GetKey(), owner.GetKey(), amount)
+		l.moveAtSettlement(machine, out)
+		l.moveAtSettlement(owner, in)
+		owner.Earnings = l.sweptEarnings(owner.GetEarnings(), machine, amount)
+		machine.Earnings = 0
+	}
+}

@@ -1,0 +1,180 @@
+package rules4
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// checkShape refuses a command whose sizes are wrong, so that the rules can rely on them.
+func checkShape(cmd *pb.Command) error {
+	switch kind := cmd.GetKind().(type) {
+	case *pb.Command_Claim:
+		return checkCommitment(kind.Claim.GetHost(), kind.Claim.GetScore(), kind.Claim.GetRoot())
+	case *pb.Command_Opening:
+		return checkOpeningShape(kind.Opening)
+	case *pb.Command_Ballot:
+		return checkBallotShape(kind.Ballot)
+	case *pb.Command_Goodbye:
+		return checkKey(kind.Goodbye.GetHost())
+	case *pb.Command_Ruling:
+		return checkRulingShape(kind.Ruling)
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backlog:
+		return nil
+	case *pb.Command_Share:
+		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {
+			return malformed("a share is of the challenge or the seed, not of purpose %d", p)
+		}
+		return nil
+	case *pb.Command_Order:
+		return checkOrderShape(kind.Order)
+	case *pb.Command_OwnerOrder:
+		return checkOwnerOrderShape(kind.OwnerOrder)
+	}
+	return malformed("the command is empty")
+}
+
+func checkCommitment(host []byte, score uint64, root []byte) error {
+	if len(root) != sha256.Size {
+		return malformed("a root has %d bytes, not %d", sha256.Size, len(root))
+	}
+	if score == 0 || score > puzzle.MaxScore {
+		return malformed("a score is from 1 to %d, not %d", uint64(puzzle.MaxScore), score)
+	}
+	return checkKey(host)
+}
+
+// layoutOf returns the layout that an opening's size implies.
+func layoutOf(o *pb.Opening) puzzle.Layout {
+	if len(o.GetOutputs()) == puzzle.Samples*puzzle.Wide.OutputSize() {
+		return puzzle.Wide
+	}
+	return puzzle.Compact
+}
+
+func checkOpeningShape(o *pb.Opening) error {
+	layout := layoutOf(o)
+	if size := puzzle.Samples * layout.OutputSize(); len(o.GetOutputs()) != size || len(o.GetProof()) > layout.MaxProofSize() {
+		return malformed("an opening has %d bytes of outputs and at most %d of proof", size, layout.MaxProofSize())
+	}
+	return checkCommitment(o.GetHost(), o.GetScore(), o.GetRoot())
+}
+
+func checkBallotShape(b *pb.Ballot) error {
+	votes := b.GetVotes()
+	switch {
+	case len(b.GetClaims())+len(b.GetChoices())+len(b.GetChecks()) > 0:
+		return protocol.ErrOutdatedHost
+	case len(votes) == 0:
+		return malformed("the ballot is empty")
+	case len(votes)%vote.Size != 0:
+		return malformed("a vote has %d bytes, so %d bytes are no whole number of votes", vote.Size, len(votes))
+	case len(votes) > maxVotes*vote.Size:
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "a ballot holds at most %d votes, not %d; split it", maxVotes, len(votes)/vote.Size)
+	case len(b.GetBriefsHash()) != sha256.Size:
+		return malformed("a ballot's briefs_hash has %d bytes, not %d", sha256.Size, len(b.GetBriefsHash()))
+	case !vote.Sorted(votes):
+		return malformed("a ballot's votes must be in rising order of claim and slot, with none twice")
+	}
+	return cmp.Or(checkRound(b.GetRound()), checkKey(b.GetValidator()))
+}
+
+func checkRulingShape(r *pb.Ruling) error {
+	switch {
+	case len(r.GetClean()) != vote.SamplesSize || r.GetScope() != pb.Scope_SCOPE_UNSPECIFIED || len(r.GetRightOutput())+len(r.GetOpenedOutput()) > 0:
+		return malformed("a ruling has %d bytes of clean samples, and neither a scope nor outputs", vote.SamplesSize)
+	case r.GetSample() >= puzzle.Samples || r.GetWrong() && vote.ParseSamples(r.GetClean()).Has(int(r.GetSample())):
+		return malformed("sample %d cannot be the ruling's wrong one", r.GetSample())
+	case r.GetGivesUp() && (r.GetWrong() || !vote.ParseSamples(r.GetClean()).Empty()):
+		return malformed("a ruling that gives up has no clean or wrong sample")
+	}
+	return nil
+}
+
+func checkOrderShape(o *pb.Order) error {
+	if err := protocol.CheckName(o.GetId()); err != nil {
+		return malformed("the order's ID: %v", err)
+	}
+	if n := len(o.GetTransfers()); n > maxTransfers {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d transfers, not %d; split it", maxTransfers, n)
+	}
+	for _, t := range o.GetTransfers() {
+		if err := checkIdentity(t.GetHost(), t.GetName()); err != nil {
+			return err
+		}
+	}
+	if err := cmp.Or(checkLeaveOut(o), checkRecallShape(o.GetRecall())); err != nil {
+		return err
+	}
+	if o.ForgetBackup != nil {
+		return malformed("rules 1 to 4 know of no backups")
+	}
+	if o.GetEarnings() && o.GetDeposit() {
+		return malformed("an order cannot have both earnings and deposit")
+	}
+	if n := len(o.GetListHash()); n != 0 && n != sha256.Size {
+		return malformed("a list_hash has %d bytes, not %d", sha256.Size, n)
+	}
+	if key := o.GetPaymentsKey(); len(key) > 0 && len(key) != ed25519.PublicKeySize {
+		return malformed("a payments key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
+	}
+	if o.GetRoster() != nil {
+		if err := protocol.CheckKeepers(o.GetRoster().GetKeepers()); err != nil {
+			return err
+		}
+	}
+	if err := checkOrderedModule(o); err != nil {
+		return err
+	}
+	if o.GetSetsParams() > 0 && (o.GetParams() == nil || len(o.GetReplacesParams()) == 0) {
+		return malformed("sets_params needs params and replaces_params")
+	}
+	if o.GetParams() != nil {
+		return protocol.CheckParams(o.GetParams())
+	}
+	if o.GetAtOnce() {
+		return malformed("at_once needs params")
+	}
+	return nil
+}
+
+func checkLeaveOut(o *pb.Order) error {
+	rows := o.GetLeaveOut()
+	for i, row := range rows {
+		if o.GetSkipShort() || int(row) >= len(o.GetTransfers()) || i > 0 && row <= rows[i-1] {
+			return malformed("leave_out lists transfers of the order in rising order, and cannot go with skip_short")
+		}
+	}
+	return nil
+}
+
+func checkRound(round uint32) error {
+	if round != protocol.FirstRound && round != protocol.SecondRound {
+		return malformed("the round is 1 or 2, not %d", round)
+	}
+	return nil
+}
+
+// checkIdentity checks a host's key, and its name if it has one.
+func checkIdentity(key []byte, name string) error {
+	if err := checkKey(key); err != nil || name == "" {
+		return err
+	}
+	return protocol.CheckName(name)
+}
+
+func checkKey(key []byte) error {
+	if len(key) != ed25519.PublicKeySize {
+		return malformed("a host's key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
+	}
+	return nil
+}
+
+func malformed(format string, args ...any) error {
+	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
+}
