@@ -93,7 +93,7 @@ def peaks(rig: Rig, _: Path) -> None:
 
 def relays(rig: Rig, _: Path) -> None:
     """Relays fail, but never all of them for long."""
-    rig.note("only relays fail", keeps_places=1)
+    rig.note("only relays fail", keeps_places=True)
     first, second, _third = rig.relays
     rig.reach("validation", 0)
     with killed(rig, [first, second]):
@@ -120,7 +120,7 @@ def elections(rig: Rig, _: Path) -> None:
             with paused(rig, [rig.keepers[leader]]):
                 while rig.leader == leader and time.time() < began + ELECTION_LIMIT_S:
                     sleep(0.01)
-                rig.note(f"the election took {time.time() - began:.1f} s", broken=int(rig.leader == leader))
+                rig.note(f"the election took {time.time() - began:.1f} s", broken=rig.leader == leader)
             rig.await_health()
 
 
@@ -249,7 +249,7 @@ def repairs(rig: Rig, build: Path) -> None:
 
 def outages(rig: Rig, _: Path) -> None:
     """Only the whole record fails, so no running honest host may lose its place in the table."""
-    rig.note("only outages follow", keeps_places=1)
+    rig.note("only outages follow", keeps_places=True)
     for phase, delay, length in (("work", 9.5, 8), ("validation", 0, 35), ("escalation", 1, 8)):
         rig.reach(phase, delay)
         with dropped(rig, KEEPERS, KEEPERS + RELAYS + HOST_MACHINES), rig.without_quorum():
@@ -266,7 +266,7 @@ def outages(rig: Rig, _: Path) -> None:
 
 def clocks(rig: Rig, _: Path) -> None:
     """A minority of clocks is wrong, the leader's among them. That may cost no honest host anything."""
-    rig.note("only a minority of clocks is wrong", keeps_places=1)
+    rig.note("only a minority of clocks is wrong", keeps_places=True)
     for phase, delay, ahead_s in (("work", 5, DAY_S), ("validation", 0, 20), ("validation", 0, -DAY_S)):
         rig.reach(phase, delay)
         with clocks_off(rig, rig.leader_first()[:2], ahead_s):

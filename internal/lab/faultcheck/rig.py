@@ -38,6 +38,10 @@ def run(*command: str | Path, text: str | None = None) -> None:
     subprocess.run(command, input=text, text=True, check=True, stdout=subprocess.DEVNULL)
 
 
+def now_us() -> int:
+    return time.time_ns() // 1000
+
+
 def address(machine: int) -> str:
     return f"10.211.0.{machine}"
 
@@ -58,7 +62,7 @@ def found(folder: Path, assay: Path, hosts: int, seed: int, places: list[str]) -
     rest = sum(score for name, score in scores.items() if not name.startswith(tuple(SHARES)))
     for role, names in groups.items():
         scores |= dict.fromkeys(names, rest * SHARES[role] // (100 - sum(SHARES.values())) // len(names))
-    for part in ("calls", "copies", "logs"):
+    for part in ("history", "logs", "calls"):  # the last is for the crowd of a release before version 5
         (folder / part).mkdir(parents=True)
     rows = "".join(f"{name},{score},1000000000\n" for name, score in scores.items())
     (folder / "hosts.csv").write_text("name,weight,balance\n" + rows)
@@ -225,11 +229,18 @@ class Rig:
             script = ["link set lo up", f"addr add {address(m)}/24 dev eth0", "link set eth0 up"]
             run(*on(m), "ip", "-batch", "-", text="\n".join(script))
 
-    def note(self, what: str, **facts: int) -> None:
-        """Adds a line to faults.jsonl, which the judge reads."""
+    def note(self, what: str, broken: bool = False, keeps_places: bool = False, no_quorum_since_us: int = 0) -> None:
+        """Adds a fault to the history or, if the network stalled or a process ended by itself, a breach."""
         print(f"{time.time() - self.began:6.1f} epoch {self.epoch} {self.phase}: {what}", flush=True)
-        with open(self.folder / "faults.jsonl", "a") as out:
-            print(json.dumps({"at": time.time_ns(), "epoch": self.epoch, "what": what} | facts), file=out)
+        end = now_us()
+        start = no_quorum_since_us or end
+        event: dict[str, object] = {"at_us": start, "took_us": end - start, "epoch": self.epoch}
+        if broken:
+            event["breach"] = {"promise": "progress", "what": what}
+        else:
+            event["fault"] = {"what": what, "keeps_places": keeps_places, "no_quorum": no_quorum_since_us > 0}
+        with open(self.folder / "history" / "faults.jsonl", "a") as out:
+            print(json.dumps(event), file=out)
 
     def follow(self, lines: Iterable[str]) -> None:
         """Keeps up with what the watch command prints."""
@@ -265,7 +276,7 @@ class Rig:
             if (code := node.exit_code()) is not None:
                 # While a host is down, `assay host leave` takes its folder over, and the host cannot start.
                 locked_out = node.name.startswith("leaver-") and code == 2
-                self.note(f"{node.name} had exited with code {code}", broken=int(not locked_out))
+                self.note(f"{node.name} had exited with code {code}", broken=not locked_out)
             node.send(number)
         for node in nodes:
             node.reap()
@@ -273,6 +284,6 @@ class Rig:
     @contextlib.contextmanager
     def without_quorum(self) -> Iterator[None]:
         """Tells the judge that nothing may be confirmed for this long."""
-        since = time.time_ns()
+        since = now_us()
         yield
-        self.note("a quorum may return", since=since)
+        self.note("a quorum may return", no_quorum_since_us=since)

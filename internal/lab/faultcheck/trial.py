@@ -50,12 +50,12 @@ def play(options: argparse.Namespace) -> None:
         rig.note("the faults are over")
         rig.await_health()
     except (TimeoutError, subprocess.CalledProcessError) as error:
-        rig.note(f"the plan stalled: {error}", broken=1)
+        rig.note(f"the plan stalled: {error}", broken=True)
     watch.terminate()
     try:
         watch.wait(3 * PATIENCE_S)
     except subprocess.TimeoutExpired:
-        rig.note("the last epoch did not settle", broken=1)
+        rig.note("the last epoch did not settle", broken=True)
     rig.stop([*rig.keepers.values(), *rig.relays, *rig.hosts])
 
 
@@ -89,7 +89,7 @@ def main() -> int:
     # The namespaces keep all traffic, mounts and processes apart from the machine's, and end with the run.
     namespaces = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
     played = subprocess.call([*namespaces, sys.executable, "-B", *sys.argv], env=os.environ | {INSIDE: "1"})
-    return subprocess.call([options.build / "judge", options.dir]) or played
+    return subprocess.call([options.build / "judge", "check", options.dir]) or played
 
 
 if __name__ == "__main__":

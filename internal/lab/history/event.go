@@ -7,6 +7,16 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
+// NewBreach returns the event for a broken promise that only the rig could see.
+func NewBreach(atUs int64, promise, what string) *Event {
+	return &Event{AtUs: atUs, Kind: &Event_Breach{&Breach{Promise: promise, What: what}}}
+}
+
+// NewFault returns the event for something that the rig did to the network.
+func NewFault(atUs int64, what string) *Event {
+	return &Event{AtUs: atUs, Kind: &Event_Fault{&Fault{What: what}}}
+}
+
 // EndUs returns when the event ended.
 func (x *Event) EndUs() int64 { return x.GetAtUs() + x.GetTookUs() }
 
@@ -30,6 +40,14 @@ func (x *Answer) Fate(i int) pb.Fate {
 	}
 	return pb.Fate_FATE_UNSPECIFIED
 }
+
+// Behaviours that no scenario has. Both are honest.
+const (
+	// MayLeave says goodbye at a time that is not known.
+	MayLeave scenario.Behaviour = "may_leave"
+	// Machine belongs to an owner, who may replace its key in any phase.
+	Machine scenario.Behaviour = "machine"
+)
 
 // BehaviourIn returns what the host does in an epoch.
 func (x *Role) BehaviourIn(epoch uint64) scenario.Behaviour {

@@ -1,10 +1,11 @@
-// Package history stores what clients sent and got during a run, and loads it
-// for the checkers.
+// Package history stores what clients sent and got during a run, and its faults, and loads them
+// for the checkers. Test networks, the simulation and the fault check all write it.
 //
 // Each process appends to a file of its own. A file is the line in [magic],
 // then one frame for each [Event]: its length and its CRC-32C, 4 little-endian
 // bytes each, and its protobuf encoding. A run's history is a folder of such
-// files, from any number of machines.
+// files, from any number of machines. A script can add events in a file named *.jsonl,
+// one a line, in protobuf's JSON form.
 package history
 
 //go:generate sh -c "cd ../../.. && buf generate --config '{\"version\":\"v2\",\"modules\":[{\"path\":\"proto\"},{\"path\":\"internal/lab/history\"}]}' --template internal/lab/history/buf.gen.yaml --path internal/lab/history/history.proto"
@@ -16,12 +17,14 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
 const (
 	magic      = "assay history 2\n"
 	suffix     = ".hist"
+	jsonSuffix = ".jsonl"
 	headerSize = 8
 )
 
@@ -62,6 +65,19 @@ func Decode(file []byte) ([]*Event, error) {
 			return nil, fmt.Errorf("the event at byte %d is damaged", len(file)-len(rest))
 		}
 		events, rest = append(events, e), body[size:]
+	}
+	return events, nil
+}
+
+// decodeJSON returns the events in a script's file.
+func decodeJSON(file []byte) ([]*Event, error) {
+	var events []*Event
+	for line := range bytes.Lines(file) {
+		e := new(Event)
+		if err := protojson.Unmarshal(line, e); err != nil {
+			return nil, fmt.Errorf("line %d: %w", len(events)+1, err)
+		}
+		events = append(events, e)
 	}
 	return events, nil
 }

@@ -1,15 +1,19 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
+
+type decoder func(file []byte) ([]*Event, error)
+
+var decoders = map[string]decoder{suffix: Decode, jsonSuffix: decodeJSON}
 
 // Load reads and merges every history file in dir.
 func Load(dir string) (*History, error) {
@@ -21,8 +25,8 @@ func Load(dir string) (*History, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range entries {
-		if strings.HasSuffix(entry.Name(), suffix) {
-			group.Go(func() error { return files[i].read(filepath.Join(dir, entry.Name())) })
+		if decode := decoders[filepath.Ext(entry.Name())]; decode != nil {
+			group.Go(func() error { return files[i].read(filepath.Join(dir, entry.Name()), decode) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -56,14 +60,27 @@ type File struct {
 	Events []*Event
 }
 
-func (f *File) read(path string) error {
+func (f *File) read(path string, decode decoder) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read the history: %w", err)
 	}
 	f.Name = filepath.Base(path)
-	if f.Events, err = Decode(data); err != nil {
+	if f.Events, err = decode(data); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// Save writes the file into dir. Its first event must be a [Start].
+func (f *File) Save(dir string) error {
+	if len(f.Events) == 0 {
+		return errors.New("nothing was recorded")
+	}
+	w, err := Create(dir, f.Events[0].GetStart())
+	if err != nil {
+		return err
+	}
+	w.Write(f.Events[1:]...)
+	return w.Close()
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -21,6 +23,7 @@ const (
 // History is all that a run's clients saw.
 type History struct {
 	Network *pb.Network
+	Terms   *Terms
 	// Hosts is the size of the scenario's population.
 	Hosts int
 	// Roles holds every host that left a history, by its index.
@@ -29,6 +32,9 @@ type History struct {
 	// Epochs holds each of the scenario's epochs, from 1. Events of later ones are dropped.
 	Epochs []*Epoch
 	Events int
+	// Calls are those that were recorded whole. Their short forms are among the epochs' events.
+	Calls            []Exchange
+	Faults, Breaches []*Event
 	// Connections counts those that hosts with weight made to keepers.
 	Connections int
 	// Logs holds what keepers logged, by the name of the file, if that is at hand.
@@ -52,8 +58,7 @@ type Epoch struct {
 	Received, KeeperUsages  []*Event
 	Ballots                 []*Ballot
 	Checks, Samples         uint64
-	// ClaimStamps holds when each root was logged. It is nil unless the work phase was lengthened and its export is at hand.
-	ClaimStamps map[string][]int64
+	RightOutputs            []*RightOutputs
 	// Observers are kept apart because their clocks cannot be compared.
 	Observers []*Observed
 }
@@ -71,9 +76,11 @@ type Ballot struct {
 
 // Observed is what one observer saw of one epoch.
 type Observed struct {
+	// Process is the observer's place in [History.Processes].
+	Process                                                                       int
 	Streamed, VerdictReads, CommitteeReads, EpochReads, StatementReads, Readbacks []*Event
-	// Results holds host records by the digests in their readbacks.
-	Results map[string][]*pb.HostRecord
+	// Results holds the parts of its readbacks, by digest.
+	Results map[string]*Results
 	// Accounts were read after the epoch, if it is the last.
 	Accounts []*pb.Account
 }
@@ -81,29 +88,46 @@ type Observed struct {
 // Merge joins the files of one run. It refuses files of different runs.
 func Merge(files []File) (*History, error) {
 	h := &History{Roles: map[uint32]*Role{}}
+	files = slices.DeleteFunc(slices.Clone(files), func(f File) bool { return len(f.Events) == 0 })
 	for _, f := range files {
-		if len(f.Events) == 0 {
-			continue
-		}
-		if err := h.add(f.Events); err != nil {
+		if err := h.begin(f); err != nil {
 			return nil, fmt.Errorf("%s: %w", f.Name, err)
 		}
 	}
 	if h.Network == nil {
 		return nil, errors.New("there are no history files")
 	}
+	if err := h.addShortForms(files); err != nil {
+		return nil, err
+	}
+	if h.Terms.GetOpenEnded() {
+		h.extendTo(min(lastServedEpoch(files), maxEpochs))
+	}
+	for _, f := range files {
+		if err := h.add(f.Events); err != nil {
+			return nil, fmt.Errorf("%s: %w", f.Name, err)
+		}
+	}
 	return h, nil
 }
 
-func (h *History) begin(start *Start) error {
+// begin takes a file's word on the run, and its roles. A script's file need not name the run.
+func (h *History) begin(f File) error {
+	for _, e := range f.Events {
+		if e.GetRole() != nil {
+			h.Roles[e.GetHost()] = e.GetRole()
+		}
+	}
+	start := f.Events[0].GetStart()
+	if start == nil && strings.HasSuffix(f.Name, jsonSuffix) {
+		return nil
+	}
 	if start.GetNetwork() == nil || start.GetEpochs() == 0 || start.GetEpochs() > maxEpochs || start.GetHosts() > maxHosts {
 		return errors.New("it does not begin by naming its run")
 	}
 	if h.Network == nil {
-		h.Network, h.Hosts = start.GetNetwork(), int(start.GetHosts())
-		for n := range start.GetEpochs() {
-			h.Epochs = append(h.Epochs, &Epoch{Number: n + 1})
-		}
+		h.Network, h.Hosts, h.Terms = start.GetNetwork(), int(start.GetHosts()), start.GetTerms()
+		h.extendTo(start.GetEpochs())
 	}
 	if !bytes.Equal(protocol.NetworkID(h.Network), protocol.NetworkID(start.GetNetwork())) ||
 		uint64(len(h.Epochs)) != start.GetEpochs() || h.Hosts != int(start.GetHosts()) {
@@ -112,17 +136,39 @@ func (h *History) begin(start *Start) error {
 	return nil
 }
 
-func (h *History) add(events []*Event) error {
-	if err := h.begin(events[0].GetStart()); err != nil {
-		return err
+func (h *History) extendTo(last uint64) {
+	for number := uint64(len(h.Epochs)) + 1; number <= last; number++ {
+		h.Epochs = append(h.Epochs, &Epoch{Number: number})
 	}
+}
+
+// lastServedEpoch returns the last epoch in which a post was confirmed, or of which a fact, a committee or the record was shown.
+func lastServedEpoch(files []File) (last uint64) {
+	for _, f := range files {
+		for _, e := range f.Events {
+			switch e.GetKind().(type) {
+			case *Event_Claimed, *Event_Opened, *Event_Answer, *Event_Streamed, *Event_VerdictRead, *Event_CommitteeRead, *Event_Readback:
+				if e.OK() {
+					last = max(last, e.GetEpoch())
+				}
+			}
+		}
+	}
+	return last
+}
+
+func (h *History) add(events []*Event) error {
 	h.Events += len(events)
 	process := Process{Name: events[0].GetStart().GetProcess()}
-	file := sorter{waiting: map[uint64]*Ballot{}, observed: map[*Epoch]*Observed{}}
-	for _, e := range events[1:] {
+	file := sorter{process: len(h.Processes), waiting: map[uint64]*Ballot{}, observed: map[*Epoch]*Observed{}}
+	for _, e := range events {
 		switch {
 		case e.GetRole() != nil:
-			h.Roles[e.GetHost()], process.PlaysHosts = e.GetRole(), true
+			process.PlaysHosts = true
+		case e.GetFault() != nil:
+			h.Faults = append(h.Faults, e)
+		case e.GetBreach() != nil:
+			h.Breaches = append(h.Breaches, e)
 		case e.GetEnd() != nil:
 			process.End = e.GetEnd()
 		case e.GetConnected() != nil:
@@ -139,6 +185,7 @@ func (h *History) add(events []*Event) error {
 
 // sorter files one process's events under their epochs.
 type sorter struct {
+	process  int
 	waiting  map[uint64]*Ballot
 	observed map[*Epoch]*Observed
 }
@@ -161,6 +208,8 @@ func (s sorter) add(epoch *Epoch, e *Event) error {
 		epoch.Goodbyes = append(epoch.Goodbyes, e)
 	case *Event_Outputs:
 		epoch.Outputs = append(epoch.Outputs, e)
+	case *Event_RightOutputs:
+		epoch.RightOutputs = append(epoch.RightOutputs, kind.RightOutputs)
 	case *Event_Received:
 		epoch.Received = append(epoch.Received, e)
 	case *Event_KeeperUsage:
@@ -172,7 +221,7 @@ func (s sorter) add(epoch *Epoch, e *Event) error {
 		epoch.Samples += kind.Effort.GetSamples()
 	default:
 		if s.observed[epoch] == nil {
-			s.observed[epoch] = &Observed{Results: map[string][]*pb.HostRecord{}}
+			s.observed[epoch] = &Observed{Process: s.process, Results: map[string]*Results{}}
 			epoch.Observers = append(epoch.Observers, s.observed[epoch])
 		}
 		s.observed[epoch].add(e)
@@ -211,6 +260,6 @@ func (o *Observed) add(e *Event) {
 	case *Event_Accounts:
 		o.Accounts = append(o.Accounts, kind.Accounts.GetAccounts()...)
 	case *Event_Results:
-		o.Results[string(kind.Results.GetDigest())] = kind.Results.GetHosts()
+		o.Results[string(kind.Results.GetDigest())] = kind.Results
 	}
 }

@@ -17,7 +17,7 @@ func (e *Epoch) Settled() (*pb.Epoch, []*pb.HostRecord) {
 			}
 			var hosts []*pb.HostRecord
 			for _, digest := range event.GetReadback().GetDigests() {
-				hosts = append(hosts, o.Results[string(digest)]...)
+				hosts = append(hosts, o.Results[string(digest)].GetHosts()...)
 			}
 			return event.GetReadback().GetSummary(), hosts
 		}
@@ -64,7 +64,7 @@ func (e *Epoch) KeepersReadBack() int {
 	keepers := map[uint64]bool{}
 	for _, o := range e.Observers {
 		for _, event := range o.Readbacks {
-			if event.OK() {
+			if event.OK() && event.GetKeeper() != 0 {
 				keepers[event.GetKeeper()] = true
 			}
 		}

@@ -69,6 +69,13 @@ func (w *Writer) Finish(e *Event, err error) {
 	w.Write(e)
 }
 
+// Err returns the failure after which nothing more was written, if there was one.
+func (w *Writer) Err() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.err
+}
+
 // Close ends the file with the process's use of memory and CPU.
 func (w *Writer) Close() error {
 	w.Write(&Event{AtUs: w.Now(), Kind: &Event_End{usage()}})

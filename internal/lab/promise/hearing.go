@@ -1,14 +1,12 @@
 package promise
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -26,9 +24,8 @@ type hearing struct {
 
 // sitting is one committee on one claim.
 type sitting struct {
-	*vote.Round
-	claim    uint32
-	deadline int64
+	*round
+	claim uint32
 	// marked says that the committee sat, so that its votes were compared with the opening.
 	marked bool
 	listed vote.Samples
@@ -36,6 +33,8 @@ type sitting struct {
 	rows  []uint32
 	marks []byte
 	votes []cast
+	// logged has what the log says of each slot. It is empty if that is not at hand, or has no vote here.
+	logged []loggedSlot
 }
 
 // cast is one vote that a host sent.
@@ -71,12 +70,10 @@ func (s *sitting) mark(slot int) byte {
 func (h *hearing) turnTo(index int) {
 	h.host, h.claim, h.outputs = h.claims[index].GetKey(), h.claims[index].GetClaim(), h.opened[index]
 	c, first, second := h.claim, &h.room[0], &h.room[1]
-	first.deadline, first.marks, first.listed = h.summary.GetDeadline(), c.GetFirstVotes(), vote.All()
-	first.marked = c.GetOpenedAt() != 0 && c.GetOpenedAt() <= h.summary.GetMidpoint()
+	first.marks, first.listed, first.marked = c.GetFirstVotes(), vote.All(), h.hasFirstCommittee(c)
 	h.sittings = append(h.sittings[:0], first)
 	if h.rounds[1] != nil && (c.GetCalledAt() != 0 || len(c.GetSecondVotes()) > 0 || len(h.rounds[1].votesOn(index)) > 0) {
-		second.deadline, second.marks = h.summary.GetSecondDeadline(), c.GetSecondVotes()
-		second.listed, second.marked = vote.ParseSamples(c.GetListed()), true
+		second.marks, second.listed, second.marked = c.GetSecondVotes(), vote.ParseSamples(c.GetListed()), true
 		h.sittings = append(h.sittings, second)
 	}
 	for i, s := range h.sittings {
@@ -86,7 +83,7 @@ func (h *hearing) turnTo(index int) {
 
 // seat draws a committee, and sets beside it the votes that were sent.
 func (h *hearing) seat(s *sitting, r *round, index int) {
-	s.Round, s.claim, s.rows, s.votes = r.Round, uint32(index), r.Committee(h.table, index), s.votes[:0]
+	s.round, s.claim, s.rows, s.votes = r, uint32(index), r.Committee(h.table, index), s.votes[:0]
 	for _, ref := range r.votesOn(index) {
 		from, item := &h.senders[ref.ballot], int(ref.item)
 		v := cast{Vote: r.At(from.votes, item), sender: from, item: item}
@@ -94,28 +91,30 @@ func (h *hearing) seat(s *sitting, r *round, index int) {
 			v.fate = pb.Fate(from.fates[item])
 		}
 		v.holder = from.row == int32(s.rows[v.Slot])
-		v.due = h.dueMark(s, &v)
+		v.due = h.dueMark(s, v.key, v.Vote)
 		s.votes = append(s.votes, v)
+	}
+	if h.log != nil {
+		s.logged = h.log.claims[index].slots[r.Number-1]
+	}
+	for slot := range s.logged {
+		if s.logged[slot].mark != protocol.SlotSilent {
+			s.logged[slot].mark = h.dueMark(s, h.voteKey(s.Number, h.holderOf(s, slot)), s.loggedVote(slot))
+		}
 	}
 }
 
+// loggedVote returns the vote that counted in a slot.
+func (s *sitting) loggedVote(slot int) vote.Vote {
+	return vote.Vote{Place: committee.Place{Claim: s.claim, Slot: uint16(slot)}, Tag: s.logged[slot].tag}
+}
+
 // dueMark works out a vote's mark from its tag and the outputs that the claimant sent.
-func (h *hearing) dueMark(s *sitting, v *cast) byte {
-	if !s.marked {
+func (h *hearing) dueMark(s *sitting, key vote.Key, v vote.Vote) byte {
+	switch {
+	case !s.marked:
 		return protocol.SlotEarly
-	}
-	if h.outputs == nil {
-		return protocol.SlotInvalid
-	}
-	var room [len(vote.Key{}) + 4 + vote.SecondWindow*puzzle.ShortSize]byte
-	message := binary.BigEndian.AppendUint32(append(room[:0], v.key[:]...), v.Claim*uint32(s.Size())+uint32(v.Slot))
-	for sample := range s.Checks(v.Slot, s.listed).Each() {
-		message = append(message, h.outputs[sample*puzzle.ShortSize:][:puzzle.ShortSize]...)
-	}
-	sum := sha256.Sum256(message)
-	right := vote.Tag(sum[:])
-	right[len(right)-1] |= 1
-	if v.Tag == right {
+	case s.follows(key, v, s.listed, h.outputs):
 		return protocol.SlotValid
 	}
 	return protocol.SlotInvalid

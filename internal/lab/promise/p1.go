@@ -2,12 +2,14 @@ package promise
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // sameCommittees checks P1: the seal follows from the table and claims on the
@@ -17,12 +19,14 @@ func sameCommittees(r *run, result *Result) {
 	claims, compared := 0, 0
 	for rec := range r.settled(result) {
 		checkSeal(r, rec, result)
+		checkDraw(rec, result)
 		checkWeights(r, rec, result)
+		checkCheckpointWeights(r, rec, result)
 		checkSealsSeen(r, rec, result)
 		claims += len(rec.claims)
 		compared += checkCommitteesServed(r, rec, result)
 	}
-	if claims > 0 && compared == 0 {
+	if claims > 0 && compared == 0 && !r.Terms.GetSimulated() {
 		result.unproven("no keeper was seen to serve a committee")
 	}
 }
@@ -45,6 +49,57 @@ func checkSeal(r *run, rec *record, result *Result) {
 		result.Checked++
 		if !bytes.Equal(hash.sealed, hash.own) {
 			result.broken(rec.Number, "the seal does not match the %s on the record", hash.of)
+		}
+	}
+}
+
+// naiveDraws bounds how many of an epoch's committees are drawn again the slow way.
+const naiveDraws = 4096
+
+// checkDraw holds the draw and the windows, which the checkers take from the product for their speed, to the protocol's text.
+func checkDraw(rec *record, result *Result) {
+	weights := make([]uint64, rec.table.Len())
+	for row := range weights {
+		weights[row] = rec.table.Row(row).Weight
+	}
+	for _, r := range rec.rounds {
+		if r == nil {
+			continue
+		}
+		for slot, window := range rec.naive.Windows(r.Number) {
+			if !slices.Equal(window, slices.Collect(r.Checks(uint16(slot), vote.All()).Each())) {
+				result.broken(rec.Number, "slot %d of round %d has another window than the protocol gives", slot, r.Number)
+			}
+		}
+		draw := rec.naive.Draw(r.Number, weights)
+		for claim := 0; claim < len(rec.claims); claim += 1 + len(rec.claims)/naiveDraws {
+			sat := r.Number == protocol.FirstRound || rec.claims[claim].GetClaim().GetCalledAt() != 0
+			if sat && !slices.Equal(draw(uint64(claim)), r.Committee(rec.table, claim)) {
+				result.broken(rec.Number, "claim %d has another committee in round %d than the protocol gives", claim, r.Number)
+			}
+		}
+	}
+}
+
+// checkCheckpointWeights requires that the seats are the weights of the epoch's first checkpoint, and the next weights those of its last.
+func checkCheckpointWeights(r *run, rec *record, result *Result) {
+	if rec.log == nil {
+		return
+	}
+	type change struct{ from, to uint64 }
+	stored := map[string]change{}
+	for key := range rec.hosts {
+		stored[key] = change{}
+	}
+	for _, a := range rec.log.Before.GetAccounts() {
+		stored[string(a.GetKey())] = change{from: a.GetWeight()}
+	}
+	for _, a := range rec.log.After.GetAccounts() {
+		stored[string(a.GetKey())] = change{stored[string(a.GetKey())].from, a.GetWeight()}
+	}
+	for key, want := range stored {
+		if got := (change{rec.hosts[key].GetSeat().GetWeight(), rec.hosts[key].GetPayout().GetNextWeight()}); got != want {
+			result.broken(rec.Number, "the weights of %s are %v on the record, and %v in the checkpoints", r.label([]byte(key)), got, want)
 		}
 	}
 }

@@ -46,15 +46,7 @@ func honestBondsStay(r *run, result *Result) {
 func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint64, result *Result) {
 	result.Checked++
 	p, name := h.GetPayout(), role.GetName()
-	var fee uint64
-	if c, params := h.GetClaim(), rec.summary.GetParams(); c != nil && !spoilt(c) {
-		fee = params.GetFee()
-		unchecked := c.GetOpenedAt() > rec.summary.GetMidpoint() && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
-		if c.GetOpenedAt() == 0 || unchecked && rec.openedAFailedUnit(c) {
-			const tenth = 10
-			fee = max(fee, params.GetRewardPerUnit()*c.GetScore()/tenth)
-		}
-	}
+	fee := rec.fee(h.GetClaim())
 	switch after := p.GetBalance() + p.GetBond(); {
 	case p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
 		result.broken(rec.Number, "honest %s had %d burnt for %v (its claim: %v)",

@@ -1,6 +1,8 @@
 package promise
 
 import (
+	"bytes"
+
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -12,6 +14,7 @@ import (
 func onlyProperVotesCount(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkDeadlinesStay(rec, result)
+		checkFates(r, rec, result)
 		for _, b := range rec.Ballots {
 			round := rec.round(b.GetRound())
 			for i := range b.Len() {
@@ -27,10 +30,40 @@ func onlyProperVotesCount(r *run, result *Result) {
 	}
 }
 
+// checkFates holds each receipt against the recount. One that the log does not bear out at all is for P5 to report.
+func checkFates(r *run, rec *record, result *Result) {
+	for _, b := range rec.Ballots {
+		if rec.log == nil || b.Receipt.GetIndex() == 0 {
+			continue
+		}
+		result.Checked++
+		if due := rec.log.receipts[b.GetHash()]; due != nil && !bytes.Equal(b.Receipt.GetFates(), due.GetFates()) {
+			result.broken(rec.Number, "%s was told the fates %v, and the log gives %v", r.Roles[b.Host].GetName(), b.Receipt.GetFates(), due.GetFates())
+		}
+	}
+}
+
+// checkMarksLogged requires that each slot shows its holder's first timely vote in the log.
+func checkMarksLogged(h *hearing, s *sitting, result *Result) {
+	result.Checked += len(s.rows)
+	for slot := range s.rows {
+		due := byte(protocol.SlotSilent)
+		if slot < len(s.logged) {
+			due = s.logged[slot].mark
+		}
+		if s.mark(slot) != due {
+			result.broken(h.Number, "%v: slot %d shows %d, and the log gives %d", s, slot, s.mark(slot), due)
+		}
+	}
+}
+
 func checkDeadlinesStay(rec *record, result *Result) {
 	for _, o := range rec.Observers {
 		for _, e := range o.EpochReads {
 			seen := e.GetEpochRead().GetSummary()
+			if seen.GetSeal() != nil && seen.GetDeadline() == 0 {
+				result.broken(rec.Number, "keeper %d showed a seal with no deadline", e.GetKeeper())
+			}
 			for _, d := range []struct{ shown, final int64 }{
 				{seen.GetDeadline(), rec.summary.GetDeadline()},
 				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
@@ -47,9 +80,13 @@ func checkDeadlinesStay(rec *record, result *Result) {
 // repeated, forged or for another's slot. Every vote on the record is one that the slot's
 // holder sent and was not told had failed, and it is valid only if its tag shows a check.
 func checkVotesProper(r *run, h *hearing, result *Result) {
+	byLog := r.Terms.GetPostsMissing()
 	for _, s := range h.sittings {
 		if len(s.marks) != 0 && len(s.marks) != s.Size() {
 			result.broken(h.Number, "%v: the record holds %d votes for %d slots", s, len(s.marks), s.Size())
+		}
+		if h.log != nil {
+			checkMarksLogged(h, s, result)
 		}
 		var first [committee.SecondSlots]*cast
 		var sent, explained [committee.SecondSlots]bool
@@ -68,7 +105,7 @@ func checkVotesProper(r *run, h *hearing, result *Result) {
 			}
 		}
 		for slot := range s.rows {
-			if fault := h.unexplained(s, slot, sent[slot], explained[slot]); fault != "" {
+			if fault := h.unexplained(s, slot, sent[slot] || byLog, explained[slot] || byLog); fault != "" {
 				result.broken(h.Number, "%v, %s: "+fault, s, r.label(h.holderOf(s, slot)))
 			}
 		}

@@ -99,11 +99,17 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 // openedAFailedUnit goes by what the claimant sent. If the history lacks that, any claim under a module may have.
 func (rec *record) openedAFailedUnit(c *pb.ClaimRecord) bool {
 	outputs := rec.opened[c.GetIndex()]
-	failed := outputs == nil
+	return (outputs == nil || failedSamples(outputs) > 0) && puzzle.IsModule(rec.summary.GetParams().GetPuzzle())
+}
+
+// failedSamples counts the outputs that a module gives for a unit on which it fails.
+func failedSamples(outputs []byte) (failed int) {
 	for output := range slices.Chunk(outputs, puzzle.ShortSize) {
-		failed = failed || [puzzle.ShortSize]byte(output) == [puzzle.ShortSize]byte{}
+		if [puzzle.ShortSize]byte(output) == [puzzle.ShortSize]byte{} {
+			failed++
+		}
 	}
-	return failed && puzzle.IsModule(rec.summary.GetParams().GetPuzzle())
+	return failed
 }
 
 // givenUp reports whether a keeper has said that it cannot decide the claim.
@@ -132,23 +138,27 @@ func tallyOf(marks []byte) (t tally) {
 	return t
 }
 
-// marksAt returns the votes that were surely in at a stamp, and those that may have been. They
-// differ by votes with that very stamp, and by votes on the record whose receipt never arrived.
+// marksAt returns the votes that were surely in at a stamp, and those that may have been. They differ by
+// votes with that very stamp and, without the log, by votes on the record whose receipt never arrived.
 func (h *hearing) marksAt(s *sitting, stamp int64) (sure, possible [committee.SecondSlots]byte) {
 	copy(possible[:], s.marks)
-	for i := range s.votes {
-		v := &s.votes[i]
-		if !v.counted() || !v.holder {
-			continue
-		}
+	place := func(slot int, mark byte, countedAt int64) {
 		// A vote that comes before the opening is marked when that arrives.
-		markedAt := max(v.stamp, h.claim.GetOpenedAt())
-		sure[v.Slot], possible[v.Slot] = protocol.SlotSilent, protocol.SlotSilent
+		markedAt := max(countedAt, h.claim.GetOpenedAt())
+		sure[slot], possible[slot] = protocol.SlotSilent, protocol.SlotSilent
 		if markedAt < stamp {
-			sure[v.Slot] = v.due
+			sure[slot] = mark
 		}
 		if markedAt <= stamp {
-			possible[v.Slot] = v.due
+			possible[slot] = mark
+		}
+	}
+	for slot, v := range s.logged {
+		place(slot, v.mark, v.stamp)
+	}
+	for i := range s.votes {
+		if v := &s.votes[i]; v.counted() && v.holder {
+			place(int(v.Slot), v.due, v.stamp)
 		}
 	}
 	return sure, possible

@@ -69,6 +69,12 @@ type register struct {
 // register, and whatever anyone saw is on the final record.
 func verdictsStay(r *run, result *Result) {
 	linesStay(r, result)
+	checkNothingWithheld(r, result)
+	checkFactsStreamed(r, result)
+	checkPhasesGoOn(r, result)
+	for rec := range r.withLogs() {
+		checkFactsExported(rec, result)
+	}
 	claims, seen := 0, 0
 	for _, rec := range r.records {
 		for _, o := range rec.Observers {
@@ -91,7 +97,7 @@ func verdictsStay(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		claims += len(rec.claims)
 	}
-	if claims > 0 && seen == 0 {
+	if claims > 0 && seen == 0 && !r.Terms.GetSimulated() {
 		result.unproven("no reader was given a verdict")
 	}
 }

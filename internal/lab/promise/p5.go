@@ -2,8 +2,10 @@ package promise
 
 import (
 	"bytes"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/lab/history"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -12,28 +14,39 @@ import (
 // opening and goodbye that was acknowledged. A ballot that is sent again gets the same receipt.
 func acknowledgedMeansDurable(r *run, result *Result) {
 	for rec := range r.settled(result) {
-		checkReceiptsWhole(rec, result)
+		checkReceiptsWhole(r, rec, result)
 		checkReceiptsStay(r, rec, result)
 		checkPostsKept(r, rec, result)
 		checkGoodbyesKept(r, rec, result)
+		if rec.log == nil && r.Terms.GetPostsMissing() {
+			result.unproven("the log of epoch %d was not read back", rec.Number)
+		}
+	}
+	for rec := range r.withLogs() {
+		checkReceiptsLogged(r, rec, result)
+		checkOpeningsLogged(r, rec, result)
+		checkProofs(r, rec, result)
 	}
 	if missing := r.Hosts - len(r.Roles); missing > 0 {
 		result.unproven("%d of the %d hosts left no history", missing, r.Hosts)
 	}
 }
 
-func checkReceiptsWhole(rec *record, result *Result) {
+func checkReceiptsWhole(r *run, rec *record, result *Result) {
 	answered := 0
 	for _, b := range rec.Ballots {
 		if b.Receipt == nil {
 			continue
 		}
 		answered++
+		if b.Receipt.GetIndex() == 0 && slices.Contains(b.Receipt.GetFates(), byte(pb.Fate_FATE_COUNTED)) {
+			result.broken(rec.Number, "a receipt counts a vote outside the log")
+		}
 		if len(b.Receipt.GetFates()) != b.Len() {
 			result.broken(rec.Number, "a receipt gives %d fates for %d votes", len(b.Receipt.GetFates()), b.Len())
 		}
 	}
-	if answered == 0 && rec.summary.GetCounts().GetSlotsVoted() > 0 {
+	if answered == 0 && rec.summary.GetCounts().GetSlotsVoted() > 0 && !r.Terms.GetPostsMissing() {
 		result.unproven("epoch %d has votes on the record, but no host kept a receipt", rec.Number)
 	}
 }
@@ -76,6 +89,16 @@ func checkReceiptsStay(r *run, rec *record, result *Result) {
 	}
 }
 
+func checkReceiptsLogged(r *run, rec *record, result *Result) {
+	for _, b := range rec.Ballots {
+		got, due := b.Receipt, rec.log.receipts[b.GetHash()]
+		if got.GetIndex() != 0 && (got.GetIndex() != due.GetIndex() || got.GetStamp() != due.GetStamp()) {
+			result.broken(rec.Number, "%s has a receipt for entry %d, and the log has its ballot in %d",
+				r.Roles[b.Host].GetName(), got.GetIndex(), due.GetIndex())
+		}
+	}
+}
+
 func checkPostsKept(r *run, rec *record, result *Result) {
 	challenge := history.ShortChallenge(rec.summary.GetChallenge())
 	displaced := int(rec.summary.GetCounts().GetDisplaced())
@@ -85,8 +108,11 @@ func checkPostsKept(r *run, rec *record, result *Result) {
 		if !e.OK() || !bytes.Equal(e.GetClaimed().GetChallenge(), challenge) {
 			continue
 		}
-		result.Checked++
 		key := r.Roles[e.GetHost()].GetKey()
+		if rec.log != nil && rec.log.takenBack[signedBy{string(key), string(e.GetClaimed().GetSigner())}] {
+			continue
+		}
+		result.Checked++
 		claim := rec.hosts[string(key)].GetClaim()
 		if claim == nil {
 			gone[e.GetHost()] = true

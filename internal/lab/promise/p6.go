@@ -28,9 +28,22 @@ func noCommitteeBeforeSeal(r *run, result *Result) {
 			}
 		}
 	}
-	if early == 0 {
+	checkWorkStaysOver(r, result)
+	if early == 0 && !r.Terms.GetSimulated() {
 		result.unproven("no keeper was seen to refuse a committee ahead of a seal")
 	}
+}
+
+// checkWorkStaysOver requires that no quorum confirms a work phase after a committee of its epoch was served.
+func checkWorkStaysOver(r *run, result *Result) {
+	r.epochReads(func(c history.Exchange) uint64 {
+		request, _ := c.Request.(*pb.GetCommitteeRequest)
+		return request.GetEpoch()
+	}, func(_ history.Exchange, read *pb.Epoch, lastSealed uint64) {
+		if read.GetPhase() <= pb.Phase_PHASE_WORK && read.GetNumber() <= lastSealed {
+			result.broken(read.GetNumber(), "it had committees in %v", read.GetPhase())
+		}
+	})
 }
 
 func checkSeed(r *run, rec *record, result *Result) {
@@ -40,7 +53,7 @@ func checkSeed(r *run, rec *record, result *Result) {
 		StateHash: protocol.SnapshotHash(r.network, seal),
 	})
 	result.Checked++
-	if beacon.Verify(r.Network.GetGroupKey(), message, seal.GetSeed()) != nil {
+	if !r.Terms.GetSimulated() && beacon.Verify(r.Network.GetGroupKey(), message, seal.GetSeed()) != nil {
 		result.broken(rec.Number, "the seed is not the keepers' signature over the snapshot")
 	}
 	if e.GetSealedAt() < e.GetSealAt() || e.GetSeedAt() < e.GetSealedAt() {

@@ -14,7 +14,7 @@ import (
 
 // noDivergence checks P7: every keeper shows the same settled epoch, the
 // stream is one sequence of facts whichever keeper serves it, and all receipts
-// describe one log.
+// describe one log. Nothing is confirmed while there is no quorum.
 func noDivergence(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkReadbacks(r, rec, result)
@@ -23,24 +23,60 @@ func noDivergence(r *run, result *Result) {
 		}
 		checkOneLog(rec, result)
 	}
+	for rec := range r.withLogs() {
+		if last := r.logged(rec.Number - 1); last != nil && !proto.Equal(last.log.After, rec.log.Before) {
+			result.broken(rec.Number, "it does not start where the epoch before it ended")
+		}
+	}
+	for _, fault := range r.Faults {
+		if fault.GetFault().GetNoQuorum() {
+			checkNothingConfirmed(r, fault, result)
+		}
+	}
 }
 
-func checkReadbacks(r *run, rec *record, result *Result) {
-	var first *history.Event
-	for _, o := range rec.Observers {
-		for _, e := range o.Readbacks {
-			if !e.OK() {
-				continue
-			}
-			result.Checked++
-			first = cmp.Or(first, e)
-			a, b := first.GetReadback(), e.GetReadback()
-			if !slices.EqualFunc(a.GetDigests(), b.GetDigests(), bytes.Equal) || !proto.Equal(a.GetSummary(), b.GetSummary()) {
-				result.broken(rec.Number, "keepers %d and %d show different results", first.GetKeeper(), e.GetKeeper())
+func checkNothingConfirmed(r *run, during *history.Event, result *Result) {
+	for _, c := range r.Calls {
+		switch c.Request.(type) {
+		case *pb.PostOrderRequest, *pb.PostClaimRequest, *pb.PostOpeningRequest, *pb.GetAccountsRequest, *pb.ListStatementRequest:
+			if c.GetAtUs() > during.GetAtUs() && c.EndUs() < during.EndUs() {
+				result.expect(c.Response == nil, "keeper %d answered a %s without a quorum", c.GetKeeper(), proto.MessageName(c.Request).Name())
 			}
 		}
 	}
-	if read, all := rec.KeepersReadBack(), len(r.Network.GetKeepers()); read < protocol.Majority(all) {
+}
+
+// partsOfEpochs are the kinds of part that a readback may have.
+var partsOfEpochs = []struct {
+	name    string
+	digests func(*history.Readback) [][]byte
+}{
+	{"results", (*history.Readback).GetDigests},
+	{"logs", (*history.Readback).GetLogDigests},
+	{"proofs", (*history.Readback).GetProofDigests},
+}
+
+func checkReadbacks(r *run, rec *record, result *Result) {
+	var readbacks []*history.Event
+	for _, o := range rec.Observers {
+		readbacks = append(readbacks, o.Readbacks...)
+	}
+	readbacks = slices.DeleteFunc(readbacks, func(e *history.Event) bool { return !e.OK() })
+	result.Checked += len(readbacks)
+	for i, part := range partsOfEpochs {
+		var first *history.Event
+		for _, e := range readbacks {
+			if optional := i > 0; optional && part.digests(e.GetReadback()) == nil {
+				continue
+			}
+			first = cmp.Or(first, e)
+			a, b := first.GetReadback(), e.GetReadback()
+			if !slices.EqualFunc(part.digests(a), part.digests(b), bytes.Equal) || !proto.Equal(a.GetSummary(), b.GetSummary()) {
+				result.broken(rec.Number, "keepers %d and %d show different "+part.name, first.GetKeeper(), e.GetKeeper())
+			}
+		}
+	}
+	if read, all := rec.KeepersReadBack(), len(r.Network.GetKeepers()); read < protocol.Majority(all) && !r.Terms.GetSimulated() {
 		result.unproven("epoch %d was read back from %d of %d keepers", rec.Number, read, all)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
 )
 
 // fakeFactor is the least overstatement that P8 promises to catch.
@@ -54,4 +56,57 @@ func rightOutcomes(r *run, result *Result) {
 func isFake(role *history.Role, epoch uint64) bool {
 	b := role.BehaviourIn(epoch)
 	return b == scenario.Fake || b == scenario.Inflate && role.GetFactor() >= fakeFactor
+}
+
+// checkAgainstWork judges a claim whose right outputs the rig has computed, and the rulings and honest votes on it.
+func checkAgainstWork(r *run, h *hearing, result *Result) {
+	index, c := int(h.claim.GetIndex()), h.claim
+	if h.log == nil {
+		return
+	}
+	logged := h.log.claims[index]
+	if c.GetRuledFalse() != logged.isFalse || c.GetFinding().GetSample() != logged.wrongSample {
+		result.broken(h.Number, "the claim of %s has the finding {%v}, against its rulings", r.label(h.host), c.GetFinding())
+	}
+	if h.right[index] == nil {
+		return
+	}
+	result.Checked++
+	checkHonestTags(r, h, result)
+	opened, works := c.GetOpenedAt() != 0 && h.outputs != nil, r.roles[string(h.host)].Works(h.Number)
+	checkedOut := history.Accepted(c) || spoilt(c) && 2*failedSamples(h.right[index]) <= puzzle.Samples
+	if checkedOut != (opened && works) || opened && h.openedWrongly(index) == works {
+		result.broken(h.Number, "the claim of %s, opened at %d, has %v", r.label(h.host), c.GetOpenedAt(), history.Closing(c).GetOutcome())
+	}
+	for _, ruling := range logged.rulings {
+		if opened && !h.truthful(ruling.Ruling) {
+			result.broken(h.Number, "keeper %d ruled wrongly on the claim of %s", ruling.GetKeeper(), r.label(h.host))
+		}
+	}
+}
+
+func (h *hearing) truthful(r *pb.Ruling) bool {
+	index := int(h.claim.GetIndex())
+	for sample := range vote.ParseSamples(r.GetClean()).Each() {
+		if !h.sampleIsRight(index, sample) {
+			return false
+		}
+	}
+	return !r.GetWrong() || !h.sampleIsRight(index, int(r.GetSample()%puzzle.Samples))
+}
+
+// checkHonestTags requires that no fault made an honest validator sign a tag that does not follow from the right outputs.
+func checkHonestTags(r *run, h *hearing, result *Result) {
+	for _, s := range h.sittings {
+		for slot, v := range s.logged {
+			holder := h.holderOf(s, slot)
+			role := r.roles[string(holder)]
+			if v.tag == (vote.Tag{}) || role.Cheats(h.Number) && role.Works(h.Number) || role.BehaviourIn(h.Number) == scenario.Rogue {
+				continue
+			}
+			if !s.follows(h.voteKey(s.Number, holder), s.loggedVote(slot), s.listed, h.right[s.claim]) {
+				result.broken(h.Number, "%v: honest %s signed a wrong tag", s, r.label(holder))
+			}
+		}
+	}
 }

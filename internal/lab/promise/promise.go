@@ -1,13 +1,16 @@
-// Package promise checks a run's history against the promises P1 to P10.
+// Package promise is the one judge of every rig. It checks a run's history against the promises
+// of docs/faults.md, with one checker for each.
 //
-// The checkers read nothing but the history, and share no code with the
-// ledger: they work out committees, tags, tallies, cover and pay for themselves. A checker that
-// was given too little to judge by says so, as a violation.
+// The checkers read nothing but the history, and share no code with the ledger: they work out
+// committees, tags, tallies, cover and pay for themselves. They go by what clients sent and got and, where
+// an epoch's log was read back too, by a recount of that. A checker that was given too little to judge by
+// says so, as a violation.
 package promise
 
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"kestrelgrid.example/assay/internal/lab/history"
@@ -32,22 +35,42 @@ type Result struct {
 	described map[string]int
 }
 
-// A checker looks at the whole run, and some also at each claim with its votes.
-var checkers = []struct {
+// checker looks at the whole run, and may also look at each claim with its votes.
+type checker struct {
 	promise, name string
 	check         func(*run, *Result)
 	checkClaim    func(*run, *hearing, *Result)
-}{
-	{"P1", "same committees", sameCommittees, checkDuties},
-	{"P2", "only proper votes count", onlyProperVotesCount, checkVotesProper},
-	{"P3", "two-thirds rule", twoThirdsRule, checkFactsEarned},
-	{"P4", "verdicts stay", verdictsStay, nil},
-	{"P5", "acknowledged means durable", acknowledgedMeansDurable, checkVotesKept},
-	{"P6", "no committee before the seal", noCommitteeBeforeSeal, nil},
-	{"P7", "no divergence", noDivergence, nil},
-	{"P8", "right outcomes", rightOutcomes, nil},
-	{"P9", "nothing stays open", nothingStaysOpen, nil},
-	{"P10", "honest bonds stay", honestBondsStay, nil},
+	testedBy      scope
+}
+
+// scope says which runs must test a promise. In any other, it is listed only if something was checked.
+type scope int
+
+const (
+	everyRun scope = iota
+	marketRuns
+	someRuns
+)
+
+var checkers = []checker{
+	{"P1", "same committees", sameCommittees, checkDuties, everyRun},
+	{"P2", "only proper votes count", onlyProperVotesCount, checkVotesProper, everyRun},
+	{"P3", "two-thirds rule", twoThirdsRule, checkFactsEarned, everyRun},
+	{"P4", "verdicts stay", verdictsStay, nil, everyRun},
+	{"P5", "acknowledged means durable", acknowledgedMeansDurable, checkVotesKept, everyRun},
+	{"P6", "no committee before the seal", noCommitteeBeforeSeal, nil, everyRun},
+	{"P7", "no divergence", noDivergence, nil, everyRun},
+	{"P8", "right outcomes", rightOutcomes, checkAgainstWork, everyRun},
+	{"P9", "nothing stays open", nothingStaysOpen, nil, everyRun},
+	{"P10", "honest bonds stay", honestBondsStay, nil, everyRun},
+	// P11, that one faulty keeper harms nobody, belongs here once it is promised: see CONTRIBUTING.md.
+	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
+	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
+	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
+	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
+	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},
+	{"modules", "modules stay, and harm nobody", modulesStayAndHarmNobody, nil, someRuns},
+	{"fairness", "faults cost hosts nothing", faultsCostNothing, nil, someRuns},
 }
 
 // Check runs every checker, and returns their results in order of promise.
@@ -70,6 +93,31 @@ func Check(h *history.History) []Result {
 		})
 	}
 	group.Wait()
+	for i, c := range checkers {
+		if c.testedBy != someRuns && h.Terms.GetMarket() && results[i].Checked == 0 {
+			results[i].unproven("the run did not test it")
+		}
+	}
+	results = addBreaches(results, h.Breaches)
+	listed := results[:0]
+	for i, result := range results {
+		if result.Checked+result.Violations > 0 || checkers[i].testedBy == everyRun {
+			listed = append(listed, result)
+		}
+	}
+	return listed
+}
+
+// addBreaches files what the rig saw for itself under the promise that it names, such as P5 or "progress".
+func addBreaches(results []Result, breaches []*history.Event) []Result {
+	for _, e := range breaches {
+		breach := e.GetBreach()
+		i := slices.IndexFunc(results, func(r Result) bool { return r.Promise == breach.GetPromise() })
+		if i < 0 {
+			i, results = len(results), append(results, Result{Promise: breach.GetPromise(), Name: "as the rig saw it"})
+		}
+		results[i].expect(false, "%s", breach.GetWhat())
+	}
 	return results
 }
 
@@ -112,6 +160,14 @@ func (r *Result) describe(kind, detail string) {
 // broken records a violation in an epoch.
 func (r *Result) broken(epoch uint64, format string, args ...any) {
 	r.add(fmt.Sprintf("epoch %d: ", epoch), format, args)
+}
+
+// expect judges one observation.
+func (r *Result) expect(holds bool, format string, args ...any) {
+	r.Checked++
+	if !holds {
+		r.add("", format, args)
+	}
 }
 
 // unproven records that the history cannot show the promise was kept.

@@ -405,9 +405,13 @@ func TestTheRecordsWordOnOvertimeAndFailedUnitsIsNotTaken(t *testing.T) {
 		{"overtime that there was not", "overtime unused", func(p patient) { p.claim(2).UnusedOvertimeMs = 1 }},
 		{"overtime that the claim used", "overtime unused", func(p patient) {
 			p.summary.WorkAt = p.summary.GetSealAt() - p.summary.GetParams().GetWorkMs() - 100
-			p.ClaimStamps = map[string][]int64{}
-			for _, h := range p.hosts {
-				p.ClaimStamps[string(h.GetClaim().GetRoot())] = []int64{p.summary.GetSealAt()}
+			p.summary.Version = protocol.Version
+			claim := &pb.Command_Claim{Claim: &pb.Claim{Host: historytest.Key(2), Challenge: p.summary.GetChallenge()}}
+			entry := &pb.Entry{Stamp: p.summary.GetSealAt(), Batch: &pb.Batch{Commands: []*pb.Command{{Kind: claim}}}}
+			p.Results["log"] = &history.Results{Log: []*pb.ExportResponse{{Item: &pb.ExportResponse_Entry{Entry: entry}}}}
+			p.Readbacks[0].GetReadback().LogDigests = [][]byte{[]byte("log")}
+			for i := range p.hosts {
+				p.claim(i).UnusedOvertimeMs = 100
 			}
 			p.claim(2).UnusedOvertimeMs = 50
 		}},

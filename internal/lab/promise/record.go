@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/naive"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
+
+// outputsSize is that of all the outputs that a claim opens.
+const outputsSize = len(vote.Outputs{})
 
 // run is a history with what the checkers derive from it. They only read it.
 type run struct {
@@ -20,6 +25,8 @@ type run struct {
 	network []byte
 	roles   map[string]*history.Role
 	records []*record
+	// orders holds those that were recorded as they were sent, by ID.
+	orders map[string]*order
 }
 
 // record is one epoch's events beside its final record.
@@ -29,6 +36,7 @@ type record struct {
 	unusable error
 
 	summary *pb.Epoch
+	naive   naive.Epoch
 	hosts   map[string]*pb.HostRecord
 	claims  []*pb.HostRecord
 	table   *committee.Table
@@ -36,23 +44,45 @@ type record struct {
 	senders []sender
 	// opened has the outputs that each claim's host sent, by the claim's index.
 	opened [][]byte
+	// right has those that it should have sent, if the rig has computed them.
+	right [][]byte
+	// log is nil unless the epoch's log was read back.
+	log *recount
 	// lazy and duties are by table row.
 	lazy   []bool
 	duties []duties
 }
 
 func newRun(h *history.History) *run {
-	r := &run{History: h, network: protocol.NetworkID(h.Network), roles: h.RolesByKey()}
+	r := &run{History: h, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
 	for _, e := range h.Epochs {
 		rec := &record{Epoch: e}
 		rec.unusable = rec.index()
-		if rec.unusable == nil {
-			rec.sortVotes(h.Roles)
-			rec.addRoles(h.Roles)
-		}
 		r.records = append(r.records, rec)
+		if rec.unusable != nil {
+			continue
+		}
+		rec.naive = naive.Epoch{Epoch: rec.summary, Network: r.network}
+		rec.sortVotes(h.Roles)
+		rec.addRoles(h.Roles)
+		if log := e.Log(); log != nil {
+			rec.log = rec.readLog(log)
+		}
 	}
 	return r
+}
+
+// logged returns an epoch if its log is at hand, and otherwise nil.
+func (r *run) logged(epoch uint64) *record {
+	if epoch-1 >= uint64(len(r.records)) || r.records[epoch-1].log == nil {
+		return nil
+	}
+	return r.records[epoch-1]
+}
+
+// withLogs yields the epochs whose logs are at hand.
+func (r *run) withLogs() iter.Seq[*record] {
+	return slices.Values(slices.DeleteFunc(slices.Clone(r.records), func(rec *record) bool { return rec.log == nil }))
 }
 
 // settled yields the epochs whose final record is at hand, and reports the others to result.
@@ -96,22 +126,28 @@ func (rec *record) index() error {
 	if rec.claims, err = claimList(hosts, seal.GetClaims()); err != nil {
 		return err
 	}
-	for i := range rec.rounds {
+	for i, deadline := range []int64{summary.GetDeadline(), summary.GetSecondDeadline()} {
 		if r := vote.NewRound(summary, uint32(i+1)); r != nil {
-			rec.rounds[i] = &round{Round: r}
+			rec.rounds[i] = &round{Round: r, deadline: deadline}
 		}
 	}
 	rec.duties = make([]duties, rec.table.Len())
 	return nil
 }
 
-// addRoles notes what only the hosts know: what they opened, and who checked nothing.
+// addRoles notes what only the rig knows: what hosts opened, what they should have, and who checked nothing.
 func (rec *record) addRoles(roles map[uint32]*history.Role) {
 	rec.opened, rec.lazy = make([][]byte, len(rec.claims)), make([]bool, rec.table.Len())
 	for _, e := range rec.Outputs {
 		sent, claim := e.GetOutputs(), rec.hosts[string(roles[e.GetHost()].GetKey())].GetClaim()
-		if claim != nil && bytes.Equal(sent.GetRoot(), claim.GetRoot()) && len(sent.GetOutputs()) == len(vote.Outputs{}) {
+		if claim != nil && bytes.Equal(sent.GetRoot(), claim.GetRoot()) && len(sent.GetOutputs()) == outputsSize {
 			rec.opened[claim.GetIndex()] = sent.GetOutputs()
+		}
+	}
+	rec.right = make([][]byte, len(rec.claims))
+	for _, right := range rec.RightOutputs {
+		if claim := rec.hosts[string(right.GetClaimant())].GetClaim(); claim != nil && len(right.GetOutputs()) == outputsSize {
+			rec.right[claim.GetIndex()] = right.GetOutputs()
 		}
 	}
 	for _, role := range roles {
@@ -122,6 +158,21 @@ func (rec *record) addRoles(roles map[uint32]*history.Role) {
 			rec.lazy[row] = true
 		}
 	}
+}
+
+// hasFirstCommittee reports whether a claim was opened in time for one.
+func (rec *record) hasFirstCommittee(c *pb.ClaimRecord) bool {
+	return c.GetOpenedAt() != 0 && c.GetOpenedAt() <= rec.summary.GetMidpoint()
+}
+
+// openedWrongly reports whether a claim is known to have opened a wrong output.
+func (rec *record) openedWrongly(claim int) bool {
+	return rec.claims[claim].GetClaim().GetOpenedAt() != 0 && rec.right[claim] != nil && !bytes.Equal(rec.opened[claim], rec.right[claim])
+}
+
+// sampleIsRight needs the outputs that a claim opened, and the right ones.
+func (rec *record) sampleIsRight(claim, sample int) bool {
+	return bytes.Equal((*vote.Outputs)(rec.opened[claim]).At(sample), (*vote.Outputs)(rec.right[claim]).At(sample))
 }
 
 // claimList returns the claimants in the order of the sealed list.

@@ -58,7 +58,8 @@ func checkSecrecy(r *run, result *Result) {
 		}
 	}
 	result.Checked += searched
-	if searched == 0 && len(sought) > 0 {
+	checkCallsSecret(r, result)
+	if searched+len(r.Calls) == 0 && len(sought) > 0 {
 		result.unproven("no answer was kept to be searched for outputs")
 	}
 }

@@ -1,10 +1,13 @@
 package promise
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -30,12 +33,33 @@ type ref struct {
 // round is a round of voting, with every vote that was sent in it, in order of claim.
 type round struct {
 	*vote.Round
-	refs []ref
+	deadline int64
+	refs     []ref
 	// The votes on claim i are refs[starts[i]:starts[i+1]].
 	starts []int
 }
 
 func (r *round) votesOn(claim int) []ref { return r.refs[r.starts[claim]:r.starts[claim+1]] }
+
+func (rec *record) voteKey(round uint32, validator []byte) vote.Key {
+	return rec.naive.VoteKey(round, validator)
+}
+
+// follows reports whether a vote's tag is the one that its holder's key makes from some outputs, which may be nil.
+func (r *round) follows(key vote.Key, v vote.Vote, listed vote.Samples, outputs []byte) bool {
+	if outputs == nil {
+		return false
+	}
+	var room [len(key) + 4 + vote.SecondWindow*puzzle.ShortSize]byte
+	message := binary.BigEndian.AppendUint32(append(room[:0], key[:]...), v.Claim*uint32(r.Size())+uint32(v.Slot))
+	for sample := range r.Checks(v.Slot, listed).Each() {
+		message = append(message, outputs[sample*puzzle.ShortSize:][:puzzle.ShortSize]...)
+	}
+	sum := sha256.Sum256(message)
+	right := vote.Tag(sum[:])
+	right[len(right)-1] |= 1
+	return v.Tag == right
+}
 
 // sortVotes files the votes of all ballots under their rounds and claims.
 func (rec *record) sortVotes(roles map[uint32]*history.Role) {
@@ -50,7 +74,7 @@ func (rec *record) sortVotes(roles map[uint32]*history.Role) {
 			votes: b.GetVotes(), fates: b.Receipt.GetFates(), row: int32(row), flaw: b.GetFlaw(), stamp: b.Receipt.GetStamp(), ballot: b,
 		}
 		if r := rec.round(b.GetRound()); r != nil {
-			rec.senders[i].key = r.Key(key)
+			rec.senders[i].key = rec.voteKey(r.Number, key)
 		}
 	}
 	for _, r := range rec.rounds {

@@ -7,29 +7,24 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/vote"
 )
 
 // auditor sees everything. It keeps the one true log, made of each entry as
-// the first keeper applied it, and holds every keeper and client to that.
+// the first keeper applied it, and holds every keeper to that.
 type auditor struct {
 	w       *world
 	ledger  *ledger.Ledger
 	entries map[uint64]logged
-	facts   []*pb.Fact
+	// facts counts those of all epochs so far.
+	facts   int
 	settled []ledger.Record
 	// proposedMs is the true time at which each batch was first proposed.
 	proposedMs map[batchName]int64
-	// counted holds the tag of every vote that counted.
-	counted map[voteName]vote.Tag
-	// opened holds the outputs that each claim was opened with.
-	opened map[claimName]*vote.Outputs
 	// proofs holds those of the open epoch's openings.
 	proofs []loggedProof
 	// sinceOutage holds the latest entries that follow each other with no outage, oldest first.
@@ -43,23 +38,9 @@ type logged struct {
 
 type batchName struct{ keeper, nonce uint64 }
 
-type claimName struct {
-	epoch uint64
-	host  protocol.Key
-}
-
-type voteName struct {
-	epoch uint64
-	round uint32
-	place committee.Place
-}
-
 func newAuditor(w *world) (auditor, error) {
 	l, err := ledger.New(w.network, w.genesis, ledgertest.Combine)
-	return auditor{
-		w: w, ledger: l, entries: map[uint64]logged{},
-		proposedMs: map[batchName]int64{}, counted: map[voteName]vote.Tag{}, opened: map[claimName]*vote.Outputs{},
-	}, err
+	return auditor{w: w, ledger: l, entries: map[uint64]logged{}, proposedMs: map[batchName]int64{}}, err
 }
 
 func (a *auditor) decode(data []byte, into proto.Message) {
@@ -140,20 +121,23 @@ func (a *auditor) extend(e replica.Entry) {
 			continue
 		}
 		if o := command.GetOpening(); o != nil {
-			a.opened[claimName{o.GetEpoch(), protocol.Key(o.GetHost())}] = (*vote.Outputs)(o.GetOutputs())
 			a.proofs = append(a.proofs, loggedProof{o.GetProofDigest(), a.w.now})
 		}
-		if b := command.GetBallot(); b != nil {
-			a.checkBallot(after, b, applied.Results[i].Receipt, e.Stamp)
+		for _, fate := range applied.Results[i].Receipt.GetFates() {
+			a.w.counts[fate.String()]++
 		}
 	}
-	a.facts = append(a.facts[:after.Before().GetFactCount()], after.Facts()...)
+	// A client may have seen whatever any keeper has applied.
+	for _, fact := range after.Facts()[a.facts-int(after.Before().GetFactCount()):] {
+		a.w.recordFact(0, uint64(a.facts), fact)
+		a.facts++
+	}
 	if after.Phase() != before.Phase() {
 		a.w.note(after.Phase().String(), "epoch", after.Number(), "entry", e.Index, "stamp", e.Stamp-startMs)
 	}
 	if applied.Settled != nil {
 		a.settled, a.proofs = append(a.settled, after), nil
-		a.checkSettlement(after)
+		a.w.recordSettled(after)
 	}
 }
 
@@ -187,20 +171,4 @@ func (a *auditor) checkOutageShows(e *pb.Entry) {
 		}
 	}
 	a.sinceOutage = append(a.sinceOutage, entryTimes{e.GetStamp(), a.w.trueMs()})
-}
-
-// answered checks that every vote that a receipt counts is in the true log.
-func (a *auditor) answered(command *pb.Command, result ledger.Result) {
-	ballot := command.GetBallot()
-	for i, fate := range result.Receipt.GetFates() {
-		if fate != pb.Fate_FATE_COUNTED {
-			continue
-		}
-		a.w.counts["vote acknowledged"]++
-		v := a.w.sealed[ballot.GetEpoch()].round(ballot.GetRound()).At(ballot.GetVotes(), i)
-		name := voteName{ballot.GetEpoch(), ballot.GetRound(), v.Place}
-		if tag, found := a.counted[name]; !found || tag != v.Tag {
-			a.w.fail("P5", "the acknowledged vote %v is not on the record", name)
-		}
-	}
 }

@@ -16,13 +16,10 @@ import (
 
 // sealedEpoch is what follows from an epoch's seal. Hosts and the auditor share it, to compute it once.
 type sealedEpoch struct {
-	table   *committee.Table
 	rounds  [2]*vote.Round
 	checker *vote.Checker
 	right   map[uint32]*vote.Outputs
-	// committees holds the key in each slot, by round and claim.
-	committees map[[2]uint32][][]byte
-	tagger     vote.Tagger
+	tagger  vote.Tagger
 }
 
 func (w *world) sealedEpoch(e ledger.Record) *sealedEpoch {
@@ -32,7 +29,7 @@ func (w *world) sealedEpoch(e ledger.Record) *sealedEpoch {
 			panic(err) // the ledger accepted these parameters
 		}
 		w.sealed[e.Number()] = &sealedEpoch{
-			table: e.Table(), checker: checker, right: map[uint32]*vote.Outputs{}, committees: map[[2]uint32][][]byte{},
+			checker: checker, right: map[uint32]*vote.Outputs{},
 			rounds: [2]*vote.Round{vote.NewRound(e.Summary(), protocol.FirstRound), vote.NewRound(e.Summary(), protocol.SecondRound)},
 		}
 	}
@@ -40,16 +37,6 @@ func (w *world) sealedEpoch(e ledger.Record) *sealedEpoch {
 }
 
 func (s *sealedEpoch) round(number uint32) *vote.Round { return s.rounds[number-1] }
-
-func (s *sealedEpoch) committee(round, claim uint32) [][]byte {
-	name := [2]uint32{round, claim}
-	if s.committees[name] == nil {
-		for _, row := range s.round(round).Committee(s.table, int(claim)) {
-			s.committees[name] = append(s.committees[name], s.table.Row(int(row)).ID)
-		}
-	}
-	return s.committees[name]
-}
 
 // rightOutputs returns what all of a claim's samples should be.
 func (s *sealedEpoch) rightOutputs(b vote.Brief) *vote.Outputs {

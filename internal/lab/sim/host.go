@@ -71,7 +71,7 @@ func (h *host) poll() {
 	p := running[h.next%len(running)]
 	p.do(func() {
 		for _, command := range h.plan(p.core.View()) {
-			p.post(command, func(result ledger.Result) { h.w.auditor.answered(command.Command(), result) })
+			p.post(command, func(result ledger.Result) { h.w.recordAnswer(p.id, command.Command(), result) })
 		}
 	})
 }

@@ -22,8 +22,10 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0",
-				"-run", "TestSchedules", "-schedules", "5000", "-violations", "1").CombinedOutput()
+			schedules := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0",
+				"-run", "TestSchedules", "-schedules", "5000", "-violations", "1")
+			schedules.Env = append(schedules.Environ(), "TMPDIR="+t.TempDir()) // for the histories that it keeps
+			out, _ := schedules.CombinedOutput()
 			caught := violation.FindAll(out, -1)
 			if len(caught) == 0 {
 				t.Fatalf("not caught:\n%.2000s", out)

@@ -36,6 +36,9 @@ type operator struct {
 	calmAt time.Duration
 	// goal is the epoch that every member must archive in the calm.
 	goal uint64
+	// readBack is the last epoch that has been read from all of them, and readAt when that was.
+	readBack uint64
+	readAt   time.Duration
 }
 
 func (w *world) running() (processes []*process) {
@@ -116,17 +119,30 @@ func (w *world) operate() {
 		w.vouchIfAsked()
 	}
 	if o.order == nil && !slices.ContainsFunc(o.members, w.behind) {
-		for _, id := range o.members {
-			w.checkArchive(w.keepers[id-1].process)
-			w.checkProofs(w.keepers[id-1].process)
-		}
-		w.finished = true
-	} else if w.now > o.calmAt+calmLimit {
+		w.finish()
+	} else if w.now > max(o.calmAt, o.readAt)+calmLimit {
 		for _, p := range w.running() {
 			w.note("stuck", p.node.Status(), p.core.Position(), p.proofs.Progress())
 		}
 		w.blameLostProofs()
 		w.fail("progress", "epoch %d is not settled on all of keepers %v; the record is in %v", o.goal, o.members, w.auditor.ledger.View().Phase())
+	}
+}
+
+// finish reads the members' archives once they have reached the goal. Only a settled epoch can be judged,
+// so if a later one has been sealed meanwhile, the schedule goes on until that has been read too.
+func (w *world) finish() {
+	o, open := &w.operator, w.auditor.ledger.View()
+	for _, id := range o.members {
+		w.readBack(w.keepers[id-1].process, o.readBack+1)
+	}
+	lastSealed := open.Number()
+	if open.Summary().GetSeal() == nil {
+		lastSealed--
+	}
+	w.finished = o.readBack > 0 || lastSealed == o.goal
+	if !w.finished {
+		o.readBack, o.readAt, o.goal = o.goal, w.now, lastSealed
 	}
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -186,29 +185,5 @@ func (w *world) blameLostProofs() {
 		if p := w.keepers[id-1].process; p != nil && p.proofs.Progress().Unfound > 0 {
 			w.fail("P5", "keeper %d finds no copy of %d proofs", id, p.proofs.Progress().Unfound)
 		}
-	}
-}
-
-// checkProofs checks that a keeper exports every proof of the epochs that keep their openings.
-func (w *world) checkProofs(p *process) {
-	for _, number := range p.retained() {
-		err := p.core.Export(number, true, func(item *pb.ExportResponse) error {
-			for _, command := range item.GetEntry().GetBatch().GetCommands() {
-				if o := command.GetOpening(); o.GetEpoch() == number {
-					w.checkProof(p, o)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			w.fail("P5", "keeper %d cannot export epoch %d: %v", p.id, number, err)
-		}
-	}
-}
-
-func (w *world) checkProof(p *process, o *pb.Opening) {
-	w.counts["proof exported"]++
-	if digest := sha256.Sum256(o.GetProof()); !bytes.Equal(digest[:], o.GetProofDigest()) {
-		w.fail("P5", "keeper %d exports a wrong proof in epoch %d", p.id, o.GetEpoch())
 	}
 }

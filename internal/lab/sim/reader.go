@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,44 +24,72 @@ func (w *world) read() {
 		if err != nil {
 			return
 		}
-		index, facts := w.auditor.ledger.View().Index(), len(w.auditor.facts)
+		index, facts := w.auditor.ledger.View().Index(), w.auditor.facts
 		p.reads = append(p.reads, pendingRead{number, func() {
 			w.counts["quorum read"]++
 			if p.applied < index {
 				w.fail("P4", "a quorum read at keeper %d ended at entry %d, though entry %d was applied before it began", p.id, p.applied, index)
 			} else if facts > 0 {
-				w.checkFact(p, w.rand.IntN(facts))
+				w.readFact(p, uint64(w.rand.IntN(facts)))
 			}
 		}})
 	})
 }
 
-func (w *world) checkFact(p *process, seq int) {
-	facts, err := p.core.Facts(uint64(seq), 1)
-	if err != nil || len(facts) != 1 || !proto.Equal(facts[0], w.auditor.facts[seq]) {
-		w.fail("P4", "keeper %d gives fact %d as %v, not %v: %v", p.id, seq, facts, w.auditor.facts[seq], err)
+func (w *world) readFact(p *process, seq uint64) {
+	facts, err := p.core.Facts(seq, 1)
+	if err != nil || len(facts) != 1 {
+		w.fail("P4", "keeper %d gives fact %d as %v: %v", p.id, seq, facts, err)
+		return
+	}
+	w.recordFact(p.id, seq, facts[0])
+}
+
+// readBack records a keeper's archive from an epoch on, both as look-ups give it and as it is exported.
+func (w *world) readBack(p *process, first uint64) {
+	for _, want := range w.auditor.settled[first-1 : p.core.Position().Archived] {
+		if err := w.lookUp(p, want); err != nil {
+			w.fail("P4", "keeper %d has lost epoch %d: %v", p.id, want.Number(), err)
+		}
+		if err := w.export(p, want.Number()); err != nil {
+			w.fail("P5", "keeper %d cannot export epoch %d: %v", p.id, want.Number(), err)
+		}
 	}
 }
 
-// checkArchive compares all that a keeper has archived with the true record.
-func (w *world) checkArchive(p *process) {
-	for _, want := range w.auditor.settled[:p.core.Position().Archived] {
-		epoch, err := p.core.Epoch(want.Number())
-		if err != nil {
-			w.fail("P4", "keeper %d has lost epoch %d: %v", p.id, want.Number(), err)
-			return
-		}
-		facts, err := epoch.Facts(want.Before().GetFactCount(), len(want.Facts())+1)
-		if err != nil || !slices.EqualFunc(facts, want.Facts(), func(a, b *pb.Fact) bool { return proto.Equal(a, b) }) {
-			w.fail("P4", "keeper %d has other facts for epoch %d: %v", p.id, want.Number(), err)
-		}
-		hosts, err := epoch.Hosts(nil, want.Hosts()+1)
-		same := err == nil && len(hosts) == want.Hosts()
-		for i := 0; same && i < len(hosts); i++ {
-			same = proto.Equal(hosts[i], want.Host(i))
-		}
-		if !same {
-			w.fail("P5", "keeper %d has other votes or payouts for epoch %d: %v", p.id, want.Number(), err)
-		}
+func (w *world) lookUp(p *process, want ledger.Record) error {
+	epoch, err := p.core.Epoch(want.Number())
+	if err != nil {
+		return err
 	}
+	first := want.Before().GetFactCount()
+	facts, err := epoch.Facts(first, len(want.Facts())+1)
+	if err != nil {
+		return err
+	}
+	if len(facts) != len(want.Facts()) {
+		return fmt.Errorf("it has %d of the %d facts", len(facts), len(want.Facts()))
+	}
+	for i, fact := range facts {
+		w.recordFact(p.id, first+uint64(i), fact)
+	}
+	hosts, err := epoch.Hosts(nil, want.Hosts()+1)
+	w.recordReadback(p.id, want.Number(), w.parts.OfHosts(epoch.Summary(), hosts))
+	return err
+}
+
+func (w *world) export(p *process, number uint64) error {
+	var items []*pb.ExportResponse
+	withProofs := slices.Contains(p.retained(), number)
+	err := p.core.Export(number, withProofs, func(item *pb.ExportResponse) error {
+		items = append(items, item)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	readback := w.parts.OfExport(items, withProofs)
+	w.counts["proof exported"] += len(readback.GetProofDigests())
+	w.recordReadback(p.id, number, readback)
+	return nil
 }

@@ -5,7 +5,8 @@
 // is replaced by a hash. A seed decides everything, so a run replays exactly.
 //
 // A schedule has two parts: the storm, in which faults strike, and then the calm, which has none.
-// Safety is checked throughout, and progress in the calm.
+// What only a simulation can see, such as the disks that hold an entry, is checked throughout, and progress
+// in the calm. All else goes into a history, which package promise judges at the end.
 package sim
 
 import (
@@ -14,6 +15,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"kestrelgrid.example/assay/internal/lab/history"
 )
 
 // calmLimit is how long the network has to settle an epoch once faults end.
@@ -21,7 +24,7 @@ const calmLimit = time.Minute
 
 // Violation is a broken promise.
 type Violation struct {
-	// Promise is P2 to P9, or one of "time", "fairness", "halt" and "progress".
+	// Promise is a name from package promise, or one of "time", "halt" and "progress".
 	Promise string
 	At      time.Duration
 	Detail  string
@@ -37,12 +40,15 @@ type Result struct {
 	Counts map[string]int
 	// Length is the virtual time that it took.
 	Length time.Duration
+	// History is what `assay check` needs to judge the schedule again.
+	History history.File
 }
 
 // Run plays the schedule of a seed, and returns a *Violation if it breaks a
 // promise. If trace is not nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
+	w.parts = &history.Parts{Write: w.record}
 	if err := w.found(); err != nil {
 		return Result{}, err
 	}
@@ -52,7 +58,11 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 		w.now = next.at
 		next.run()
 	}
-	return Result{Counts: w.counts, Length: w.now}, w.failure
+	result := Result{Counts: w.counts, Length: w.now, History: w.history()}
+	if w.failure != nil {
+		return result, w.failure
+	}
+	return result, w.judge(result.History)
 }
 
 // world is one simulated network.
@@ -66,6 +76,8 @@ type world struct {
 	counts   map[string]int
 	failure  error
 	finished bool
+	recorded []*history.Event
+	parts    *history.Parts
 
 	charter
 	keepers  []*keeper // by ID, from 1
@@ -101,9 +113,10 @@ func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
 
 func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
 
-// note counts and traces an event.
+// note counts, records and traces a fault or another event.
 func (w *world) note(kind string, details ...any) {
 	w.counts[kind]++
+	w.record(history.NewFault(w.trueTime().UnixMicro(), fmt.Sprint(kind, " ", details)))
 	if w.trace != nil {
 		fmt.Fprintf(w.trace, "%9.3f %s %v\n", w.now.Seconds(), kind, details)
 	}
@@ -112,7 +125,9 @@ func (w *world) note(kind string, details ...any) {
 // fail keeps the first violation.
 func (w *world) fail(promise, format string, args ...any) {
 	if w.failure == nil {
-		w.failure = &Violation{promise, w.now, fmt.Sprintf(format, args...)}
+		detail := fmt.Sprintf(format, args...)
+		w.failure = &Violation{promise, w.now, detail}
+		w.record(history.NewBreach(w.trueTime().UnixMicro(), promise, detail))
 	}
 }
 

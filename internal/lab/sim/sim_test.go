@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"runtime"
@@ -44,13 +45,25 @@ func (t *tally) add(result Result, err error) bool {
 	return t.failed < *stopAfter
 }
 
+// keep saves a failed schedule's history, and says where.
+func keep(result Result) string {
+	dir, err := os.MkdirTemp("", "assay-sim-")
+	if err == nil {
+		err = result.History.Save(dir)
+	}
+	if err != nil {
+		return fmt.Sprint("its history is lost: ", err)
+	}
+	return "to judge its history again: assay check " + dir
+}
+
 // TestSchedules runs a quick set. For a long run:
 //
 //	go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000
 func TestSchedules(t *testing.T) {
 	if *replay >= 0 {
-		if _, err := Run(uint64(*replay), os.Stdout); err != nil {
-			t.Error(err)
+		if result, err := Run(uint64(*replay), os.Stdout); err != nil {
+			t.Errorf("%v\n%s", err, keep(result))
 		}
 		return
 	}
@@ -63,7 +76,7 @@ func TestSchedules(t *testing.T) {
 			for i := next.Add(1) - 1; i < *schedules; i = next.Add(1) - 1 {
 				result, err := Run(*firstSeed+i, nil)
 				if err != nil {
-					t.Errorf("-replay %d: %v", *firstSeed+i, err)
+					t.Errorf("-replay %d: %v\n%s", *firstSeed+i, err, keep(result))
 				}
 				if !total.add(result, err) {
 					return

@@ -13,7 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -39,27 +39,27 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	hosts, err := record.Hosts(*dir)
+	hosts, err := cast.Hosts(*dir)
 	if err != nil {
 		return err
 	}
-	calls, err := record.Create(*dir, "crowd")
+	calls, err := cast.NewRecorder(*dir, "crowd", network, hosts)
 	if err != nil {
 		return err
 	}
 	config := host.Config{Network: protocol.NetworkID(network), Seals: host.NewSeals(network), Pool: host.NewPool(0)}
-	cast := cast{network: config.Network, roles: map[protocol.Key]record.Role{}}
+	plots := plotter{network: config.Network, roles: map[protocol.Key]cast.Role{}}
 	secrets := make([]ed25519.PrivateKey, len(hosts))
 	for i, h := range hosts {
 		if secrets[i], err = keys.Load(filepath.Join(*dir, "hosts", h.Name, "host.key")); err != nil {
 			return err
 		}
-		cast.roles[protocol.Key(keys.Public(secrets[i]))] = record.RoleOf(h.Name)
+		plots.roles[protocol.Key(keys.Public(secrets[i]))] = cast.RoleOf(h.Name)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, h := range hosts {
-		role := record.RoleOf(h.Name)
-		if i%*parts != *part || role == record.Real || role == record.Leaver {
+		role := cast.RoleOf(h.Name)
+		if i%*parts != *part || role == cast.Real || role == cast.Leaver {
 			continue
 		}
 		config.Key = secrets[i]
@@ -70,7 +70,7 @@ func run() error {
 			return err
 		}
 		config.API = actor{c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
-		config.Plan = func(epoch uint64) host.Plan { return cast.plan(c, role, h.Score, epoch) }
+		config.Plan = func(epoch uint64) host.Plan { return plots.plan(c, role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })
 	}

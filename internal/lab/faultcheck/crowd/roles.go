@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -34,27 +34,27 @@ const (
 	latePoll     = 500 * time.Millisecond
 )
 
-// cast knows each key's role, as a cartel knows its friends.
-type cast struct {
+// plotter knows each key's role, as a cartel knows its friends.
+type plotter struct {
 	network []byte
-	roles   map[protocol.Key]record.Role
+	roles   map[protocol.Key]cast.Role
 }
 
 // plan is one epoch of a role.
-func (c cast) plan(api *client.Client, role record.Role, score, epoch uint64) host.Plan {
+func (c plotter) plan(api *client.Client, role cast.Role, score, epoch uint64) host.Plan {
 	p := host.Plan{Target: score}
 	if role.Pads() {
 		p.Work = func(work puzzle.Puzzle) puzzle.Puzzle { return pad(role, work) }
 	}
 	begin := sync.OnceValue(func() time.Time { return time.Now().Add(rand.N(voteSpread)) })
 	p.Vote = func(ctx context.Context, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
-		if role == record.Cartel && epoch%3 == 1 && c.roles[check.Host].Pads() {
+		if role == cast.Cartel && epoch%3 == 1 && c.roles[check.Host].Pads() {
 			return c.openedBy(ctx, api, sealed, check)
 		}
 		if !wake.Sleep(ctx, time.Until(begin()), nil) {
 			return nil, ctx.Err()
 		}
-		if role == record.Lazy {
+		if role == cast.Lazy {
 			return (*vote.Outputs)(bytes.Repeat([]byte{guess}, len(vote.Outputs{}))), nil
 		}
 		return nil, nil
@@ -63,7 +63,7 @@ func (c cast) plan(api *client.Client, role record.Role, score, epoch uint64) ho
 }
 
 // openedBy returns the outputs that a cheat opens.
-func (c cast) openedBy(ctx context.Context, api *client.Client, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
+func (c plotter) openedBy(ctx context.Context, api *client.Client, sealed *pb.Epoch, check host.Check) (*vote.Outputs, error) {
 	honest, err := load.Puzzle(ctx, sealed.GetParams(), api.Module)
 	if err != nil {
 		return nil, err
@@ -77,8 +77,8 @@ func (c cast) openedBy(ctx context.Context, api *client.Client, sealed *pb.Epoch
 	return outputs, nil
 }
 
-func pad(role record.Role, work puzzle.Puzzle) padded {
-	if role == record.Fake {
+func pad(role cast.Role, work puzzle.Puzzle) padded {
+	if role == cast.Fake {
 		return padded{work, 1}
 	}
 	return padded{work, 10}
@@ -100,14 +100,14 @@ func (p padded) Unit(job puzzle.Job, i uint64) puzzle.Output {
 // actor bends a host's calls to its role.
 type actor struct {
 	*client.Client
-	role   record.Role
+	role   cast.Role
 	signer protocol.Signer
 }
 
 // Watch hides the host's seat in the epochs in which it does not vote.
 func (a actor) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	response, err := a.Client.Watch(ctx, r)
-	silent := a.role == record.Silent || a.role == record.Fickle && response.GetEpoch().GetNumber()%3 == 0
+	silent := a.role == cast.Silent || a.role == cast.Fickle && response.GetEpoch().GetNumber()%3 == 0
 	if silent && response.GetStanding() != nil {
 		response.Standing.Seat = nil
 	}
@@ -115,7 +115,7 @@ func (a actor) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse
 }
 
 func (a actor) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	if a.role == record.Vanish && r.GetOpening().GetEpoch()%2 == 0 {
+	if a.role == cast.Vanish && r.GetOpening().GetEpoch()%2 == 0 {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -128,13 +128,13 @@ func (a actor) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.P
 }
 
 func (a actor) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	if a.role == record.Late {
+	if a.role == cast.Late {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), latePatience)
 		defer cancel()
 		a.awaitDeadline(ctx, r.GetBallot().GetEpoch())
 		return a.Client.PostBallot(ctx, r)
 	}
-	if a.role == record.Rogue {
+	if a.role == cast.Rogue {
 		return a.misvote(ctx, r)
 	}
 	return a.Client.PostBallot(ctx, r)

@@ -5,10 +5,12 @@
 package main
 
 import (
+	"errors"
 	"log"
 	"maps"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
@@ -66,7 +68,15 @@ func buildCheck(dir string) error {
 		return err
 	}
 	const check = "kestrelgrid.example/assay/internal/lab/faultcheck/"
-	build := exec.Command("go", "build", "-trimpath", "-overlay", overlay, "-o", dir, check+"crowd", check+"watch", check+"judge")
+	// The judge is `assay check`, from this tree and with no bug, whatever program is under test.
+	return errors.Join(
+		goBuild("-overlay", overlay, "-o", dir, check+"crowd", check+"watch"),
+		goBuild("-o", filepath.Join(dir, "judge"), "kestrelgrid.example/assay/cmd/assay"),
+	)
+}
+
+func goBuild(arguments ...string) error {
+	build := exec.Command("go", append([]string{"build", "-trimpath"}, arguments...)...)
 	build.Stderr = os.Stderr
 	return build.Run()
 }

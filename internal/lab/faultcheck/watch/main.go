@@ -1,10 +1,11 @@
 // Command watch is a fault check's operator, owner and readers, which share one clock. It gives orders and polls
-// every keeper until SIGTERM. Then it holds the next epoch, lets the open one settle, and saves every
+// every keeper until SIGTERM. Then it holds the next epoch, lets the open one settle, and records every
 // keeper's copy of every epoch and statement.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"log"
 	"maps"
@@ -19,7 +20,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -39,8 +43,8 @@ type watcher struct {
 	seen       atomic.Pointer[pb.GetSettingsResponse]
 	catchingUp sync.Mutex
 
-	calls *record.Writer
-	hosts []record.Host
+	calls cast.Recorder
+	hosts []cast.Host
 	// The roaming client may call any keeper, and the relayed one any relay. Each pinned client calls one of the first keepers.
 	roaming *client.Client
 	relayed *client.Client
@@ -83,7 +87,7 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	return w.readBack(ctx, last)
+	return errors.Join(w.copyReleasedCalls(), w.readBack(ctx, last), w.calls.Err())
 }
 
 func newWatcher() (*watcher, error) {
@@ -95,10 +99,13 @@ func newWatcher() (*watcher, error) {
 	if err := w.loadOperator(); err != nil {
 		return nil, err
 	}
-	if w.hosts, err = record.Hosts(*dir); err != nil {
+	if w.hosts, err = cast.Hosts(*dir); err != nil {
 		return nil, err
 	}
-	if w.calls, err = record.Create(*dir, "watch"); err != nil {
+	if w.calls, err = cast.NewRecorder(*dir, "watch", network, w.hosts); err != nil {
+		return nil, err
+	}
+	if err := w.noteRoles(); err != nil {
 		return nil, err
 	}
 	if w.relayed, err = client.New(network, client.Options{Observe: w.note}); err != nil {
@@ -111,6 +118,25 @@ func newWatcher() (*watcher, error) {
 	w.pinned = slices.Collect(maps.Values(first))
 	w.roaming, err = client.New(network, client.Options{Observe: w.note, Direct: true})
 	return w, err
+}
+
+// noteRoles records who is who: the run's hosts, and those that `watch` plays itself.
+func (w *watcher) noteRoles() error {
+	roles := []*history.Role{{Key: tillKey(zerosCheat), Name: zerosCheat, Behaviour: string(scenario.Fake)}}
+	for nonce := uint64(1); nonce <= machines; nonce++ {
+		roles = append(roles, &history.Role{Key: tillKey(machineName(nonce)), Name: machineName(nonce), Behaviour: string(history.Machine)})
+	}
+	for _, h := range w.hosts {
+		key, err := keys.Load(filepath.Join(*dir, "hosts", h.Name, "host.key"))
+		if err != nil {
+			return err
+		}
+		roles = append(roles, &history.Role{Key: keys.Public(key), Name: h.Name, Behaviour: string(cast.RoleOf(h.Name).Behaviour())})
+	}
+	for i, role := range roles {
+		w.calls.Write(&history.Event{Host: uint32(i), Kind: &history.Event_Role{Role: role}})
+	}
+	return nil
 }
 
 // listedKeepers returns, by ID, a pinned client for each keeper that the operator's network file now lists, but for the known ones.

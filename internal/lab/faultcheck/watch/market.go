@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -58,7 +58,7 @@ func (w *watcher) payOut(ctx, playing context.Context) error {
 				return err
 			}
 		}
-		rows := []*pb.Transfer{{Host: tillKey(record.Source), Debit: tooMuch}}
+		rows := []*pb.Transfer{{Host: tillKey(history.Source), Debit: tooMuch}}
 		// Without an answer there is less to pay this time.
 		earners, _ := w.roaming.Accounts(ctx, &pb.ListAccountsRequest{WithEarnings: true})
 		for _, i := range rand.Perm(len(earners))[:min(len(earners), payoutRows)] {
@@ -93,8 +93,8 @@ func (w *watcher) signer(name string, holder []byte) protocol.Signer {
 
 // stolen returns an order that must never be carried out.
 func (w *watcher) stolen(id string, t *pb.Transfer) *pb.Order {
-	t.Host = tillKey(record.Source)
-	return w.dated(&pb.Order{Id: record.Stolen + id, Transfers: []*pb.Transfer{t}})
+	t.Host = tillKey(history.Source)
+	return w.dated(&pb.Order{Id: history.Stolen + id, Transfers: []*pb.Transfer{t}})
 }
 
 // handOver runs `assay keys replace` until it succeeds, as the docs advise. Each success is recorded as a call.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/naive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -29,10 +31,37 @@ const (
 func moduleAfter(epoch, n uint64) []byte {
 	mix := [][]byte{wasmtest.Mix(), wasmtest.Largest()}[n%2]
 	trapsOn := func(unit uint64) []byte {
-		return bytes.Replace(mix, []byte(record.TrapMark), binary.LittleEndian.AppendUint64(nil, unit), 1)
+		return bytes.Replace(mix, []byte(cast.TrapMark), binary.LittleEndian.AppendUint64(nil, unit), 1)
 	}
 	turns := [][]byte{nil, trapsOn(noUnit + n), trapsOn(n % leastScore), wasmtest.Traps()}
 	return turns[epoch%uint64(len(turns))]
+}
+
+// imitate does in Go what one of those modules does, so that the right outputs rest on no WebAssembly engine.
+func imitate(module []byte, params *pb.Params) naive.Unit {
+	failed := make([]byte, puzzle.ShortSize)
+	if bytes.Equal(module, wasmtest.Traps()) {
+		return func([]byte, uint64) []byte { return failed }
+	}
+	trap := binary.LittleEndian.Uint64(module[bytes.Index(wasmtest.Mix(), []byte(cast.TrapMark)):])
+	return func(job []byte, unit uint64) []byte {
+		if unit == trap {
+			return failed
+		}
+		state := uint64(1)
+		mix := func(word uint64) {
+			state = (state ^ word) * 0x9e3779b97f4a7c15
+			state ^= state >> 32
+		}
+		for word := range slices.Chunk(job, 8) {
+			mix(binary.LittleEndian.Uint64(word))
+		}
+		mix(unit)
+		for round := params.GetCost(); round > 0; round-- {
+			mix(uint64(round))
+		}
+		return binary.LittleEndian.AppendUint32(nil, uint32(state))
+	}
 }
 
 // changeModules orders the next epoch's puzzle again and again. It goes round the check that `assay params` makes.

@@ -15,7 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -33,7 +34,7 @@ const (
 // keyOf makes up a key for a name.
 func keyOf(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))
-	if name == record.Owner {
+	if name == cast.Owner {
 		return protocol.DeriveKey(seed[:], true)
 	}
 	return ed25519.NewKeyFromSeed(seed[:])
@@ -43,9 +44,9 @@ func tillKey(name string) []byte { return keys.Public(keyOf(name)) }
 
 // trade gives orders while playing lasts, and returns once each has a definite answer.
 func (w *watcher) trade(ctx, playing context.Context) error {
-	opening := &pb.Order{Id: record.Till + "opening", Transfers: []*pb.Transfer{
-		{Host: tillKey(record.Source), Name: record.Source, Credit: record.TillFunds - 1},
-		{Host: tillKey(record.Counter), Name: record.Counter, Credit: 1},
+	opening := &pb.Order{Id: history.Till + "opening", Transfers: []*pb.Transfer{
+		{Host: tillKey(history.Source), Name: history.Source, Credit: history.TillFunds - 1},
+		{Host: tillKey(history.Counter), Name: history.Counter, Credit: 1},
 	}}
 	if err := w.sendUntilAnswered(ctx, &w.operator, w.dated(opening)); err != nil {
 		return err
@@ -55,7 +56,7 @@ func (w *watcher) trade(ctx, playing context.Context) error {
 		group.Go(func() error {
 			var given []*pb.Order
 			for client.Pause(playing, orderPause, nil) == nil {
-				order, err := w.newOrder(fmt.Sprintf("%s%d-%d", record.Till, trader, len(given)))
+				order, err := w.newOrder(fmt.Sprintf("%s%d-%d", history.Till, trader, len(given)))
 				if err != nil {
 					return err
 				}
@@ -84,7 +85,7 @@ func (w *watcher) newOrder(id string) (*pb.Order, error) {
 		transfer.Credit = amount
 	}
 	return w.dated(&pb.Order{Id: id, Transfers: []*pb.Transfer{
-		{Host: tillKey(record.Source), Debit: 1}, {Host: tillKey(record.Counter), Credit: 1}, transfer,
+		{Host: tillKey(history.Source), Debit: 1}, {Host: tillKey(history.Counter), Credit: 1}, transfer,
 	}}), nil
 }
 

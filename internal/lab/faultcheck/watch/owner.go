@@ -10,7 +10,8 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -24,17 +25,20 @@ const (
 	ownerPause = 4 * time.Second
 )
 
+// machineName names the key that an order brings in.
+func machineName(nonce uint64) string { return fmt.Sprint(cast.Owner, "/machine-", nonce) }
+
 // own adopts some machines and runs them. It then changes their allowances and keys, in whatever phase.
 func (w *watcher) own(ctx, playing context.Context) error {
-	owner := w.signer(record.Owner, nil)
-	if err := w.openAccount(ctx, record.Owner); err != nil {
+	owner := w.signer(cast.Owner, nil)
+	if err := w.openAccount(ctx, cast.Owner); err != nil {
 		return err
 	}
 	// No order of this owner is refused, so only an upgrade or the opening of its account can make one void.
 	seen := w.catchUp(ctx)
 	inForce := make([]protocol.Signer, machines)
 	for nonce := uint64(1); nonce <= machines || client.Pause(playing, ownerPause, nil) == nil; nonce++ {
-		i, name := (nonce-1)%machines, fmt.Sprint(record.Owner, "/machine-", nonce)
+		i, name := (nonce-1)%machines, machineName(nonce)
 		old := inForce[i]
 		order := &pb.OwnerOrder{Nonce: nonce, Epoch: w.openEpoch(), Allowance: new(leastAllowance + rand.Uint64N(leastAllowance))}
 		if old.Key == nil {
@@ -72,7 +76,7 @@ func (w *watcher) own(ctx, playing context.Context) error {
 }
 
 func (w *watcher) openAccount(ctx context.Context, name string) error {
-	credit := &pb.Transfer{Host: tillKey(name), Name: name, Credit: record.TillFunds}
+	credit := &pb.Transfer{Host: tillKey(name), Name: name, Credit: history.TillFunds}
 	return w.sendUntilAnswered(ctx, &w.operator, w.dated(&pb.Order{Id: "open-" + name, Transfers: []*pb.Transfer{credit}}))
 }
 

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/faultcheck/record"
+	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -163,11 +164,11 @@ func (w *watcher) poll(ctx context.Context, c *client.Client) {
 	go repeat(ctx, outputsPause, func(ctx context.Context) { w.askForOutputs(ctx, c) })
 	go repeat(ctx, pollPause, func(ctx context.Context) { _, _ = c.GetEpoch(ctx, &pb.GetEpochRequest{}) })
 	go repeat(ctx, pollPause, func(ctx context.Context) {
-		_, _ = c.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{record.Source, record.Counter}})
+		_, _ = c.GetAccounts(ctx, &pb.GetAccountsRequest{Hosts: []string{history.Source, history.Counter}})
 	})
 	go repeat(ctx, statementPause, func(ctx context.Context) {
 		// A statement that is read all the time shows a stale page, and the others a line that changes later.
-		for _, host := range []string{record.Counter, record.Owner, w.hosts[rand.N(len(w.hosts))].Name} {
+		for _, host := range []string{history.Counter, cast.Owner, w.hosts[rand.N(len(w.hosts))].Name} {
 			_, _ = c.ListStatement(ctx, &pb.ListStatementRequest{Host: host, PageSize: statementPage})
 		}
 	})

@@ -122,12 +122,7 @@ func New(tb testing.TB) *history.History {
 // Save writes files into dir, as the processes would.
 func Save(tb testing.TB, dir string, files []history.File) {
 	for _, file := range files {
-		w, err := history.Create(dir, file.Events[0].GetStart())
-		if err == nil {
-			w.Write(file.Events[1:]...)
-			err = w.Close()
-		}
-		if err != nil {
+		if err := file.Save(dir); err != nil {
 			tb.Fatal(err)
 		}
 	}
@@ -293,7 +288,7 @@ func (w *writer) pay() {
 	for _, h := range w.hosts[:Validators] {
 		h.Payout = &pb.Payout{Fee: params.GetFee(), Bond: bond, Pace: weight, Weight: weight, NextWeight: weight}
 	}
-	w.hosts[Fake].Payout = &pb.Payout{Burnt: 1, Offence: pb.Offence_OFFENCE_BAD_CLAIM}
+	w.hosts[Fake].Payout = &pb.Payout{Fee: params.GetFee(), Burnt: 1, Offence: pb.Offence_OFFENCE_BAD_CLAIM}
 	w.owe(protocol.FirstRound, 0, Validators)
 	w.owe(protocol.SecondRound, Upheld, Upheld+1)
 	for i, h := range w.hosts[:Validators] {

@@ -4,7 +4,6 @@ package observer
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -37,9 +36,7 @@ type observer struct {
 	record  *history.Writer
 	targets *targets
 	web     *web
-	// stored holds the digests of the results that the history has.
-	storing sync.Mutex
-	stored  map[[sha256.Size]byte]bool
+	parts   *history.Parts
 }
 
 // Run observes until the scenario's last epoch is settled, every epoch has been
@@ -53,7 +50,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
-	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), stored: map[[sha256.Size]byte]bool{}}
+	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), parts: &history.Parts{Write: record.Write}}
 	o.web = newWeb(c.Client.Network())
 	defer o.web.close()
 
@@ -87,6 +84,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err := o.readBack(ctx, 1, c.Scenario.Epochs); err != nil {
 		return err
 	}
+	o.readLogs(ctx)
 	keys := population.PublicKeys(population.Weighted())
 	if err := o.readStatements(ctx, keys); err != nil {
 		return err

@@ -2,14 +2,11 @@ package observer
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/history"
@@ -21,7 +18,8 @@ const (
 	// catchUp is how long a keeper that is up has to produce a settled epoch.
 	catchUp    = 15 * time.Second
 	retryPause = 200 * time.Millisecond
-	hostsAPart = 1000
+	// loggedClaims is the most that an epoch may have for its log to be read back as a matter of course.
+	loggedClaims = 1000
 )
 
 var errBehind = errors.New("it has not settled the epoch yet")
@@ -100,31 +98,35 @@ func (o *observer) fetch(ctx context.Context, keeper *client.Client, epoch uint6
 		if err != nil {
 			return none, err
 		}
-		if len(part) == hostsAPart {
-			if err := o.store(readback, part); err != nil {
-				return none, err
-			}
+		if len(part) == history.ItemsAPart {
+			o.parts.AddHosts(readback, part)
 			part = part[:0]
 		}
 		part = append(part, host)
 	}
-	return readback, o.store(readback, part)
+	o.parts.AddHosts(readback, part)
+	return readback, nil
 }
 
-// store adds a part to a readback, and writes it to the history unless that has it already.
-func (o *observer) store(readback *history.Readback, hosts []*pb.HostRecord) error {
-	part := &history.Results{Hosts: hosts}
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(part)
-	if err != nil {
+// readLogs exports the small epochs, and those in which only the log can show a pace: their work phase was lengthened.
+func (o *observer) readLogs(ctx context.Context) {
+	for epoch := uint64(1); epoch <= o.Scenario.Epochs; epoch++ {
+		if err := o.readLog(ctx, epoch); err != nil {
+			o.Log.Warn("could not read the log back", "epoch", epoch, "error", err)
+		}
+	}
+}
+
+func (o *observer) readLog(ctx context.Context, epoch uint64) error {
+	response, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
+	summary := response.GetEpoch()
+	lengthened := summary.GetSealAt()-summary.GetWorkAt() > summary.GetParams().GetWorkMs()
+	if err != nil || summary.GetSeal().GetClaims() > loggedClaims && !lengthened {
 		return err
 	}
-	digest := sha256.Sum256(encoded)
-	part.Digest, readback.Digests = digest[:], append(readback.Digests, digest[:])
-	o.storing.Lock()
-	defer o.storing.Unlock()
-	if !o.stored[digest] {
-		o.stored[digest] = true
-		o.record.Write(&history.Event{Epoch: readback.GetSummary().GetNumber(), Kind: &history.Event_Results{Results: part}})
+	export, err := history.Collect(o.Client.ExportWithoutOpenings(ctx, epoch))
+	if err == nil {
+		o.record.Write(&history.Event{Epoch: epoch, Kind: &history.Event_Readback{Readback: o.parts.OfExport(export, false)}})
 	}
-	return nil
+	return err
 }

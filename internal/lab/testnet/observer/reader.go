@@ -50,24 +50,14 @@ func (o *observer) read(ctx context.Context, reader int) {
 func (o *observer) readVerdict(ctx context.Context, keeper uint64, t target) {
 	e := &history.Event{AtUs: o.record.Now(), Epoch: t.epoch, Keeper: keeper}
 	response, err := o.Client.At(keeper).GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: t.epoch, Host: hex.EncodeToString(t.host)})
-	e.Kind = &history.Event_VerdictRead{VerdictRead: &history.VerdictRead{
-		Claimant: t.host, Acceptance: response.GetAcceptance(), Verdict: response.GetVerdict(), Resolution: response.GetResolution(),
-	}}
+	e.Kind = &history.Event_VerdictRead{VerdictRead: history.NewVerdictRead(t.host, response)}
 	o.record.Finish(e, err)
 }
 
 func (o *observer) readCommittee(ctx context.Context, keeper uint64, t target, round uint32) {
 	e := &history.Event{AtUs: o.record.Now(), Epoch: t.epoch, Keeper: keeper}
 	response, err := o.Client.At(keeper).GetCommittee(ctx, &pb.GetCommitteeRequest{Epoch: t.epoch, Host: hex.EncodeToString(t.host), Round: round})
-	read := &history.CommitteeRead{Claimant: t.host, Round: round, SealId: response.GetSealId()}
-	if err == nil {
-		var keys [][]byte
-		for _, slot := range response.GetSlots() {
-			keys = append(keys, slot.GetKey())
-		}
-		read.Members = history.MembersHash(keys)
-	}
-	e.Kind = &history.Event_CommitteeRead{CommitteeRead: read}
+	e.Kind = &history.Event_CommitteeRead{CommitteeRead: history.NewCommitteeRead(t.host, round, response)}
 	o.record.Finish(e, err)
 }
 

@@ -24,8 +24,10 @@ const (
 func (o *observer) readNewestLines(ctx context.Context, keeper uint64, t target) {
 	e := &history.Event{AtUs: o.record.Now(), Epoch: t.epoch, Keeper: keeper}
 	response, err := o.Client.At(keeper).ListStatement(ctx, &pb.ListStatementRequest{Host: hex.EncodeToString(t.host), PageSize: newestLines})
-	e.Kind = &history.Event_StatementRead{StatementRead: &history.StatementRead{Host: t.host, Lines: response.GetLines()}}
-	o.record.Finish(e, err)
+	if read := history.NewStatementRead(t.host, response); read != nil {
+		e.Kind = &history.Event_StatementRead{StatementRead: read}
+		o.record.Finish(e, err)
+	}
 }
 
 // readStatements records the whole statements of the watched hosts and of some keys, after the last epoch.

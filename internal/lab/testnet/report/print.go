@@ -37,6 +37,10 @@ func Print(w io.Writer, r *Report) {
 		fmt.Fprintf(w, "Connections accepted: %d, or %.2f for each host\n", r.HostConnections, r.ConnectionsPerHost)
 	}
 	fmt.Fprintln(w, "Promises")
+	width := 0
+	for _, p := range r.Promises {
+		width = max(width, len(p.Promise))
+	}
 	for _, p := range r.Promises {
 		state := "kept"
 		if p.Violations > p.Unproven {
@@ -44,7 +48,7 @@ func Print(w io.Writer, r *Report) {
 		} else if p.Unproven > 0 {
 			state = "NOT SHOWN"
 		}
-		fmt.Fprintf(w, "  %-3s %-29s %-9s %9d observations\n", p.Promise, p.Name, state, p.Checked)
+		fmt.Fprintf(w, "  %-*s %-29s %-9s %9d observations\n", width, p.Promise, p.Name, state, p.Checked)
 		for _, v := range r.Violations {
 			if v.Promise == p.Promise {
 				fmt.Fprintf(w, "      %s\n", v.Detail)

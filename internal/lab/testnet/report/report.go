@@ -56,9 +56,6 @@ func FromFolder(dir string) (*Report, error) {
 	if err := h.ReadLogs(logs); err != nil {
 		return nil, err
 	}
-	if err := h.ReadClaimStamps(scenario.Folder(dir).Export); err != nil {
-		return nil, err
-	}
 	return New(h), nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/fault"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/process"
@@ -166,11 +167,7 @@ func (r *runner) play(ctx context.Context) error {
 		return fmt.Errorf("the observer: %w", err)
 	}
 	go func() {
-		player := fault.Player{
-			Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
-			Crowds: r.hosts[population.Targets():], Monitor: r.monitor, Say: r.say,
-		}
-		if err := cmp.Or(player.Play(ctx), r.checkMajority()); err != nil {
+		if err := cmp.Or(r.playFaults(ctx, population), r.checkMajority()); err != nil {
 			r.fail(err)
 		}
 		observer.CloseInput()
@@ -188,6 +185,25 @@ func (r *runner) play(ctx context.Context) error {
 		return fmt.Errorf("the observer: %w", err)
 	}
 	return r.export(ctx)
+}
+
+// playFaults plays the scenario's faults, and adds them to the history.
+func (r *runner) playFaults(ctx context.Context, population *scenario.Population) error {
+	record, err := history.Create(r.Folder.History(), &history.Start{
+		Process: "faults", Network: r.Network, Epochs: r.Scenario.Epochs, Hosts: uint32(population.Len()),
+	})
+	if err != nil {
+		return err
+	}
+	player := fault.Player{
+		Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
+		Crowds: r.hosts[population.Targets():], Monitor: r.monitor,
+		Say: func(format string, args ...any) {
+			record.Write(history.NewFault(record.Now(), fmt.Sprintf(format, args...)))
+			r.say(format, args...)
+		},
+	}
+	return cmp.Or(player.Play(ctx), record.Close())
 }
 
 // orderChanges orders each change as soon as the epoch before it is open.

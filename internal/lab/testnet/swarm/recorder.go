@@ -2,7 +2,6 @@ package swarm
 
 import (
 	"context"
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 
@@ -13,7 +12,6 @@ import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // recorder is what the hosts of one swarm share.
@@ -84,7 +82,7 @@ func (c *recordedClient) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.Wat
 func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	claim := r.GetClaim()
 	e := c.event(claim.GetEpoch())
-	e.Kind = &history.Event_Claimed{Claimed: &history.Claimed{Score: claim.GetScore(), Challenge: history.ShortChallenge(claim.GetChallenge())}}
+	e.Kind = &history.Event_Claimed{Claimed: history.NewClaimed(claim)}
 	response, err := c.Client.PostClaim(ctx, r)
 	c.record.Finish(e, err)
 	return response, err
@@ -120,21 +118,13 @@ func (c *recordedClient) PostBallot(ctx context.Context, r *pb.PostBallotRequest
 // PostFlawed writes the ballot down before it leaves, so that no vote can be
 // on the record and missing from the history.
 func (c *recordedClient) PostFlawed(ctx context.Context, b *pb.Ballot, flaw history.Flaw) (*pb.PostBallotResponse, error) {
-	id := c.record.NextBallot()
-	sent := &history.Event{Epoch: b.GetEpoch(), Host: c.host, Kind: &history.Event_Sent{Sent: &history.Sent{
-		Id: id, Hash: binary.BigEndian.Uint64(protocol.BallotHash(c.record.network, b)),
-		Round: b.GetRound(), Votes: b.GetVotes(), Flaw: flaw,
-	}}}
-	c.record.Write(sent, c.record.effort(b.GetEpoch()))
+	sent := history.NewSent(c.record.NextBallot(), c.record.network, b)
+	sent.Flaw = flaw
+	c.record.Write(&history.Event{Epoch: b.GetEpoch(), Host: c.host, Kind: &history.Event_Sent{Sent: sent}}, c.record.effort(b.GetEpoch()))
 
 	e := c.event(b.GetEpoch())
 	response, err := c.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
-	receipt := response.GetReceipt()
-	fates := make([]byte, len(receipt.GetFates()))
-	for i, fate := range receipt.GetFates() {
-		fates[i] = byte(fate)
-	}
-	e.Kind = &history.Event_Answer{Answer: &history.Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: fates}}
+	e.Kind = &history.Event_Answer{Answer: history.NewAnswer(sent.GetId(), response.GetReceipt())}
 	c.record.Finish(e, err)
 	return response, err
 }

@@ -1,4 +1,6 @@
-package main
+// Package naive is the draw, the windows and the work as docs/protocol.md states them, with no regard for speed.
+// It shares no code with the product, so that the checkers do not take the product's word for these.
+package naive
 
 import (
 	"crypto/aes"
@@ -33,8 +35,19 @@ func hash(tag string, fields ...any) []byte {
 	return sum[:]
 }
 
+// Epoch is a sealed epoch of a network.
+type Epoch struct {
+	*pb.Epoch
+	Network []byte
+}
+
+// NetworkID returns the hash that names a network.
+func NetworkID(n *pb.Network) []byte {
+	return hash("network", []byte(n.GetName()), n.GetGroupKey(), n.GetOperatorKey(), n.GetGenesisHash())
+}
+
 // picks returns the unit of each of a claim's samples.
-func (e *epoch) picks(h *pb.HostRecord) (units [samples]uint64) {
+func (e Epoch) picks(h *pb.HostRecord) (units [samples]uint64) {
 	score := h.GetClaim().GetScore()
 	block, _ := aes.NewCipher(hash("picks", e.GetSeal().GetId(), h.GetKey(), score)) // the key has the right length
 	stream := make([]byte, 8*samples)
@@ -45,29 +58,33 @@ func (e *epoch) picks(h *pb.HostRecord) (units [samples]uint64) {
 	return units
 }
 
-// outputs are the short outputs of a claim's samples.
-type outputs [samples][shortSize]byte
+// Unit computes one unit of a job. Only the first 4 bytes of its result count.
+type Unit func(job []byte, unit uint64) []byte
 
-// rightOutputs does the work of a claim's samples. It knows sha256-chain, and the modules that `watch` orders.
-func (e *epoch) rightOutputs(h *pb.HostRecord) (right outputs) {
-	job := hash("job", e.network, e.GetNumber(), e.GetChallenge(), h.GetKey())
-	for s, unit := range e.picks(h) {
-		if e.trapsOn != nil {
-			right[s] = e.moduleOutput(job, unit)
-			continue
-		}
-		x := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(job), unit))
-		for range e.GetParams().GetCost() - 1 {
-			x = sha256.Sum256(x[:])
-		}
-		copy(right[s][:], x[:])
+// Chain is the [Unit] of the puzzle sha256-chain.
+func (e Epoch) Chain(job []byte, unit uint64) []byte {
+	x := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clone(job), unit))
+	for range e.GetParams().GetCost() - 1 {
+		x = sha256.Sum256(x[:])
 	}
-	return right
+	return x[:]
 }
 
-// compactRoot returns the root that an opening leads to, or nil if its proof is too short or too long.
-func (e *epoch) compactRoot(h *pb.HostRecord, opened *outputs, proof []byte) []byte {
-	score, salt := h.GetClaim().GetScore(), hash("salt", e.network, e.GetNumber(), h.GetKey())[:nodeSize]
+// Outputs does the work of a claim's samples, and returns their short outputs.
+func (e Epoch) Outputs(h *pb.HostRecord, compute Unit) (outputs []byte) {
+	job := hash("job", e.Network, e.GetNumber(), e.GetChallenge(), h.GetKey())
+	for _, unit := range e.picks(h) {
+		outputs = append(outputs, compute(job, unit)[:shortSize]...)
+	}
+	return outputs
+}
+
+// Root returns the root that a compact opening leads to, or nil if its outputs or its proof are too short or too long.
+func (e Epoch) Root(h *pb.HostRecord, outputs, proof []byte) []byte {
+	if len(outputs) != samples*shortSize {
+		return nil
+	}
+	score, salt := h.GetClaim().GetScore(), hash("salt", e.Network, e.GetNumber(), h.GetKey())[:nodeSize]
 	node := func(height, position uint64, content []byte) []byte {
 		sum := sha256.Sum256(slices.Concat(salt, binary.BigEndian.AppendUint64(nil, height<<48|position)[1:], content))
 		return sum[:nodeSize]
@@ -87,7 +104,7 @@ func (e *epoch) compactRoot(h *pb.HostRecord, opened *outputs, proof []byte) []b
 	}
 	level := map[uint64][]byte{}
 	for s, unit := range e.picks(h) {
-		level[unit] = opened[s][:]
+		level[unit] = outputs[s*shortSize:][:shortSize]
 	}
 	width, children, size := score, uint64(leafUnits), shortSize
 	for height := uint64(0); height == 0 || width > 1; height++ {

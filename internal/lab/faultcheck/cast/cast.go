@@ -1,4 +1,5 @@
-package record
+// Package cast is what the fault check's programs share: the hosts' roles, and how they record their calls.
+package cast
 
 import (
 	"encoding/csv"
@@ -6,6 +7,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
 
 // Role is how a host behaves. It is the start of its name, as in silent-7.
@@ -36,8 +40,14 @@ func RoleOf(name string) Role {
 // Pads reports whether the role's claims are false.
 func (r Role) Pads() bool { return r == Fake || r == Inflate }
 
-// VotesTruly reports whether all that the role signs comes from its own right checks.
-func (r Role) VotesTruly() bool { return r != Lazy && r != Cartel && r != Rogue }
+// Behaviour returns the role as the checkers know it.
+func (r Role) Behaviour() scenario.Behaviour {
+	return map[Role]scenario.Behaviour{
+		Honest: scenario.Honest, Real: scenario.Honest, Leaver: history.MayLeave, Silent: scenario.Silent, Fickle: scenario.Silent,
+		Vanish: scenario.CannotOpen, Late: scenario.Slow, Rogue: scenario.Rogue,
+		Fake: scenario.Fake, Inflate: scenario.Fake, Lazy: scenario.Lazy, Cartel: scenario.Collude,
+	}[r]
+}
 
 // Host is a row of a run's hosts.csv.
 type Host struct {
@@ -67,21 +77,9 @@ func Hosts(dir string) ([]Host, error) {
 	return hosts, nil
 }
 
-// Each of the traders' orders that is meant to succeed moves 1 from the account Source to the account Counter.
-const (
-	Source  = "till-source"
-	Counter = "till-counter"
-	// TillFunds is what the two hold together.
-	TillFunds = 1_000_000_000
-	// Till starts the IDs of those orders, and of the one that funds the two accounts.
-	Till = "till-"
-)
-
 const (
 	// Owner is the account that owns the machines of `watch`.
 	Owner = "owner"
-	// Stolen starts the ID of each order that is signed by a key that may not give it.
-	Stolen = "stolen-"
 	// TrapMark stands where a module of package wasmtest has the number of the unit on which it traps.
 	TrapMark = "trap on:"
 )

@@ -1,10 +1,9 @@
 package promise
 
 import (
-	"math"
-	"slices"
 	"sync/atomic"
 
+	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,11 +37,12 @@ func (h *hearing) countDuties() {
 			if valid {
 				h.duties[row].done.Add(1)
 			}
-			if valid || !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
+			delayed := h.summary.GetBackloggedAt() != 0 && slot < len(s.logged) && s.logged[slot].lateValid
+			if valid || !delayed && !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
 				h.duties[row].owed.Add(1)
 			}
 		}
-		if h.summary.GetBackloggedAt() != 0 && !h.summary.GetDutiesExcused() {
+		if h.log == nil && h.summary.GetBackloggedAt() != 0 && !h.summary.GetDutiesExcused() {
 			h.countDelayed(s)
 		}
 	}
@@ -82,6 +82,8 @@ func checkOffences(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "%s has %v, where %v is due", r.label(h.GetKey()), payout.GetOffence(), due)
 		case due != pb.Offence_OFFENCE_UNSPECIFIED && (payout.GetReward() > 0 || payout.GetNextWeight() > 0 && !rec.stands()):
 			result.broken(rec.Number, "%s has %v, and keeps a reward or a weight", r.label(h.GetKey()), due)
+		case h.GetClaim() != nil && rec.openedWrongly(int(h.GetClaim().GetIndex())) && payout.GetBurnt() < h.GetClaim().GetBond():
+			result.broken(rec.Number, "%s opened a wrong output, and keeps its bond", r.label(h.GetKey()))
 		}
 	}
 }
@@ -91,40 +93,71 @@ func checkOvertime(r *run, rec *record, result *Result) {
 	sealAt, usualSeal := rec.summary.GetSealAt(), rec.summary.GetWorkAt()+rec.summary.GetParams().GetWorkMs()
 	for _, h := range rec.claims {
 		unused := h.GetClaim().GetUnusedOvertimeMs()
-		follows := func(logged int64) bool { return unused == sealAt-max(logged, usualSeal) }
-		if unused < 0 || unused > max(sealAt-usualSeal, 0) ||
-			rec.ClaimStamps != nil && !slices.ContainsFunc(rec.ClaimStamps[string(h.GetClaim().GetRoot())], follows) {
+		follows := rec.log == nil || rec.summary.GetVersion() < protocol.Version4 || sealAt <= usualSeal ||
+			unused == sealAt-max(rec.log.sealedClaimAt(h), usualSeal)
+		if unused < 0 || unused > max(sealAt-usualSeal, 0) || !follows {
 			result.broken(rec.Number, "%s is said to have left %d ms of overtime unused", r.label(h.GetKey()), unused)
 		}
 	}
 }
 
-// checkRewards requires that each host with no offence is paid four fifths for its work, and a fifth for its checks.
+// checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.
 func checkRewards(r *run, rec *record, result *Result) {
-	rate := float64(rec.summary.GetParams().GetRewardPerUnit())
+	rate := rec.summary.GetParams().GetRewardPerUnit()
 	for _, h := range rec.hosts {
-		payout := h.GetPayout()
-		if payout.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
-			continue
-		}
+		payout, pace := h.GetPayout(), rec.pace(h)
 		var owed, done uint64
 		if row, seated := rec.table.Find(h.GetKey()); seated {
 			owed, done = uint64(rec.duties[row].owed.Load()), uint64(rec.duties[row].done.Load())
 			// A host may lack the receipt that would say whether such a vote was logged.
 			owed = min(max(payout.GetSlotsOwed(), owed-min(owed, uint64(rec.duties[row].delayed.Load()))), owed)
 		}
-		share, pace := 1.0, rec.pace(h)
+		forChecks := rate * min(payout.GetWeight(), pace)
 		if owed > 0 {
-			share = float64(done) / float64(owed)
+			forChecks = ratio{done, owed}.of(forChecks)
 		}
-		due := rate * (4*float64(pace) + float64(min(payout.GetWeight(), pace))*share) / 5
 		result.Checked++
-		switch {
+		switch due, fee := (4*rate*pace+forChecks)/5, rec.fee(h.GetClaim()); {
 		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:
 			result.broken(rec.Number, "%s is said to have done %d of %d slots, and did %d of %d",
 				r.label(h.GetKey()), payout.GetSlotsDone(), payout.GetSlotsOwed(), done, owed)
-		case math.Abs(due-float64(payout.GetReward())) > 1:
-			result.broken(rec.Number, "%s was paid %d, and was due %.0f", r.label(h.GetKey()), payout.GetReward(), due)
+		case payout.GetReward() != due || payout.GetPace() != pace:
+			result.broken(rec.Number, "%s was paid %d for a pace of %d, and was due %d for %d",
+				r.label(h.GetKey()), payout.GetReward(), payout.GetPace(), due, pace)
+		case payout.GetFee() != fee:
+			result.broken(rec.Number, "%s was charged a fee of %d, and owed %d", r.label(h.GetKey()), payout.GetFee(), fee)
 		}
 	}
+}
+
+// fee returns what a claim costs its host. The claim may be nil.
+func (rec *record) fee(c *pb.ClaimRecord) uint64 {
+	const unopenedDivisor = 10
+	if c == nil || spoilt(c) {
+		return 0
+	}
+	params := rec.summary.GetParams()
+	unchecked := !rec.hasFirstCommittee(c) && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
+	if c.GetOpenedAt() == 0 || unchecked && rec.openedAFailedUnit(c) {
+		return max(params.GetFee(), params.GetRewardPerUnit()*c.GetScore()/unopenedDivisor)
+	}
+	return params.GetFee()
+}
+
+// pace returns a blameless host's accepted score, scaled down if outages lengthened the work phase.
+func (rec *record) pace(h *pb.HostRecord) uint64 {
+	if !history.Accepted(h.GetClaim()) || h.GetPayout().GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		return 0
+	}
+	return rec.paceOf(h.GetClaim())
+}
+
+func (rec *record) paceOf(c *pb.ClaimRecord) uint64 {
+	usualMs := rec.summary.GetParams().GetWorkMs()
+	workedMs := max(rec.summary.GetSealAt()-rec.summary.GetWorkAt()-c.GetUnusedOvertimeMs(), usualMs)
+	return max(ratio{uint64(usualMs), uint64(workedMs)}.of(c.GetScore()), 1)
+}
+
+func spoilt(c *pb.ClaimRecord) bool {
+	return c.GetResolution().GetBasis() == pb.Basis_BASIS_FAILED_UNIT
 }

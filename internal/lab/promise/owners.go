@@ -1,4 +1,4 @@
-package main
+package promise
 
 import (
 	"cmp"
@@ -12,10 +12,10 @@ import (
 const freeOrders = 16
 
 // charged returns the owner's orders that cost a fee in an epoch, by nonce.
-func (j *judge) charged(e *epoch) map[uint64]*pb.OwnerOrder {
-	before, after := lastNonce(e.before), lastNonce(e.after)
+func (r *run) charged(rec *record) map[uint64]*pb.OwnerOrder {
+	before, after := lastNonce(rec.log.Before), lastNonce(rec.log.After)
 	orders := map[uint64]*pb.OwnerOrder{}
-	for _, c := range j.calls {
+	for _, c := range r.Calls {
 		request, _ := c.Request.(*pb.PostOrderRequest)
 		o := request.GetOwnerOrder()
 		inEpoch := before < o.GetNonce() && o.GetNonce() <= after
@@ -34,36 +34,26 @@ func lastNonce(c *pb.Checkpoint) (nonce uint64) {
 	return nonce
 }
 
-// judgeOwners checks that an owner and its machines together hold what they should, and that the machines are swept.
-// It takes them out of the two tables of holdings.
-func (j *judge) judgeOwners(e *epoch, want, got map[string]uint64) {
-	for _, o := range j.charged(e) {
-		want[string(o.GetOwner())] -= e.GetParams().GetFee()
+// ownersOrdersHold checks an owner's orders, and that its machines are swept. What they hold together is for [fundsAddUp].
+func ownersOrdersHold(r *run, result *Result) {
+	if !r.Terms.GetMarket() {
+		return
 	}
-	excess := map[string]int64{}
-	for _, a := range e.after.GetAccounts() {
-		key := string(a.GetKey())
-		if a.GetOwner() == nil && a.GetNonce() == 0 {
-			continue
+	checkOwnerOrders(r, result)
+	for rec := range r.withLogs() {
+		for _, a := range rec.log.After.GetAccounts() {
+			if a.GetOwner() != nil {
+				result.expect(a.GetBalance() == 0 || a.GetBalance()+a.GetBond() <= a.GetAllowance(), "epoch %d: %s was not swept", rec.Number, a.GetName())
+			}
 		}
-		if a.GetOwner() != nil {
-			j.expect("owner", a.GetBalance() == 0 || got[key] <= a.GetAllowance(), "epoch %d: %s was not swept", e.GetNumber(), a.GetName())
-			j.expect("keys", !e.hosts[key].GetPayout().GetLeft(), "epoch %d: a replaced key made %s leave", e.GetNumber(), a.GetName())
-		}
-		excess[cmp.Or(string(a.GetOwner()), key)] += int64(got[key] - want[key])
-		delete(want, key)
-		delete(got, key)
-	}
-	for _, amount := range excess {
-		j.expect("owner", amount == 0, "epoch %d: an owner and its machines hold %d too much", e.GetNumber(), amount)
 	}
 }
 
-// judgeOwnerOrders checks that each of the owner's orders happened once, and that the accounts end as the last ones say.
-func (j *judge) judgeOwnerOrders() {
+// checkOwnerOrders requires that each of the owner's orders happened once, and that the accounts end as the last ones say.
+func checkOwnerOrders(r *run, result *Result) {
 	confirmed, fresh := map[uint64]*pb.OwnerOrder{}, map[uint64]int{}
 	var sent uint64
-	for _, c := range j.calls {
+	for _, c := range r.Calls {
 		request, _ := c.Request.(*pb.PostOrderRequest)
 		sent = max(sent, request.GetOwnerOrder().GetNonce())
 		if answer, ok := c.Response.(*pb.PostOrderResponse); ok && request.GetOwnerOrder() != nil {
@@ -80,18 +70,18 @@ func (j *judge) judgeOwnerOrders() {
 	want := map[string]ties{}
 	for _, nonce := range slices.Sorted(maps.Keys(confirmed)) {
 		o := confirmed[nonce]
-		j.expect("owner", fresh[nonce] <= 1, "the owner's order %d was said to be new %d times", nonce, fresh[nonce])
+		result.expect(fresh[nonce] <= 1, "the owner's order %d was said to be new %d times", nonce, fresh[nonce])
 		was := want[string(o.GetMachine())]
 		want[string(o.GetMachine())] = ties{cmp.Or(string(o.GetNewSigner()), was.signer), cmp.Or(o.GetAllowance(), was.allowance), 0}
 		want[string(o.GetOwner())] = ties{nonce: nonce}
 	}
-	for _, a := range j.lastCheckpoint().GetAccounts() {
+	for _, a := range r.lastCheckpoint().GetAccounts() {
 		if w, ok := want[string(a.GetKey())]; ok {
-			j.expect("owner", ties{string(a.GetSigner()), a.GetAllowance(), a.GetNonce()} == w,
+			result.expect(ties{string(a.GetSigner()), a.GetAllowance(), a.GetNonce()} == w,
 				"%s ends with another key, allowance or nonce than was confirmed", a.GetName())
 			delete(want, string(a.GetKey()))
 		}
 	}
-	j.expect("owner", sent > 0 && uint64(len(confirmed)) == sent && len(want) == 0,
+	result.expect(sent > 0 && uint64(len(confirmed)) == sent && len(want) == 0,
 		"%d of the owner's %d orders were confirmed, and %d of their accounts are missing", len(confirmed), sent, len(want))
 }

@@ -1,0 +1,57 @@
+package promise
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/lab/history"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// post is a host's or the operator's signed message.
+type post interface{ GetSigner() []byte }
+
+// signerOf returns the key that signed a post, given its holder's first key.
+func signerOf(p post, first []byte) string { return cmp.Or(string(p.GetSigner()), string(first)) }
+
+// replacedKeysAreRefused checks that no post was acknowledged that was sent after its key's replacement was.
+func replacedKeysAreRefused(r *run, result *Result) {
+	checkOrders(r, result)
+	operator := r.Network.GetOperatorKey()
+	const payments = "the payments key"
+	inForce, seen, replacedAt := map[string]string{payments: "none"}, map[string]bool{}, map[string]int64{}
+	replace := func(holder string, key []byte, at int64) {
+		if len(key) > 0 && !seen[string(key)] {
+			replacedAt[cmp.Or(inForce[holder], holder)] = at
+			inForce[holder], seen[string(key)] = string(key), true
+		}
+	}
+	// One holder's keys are replaced one after another, and by one process, so these times are of one clock.
+	for _, c := range slices.SortedFunc(slices.Values(r.Calls), func(a, b history.Exchange) int { return cmp.Compare(a.EndUs(), b.EndUs()) }) {
+		var key string
+		switch r := c.Request.(type) {
+		case *pb.Succession:
+			replace(string(operator), r.GetKey(), c.EndUs())
+		case *pb.PostOrderRequest:
+			if c.Response != nil {
+				replace(payments, r.GetOrder().GetPaymentsKey(), c.EndUs())
+				replace(string(r.GetOwnerOrder().GetMachine()), r.GetOwnerOrder().GetNewSigner(), c.EndUs())
+			}
+			if r.GetOrder() != nil {
+				key = signerOf(r.GetOrder(), operator)
+			}
+		case *pb.PostClaimRequest:
+			key = signerOf(r.GetClaim(), r.GetClaim().GetHost())
+		case *pb.PostOpeningRequest:
+			key = signerOf(r.GetOpening(), r.GetOpening().GetHost())
+		case *pb.PostBallotRequest:
+			key = signerOf(r.GetBallot(), r.GetBallot().GetValidator())
+		case *pb.PostGoodbyeRequest:
+			key = signerOf(r.GetGoodbye(), r.GetGoodbye().GetHost())
+		}
+		if at, replaced := replacedAt[key]; replaced && c.GetAtUs() > at {
+			result.expect(c.Response == nil, "keeper %d took a %T from a key that was replaced %d ms before",
+				c.GetKeeper(), c.Request, (c.GetAtUs()-at)/1000)
+		}
+	}
+}
