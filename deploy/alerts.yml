@@ -195,3 +195,37 @@ groups:
           or assay:log_dropped_lines_total > 0 and time() - process_start_time_seconds < 900
         labels: {severity: ticket}
         annotations: {summary: "Nothing reads the log of {{ $labels.instance }}, so it drops lines."}
+  - name: assay-record
+    rules:
+      - alert: AssayNoBackup
+        expr: max(assay_keeper_backups and assay_keeper_ready == 1) == 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "The network has no backup that payments wait for. Give the keepers --backup."}
+      - alert: AssayBackupBehind
+        expr: max((assay_keeper_backup_age_seconds > 60 or assay_keeper_backup_lacks_epochs > 2) and assay_keeper_ready == 1)
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A backup is not up to date. Run assay status."}
+      - alert: AssayAuditFailed
+        expr: assay_auditor_failed_epochs > 0
+        labels: {severity: page}
+        annotations: {summary: "An epoch fails the audit. Stop paying, and read the log of {{ $labels.instance }}."}
+      - alert: AssayAuditBehind
+        # Keepers hold an epoch's proofs for 48 epochs.
+        expr: up{job="assay-auditor"} == 0 or assay_auditor_stalled == 1 or assay_auditor_settled_epoch - assay_auditor_audited_epoch > 4
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Auditor {{ $labels.instance }} is down or behind. Mend it before the proofs are pruned."}
+      - alert: AssayAuditWithoutProofs
+        expr: assay_auditor_epochs_without_proofs_total > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Auditor {{ $labels.instance }} got no proofs for an epoch, and could only recount it."}
+      - alert: AssayRecordTimeWrong
+        # If all keepers' clocks are wrong alike, only the auditor's shows it.
+        expr: >-
+          (abs(assay_keeper_record_time_offset_seconds) > 60 and assay_keeper_ready == 1)
+          or abs(assay_auditor_record_time_offset_seconds) > 60
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Record time is over a minute from the clock of {{ $labels.instance }}."}

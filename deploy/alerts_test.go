@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 )
 
-// allMetrics returns the /metrics of a keeper, a relay and a host, once an epoch has settled.
+// allMetrics returns the /metrics of a keeper, a relay, and a host with an auditor, once an epoch has settled.
 func allMetrics(t *testing.T) (keeper, relay, hosts string) {
 	n := newNetwork(t, keepertest.Options{})
 	n.Play()
@@ -20,7 +20,7 @@ func allMetrics(t *testing.T) (keeper, relay, hosts string) {
 		keeper = n.nodes[0].metrics()
 		return strings.Contains(keeper, "assay_keeper_settled_counts")
 	})
-	return keeper, n.addRelay().metrics(), n.addHost(0, host.Plan{}, nil).metrics()
+	return keeper, n.addRelay().metrics(), n.addHost(0, host.Plan{}, nil).metrics() + n.addAuditor(t.TempDir()).metrics()
 }
 
 // names returns, sorted, the distinct texts that a pattern's group matches.

@@ -19,8 +19,10 @@ import (
 	"kestrelgrid.example/assay/internal/host/monitor"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/record/auditor"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 func get[T any](value T, err error) T {
@@ -136,5 +138,16 @@ func (n *network) addHost(key int, plan host.Plan, api host.API) *node {
 		defer watching.Wait()
 		watching.Go(func() { watcher.Progress(ctx, n.Client, hex.EncodeToString(n.Hosts[key].Public()), n.logger()) })
 		return h.Run(ctx)
+	})
+}
+
+// addAuditor starts an auditor in a folder.
+func (n *network) addAuditor(dir string) *node {
+	a := get(auditor.Open(n.Client, get(disk.OS(dir)), n.logger()))
+	server := httptest.NewServer(a.Handler())
+	return n.add(&node{job: "assay-auditor", url: server.URL, web: server.Client()}, func(ctx context.Context) error {
+		defer server.Close()
+		a.Run(ctx)
+		return nil
 	})
 }

@@ -2,12 +2,13 @@ package deploy
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
 
 func TestUnitsRestartAfterAnyUnaskedExit(t *testing.T) {
-	for _, node := range []string{"keeper", "relay", "host"} {
+	for _, node := range []string{"keeper", "relay", "host", "auditor"} {
 		unit := string(get(os.ReadFile("systemd/assay-" + node + ".service")))
 		for _, setting := range []string{"Restart=always", "StartLimitIntervalSec=0"} {
 			if !strings.Contains(unit, "\n"+setting+"\n") {
@@ -17,5 +18,14 @@ func TestUnitsRestartAfterAnyUnaskedExit(t *testing.T) {
 		if strings.Contains(unit, "RestartPreventExitStatus") {
 			t.Errorf("the %s's unit stays down after some exits", node)
 		}
+	}
+}
+
+func TestTheKeepersUnitBacksUpToAFolderThatItMayWrite(t *testing.T) {
+	unit := readText("systemd/assay-keeper.service")
+	folders := names(`\nExecStart=.* --backup (\S+)`, unit)
+	mayWrite := func(parent string) bool { return strings.HasPrefix(folders[0], parent+"/") }
+	if len(folders) != 1 || !slices.ContainsFunc(names(`\nReadWritePaths=(\S+)`, unit), mayWrite) {
+		t.Errorf("it backs up to %v", folders)
 	}
 }

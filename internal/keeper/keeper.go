@@ -135,6 +135,9 @@ func Open(config Config) (*Keeper, error) {
 	relays := config.Network.GetRelays()
 	config.Network = proto.CloneOf(config.Network)
 	config.Network.Relays = nil
+	if config.Clock == nil {
+		config.Clock = time.Now
+	}
 	k := &Keeper{
 		config: config, identity: identity, listing: listing, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},

@@ -4,6 +4,7 @@ package metrics
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -41,6 +42,8 @@ type Sources struct {
 	Proofs   *proofs.Store
 	Identity *keys.Identity
 	Logger   *slog.Logger
+	// Clock is the machine's wall clock.
+	Clock func() time.Time
 }
 
 // New registers the counters.
@@ -61,7 +64,7 @@ func New() *Metrics {
 
 // Observe registers the gauges. Call it once, before Run.
 func (m *Metrics) Observe(s *Sources) {
-	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s)) {
+	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s)) {
 		promauto.With(m.Prefixed).NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
 	m.Sources = s
@@ -94,6 +97,9 @@ func replicaGauges(s *Sources) []gauge {
 			return float64(s.Posts.Waiting())
 		}},
 		{"record_time_seconds", "Record time.", func() float64 { return seconds(status().Record) }},
+		{"record_time_offset_seconds", "Record time, less this machine's.", func() float64 {
+			return seconds(status().Record - s.Clock().UnixMilli())
+		}},
 	}
 }
 

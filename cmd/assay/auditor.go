@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/internal/record/auditor"
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+func init() { root.AddCommand(auditorCommand()) }
+
+type auditorFlags struct {
+	network      *networkFile
+	dir, metrics string
+}
+
+func auditorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "auditor",
+		Short: "Export and audit each epoch as it settles",
+		Long: `Export and audit each epoch as it settles, until stopped. It needs no key.
+
+It starts from the last settled epoch, or from where its folder says that it got to.
+An export that fails stays in the folder as failed-epoch-N, for "assay audit".`,
+		Args: cobra.NoArgs,
+	}
+	f, logs := auditorFlags{network: networkFlag(cmd)}, logFlags(cmd)
+	cmd.Flags().StringVar(&f.dir, "dir", "assay-auditor", "the `folder` for its progress and for exports")
+	cmd.Flags().StringVar(&f.metrics, "metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9465")
+	configFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		log, err := logs.logger(cmd)
+		if err != nil {
+			return err
+		}
+		return f.run(cmd.Context(), log)
+	}
+	return cmd
+}
+
+func (f *auditorFlags) run(ctx context.Context, log *slog.Logger) error {
+	c, err := f.network.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	lock, err := disk.LockContext(ctx, f.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	dir, err := disk.OS(f.dir)
+	if err != nil {
+		return err
+	}
+	a, err := auditor.Open(c, dir, log)
+	if err != nil {
+		return badIfDamaged(err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if f.metrics != "" {
+		listener, err := net.Listen("tcp", f.metrics)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		group.Go(func() error { return serveHostMetrics(ctx, listener, a.Handler()) })
+	}
+	a.Run(ctx)
+	return group.Wait()
+}

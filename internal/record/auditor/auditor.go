@@ -1,0 +1,178 @@
+// Package auditor audits each epoch of a running network once it has settled, while the keepers still hold its proofs.
+package auditor
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/record/audit"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// What the auditor's folder holds.
+const (
+	progressFile = "audited.json"
+	exportFile   = "export"
+	// failedPrefix and an epoch's number name an export that has a discrepancy.
+	failedPrefix = "failed-epoch-"
+)
+
+// The pause between two looks at the network doubles while there is nothing new.
+const firstPause, longestPause = 100 * time.Millisecond, 30 * time.Second
+
+// progress is the last epoch that was audited.
+type progress struct {
+	Network string `json:"network"`
+	Epoch   uint64 `json:"epoch"`
+	// After is the hash of the checkpoint that it ended with, or empty if it failed.
+	After string `json:"after"`
+}
+
+// Auditor follows one network.
+type Auditor struct {
+	client  *client.Client
+	dir     disk.FS
+	log     *slog.Logger
+	metrics metrics
+	last    progress
+}
+
+// Open returns an auditor that goes on from where its folder says. The folder is the operating system's, and the caller has locked it.
+func Open(c *client.Client, dir disk.FS, log *slog.Logger) (*Auditor, error) {
+	a := &Auditor{client: c, dir: dir, log: log, metrics: newMetrics(dir)}
+	text, err := disk.ReadFile(dir, progressFile)
+	if err == nil && json.Unmarshal(text, &a.last) != nil {
+		err = disk.Corrupt(dir, progressFile, "delete it, and the audit starts from the last settled epoch")
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if network := hex.EncodeToString(protocol.NetworkID(c.Network())); a.last.Network != network {
+		a.last = progress{Network: network}
+	}
+	a.metrics.audited.Set(float64(a.last.Epoch))
+	return a, nil
+}
+
+// Run audits until ctx ends. It tries again after any error, and goes on past an epoch that fails.
+func (a *Auditor) Run(ctx context.Context) {
+	pauses := retry.Doubling(firstPause, longestPause)
+	for ctx.Err() == nil {
+		audited, err := a.auditNext(ctx)
+		if err != nil && ctx.Err() == nil {
+			a.log.Warn("cannot audit the next epoch", "reason", err)
+		}
+		a.metrics.noteTry(err)
+		if audited {
+			pauses.Reset()
+		}
+		wake.Sleep(ctx, pauses.NextBackOff(), nil)
+	}
+}
+
+// auditNext reports whether there was an epoch to audit. The first is the last that has settled.
+func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
+	now, err := a.client.Watch(ctx, new(pb.WatchRequest))
+	if err != nil {
+		return false, err
+	}
+	settled := max(now.GetEpoch().GetNumber(), 1) - 1
+	a.metrics.settled.Set(float64(settled))
+	a.metrics.timeOffset.Set(time.Until(time.UnixMilli(now.GetNow())).Seconds())
+	if settled <= a.last.Epoch {
+		return false, nil
+	}
+	next := progress{Network: a.last.Network, Epoch: a.last.Epoch + 1}
+	if a.last.Epoch == 0 {
+		next.Epoch = settled
+	}
+	next.After, err = a.audit(ctx, next.Epoch)
+	if found, failed := errors.AsType[*audit.Discrepancy](err); failed {
+		err = a.keepEvidence(next.Epoch, found)
+	}
+	if err == nil {
+		err = a.advance(next)
+	}
+	return err == nil, err
+}
+
+// audit returns the hash of the checkpoint that an epoch ends with, or an *audit.Discrepancy.
+func (a *Auditor) audit(ctx context.Context, number uint64) (after string, _ error) {
+	err := a.save(a.client.Export(ctx, number))
+	pruned := pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+	if pruned {
+		err = a.save(a.client.ExportWithoutOpenings(ctx, number))
+	}
+	if err != nil {
+		return "", err
+	}
+	report, err := audit.Run(ctx, a.dir.Path(exportFile), audit.Options{Network: a.client.Network(), WithoutOpenings: pruned})
+	if err != nil {
+		return "", err
+	}
+	if report.Discrepancy != nil {
+		return "", report.Discrepancy
+	}
+	e := report.Epochs[0]
+	if e.Number != number || a.last.After != "" && e.Before != a.last.After {
+		return "", &audit.Discrepancy{Epoch: number, Detail: "it does not follow from the epoch that was audited before it"}
+	}
+	if e.Pruned {
+		a.metrics.withoutProofs.Inc()
+	}
+	a.log.Info("audited an epoch", "epoch", number, "claims", e.Counts.GetClaims(), "with_proofs", !e.Pruned)
+	return e.After, a.dir.Remove(exportFile)
+}
+
+func (a *Auditor) save(export iter.Seq2[*pb.ExportResponse, error]) error {
+	draft, err := disk.NewDraft(a.dir, exportFile)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	for item, err := range export {
+		if err == nil {
+			_, err = protodelim.MarshalTo(draft, item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return draft.Commit(exportFile)
+}
+
+func (a *Auditor) keepEvidence(number uint64, found *audit.Discrepancy) error {
+	name := fmt.Sprint(failedPrefix, number)
+	a.log.Error("an epoch fails the audit", "epoch", number, "reason", found.Detail, "export", a.dir.Path(name))
+	if err := a.dir.Rename(exportFile, name); err != nil {
+		return err
+	}
+	return a.dir.Sync()
+}
+
+func (a *Auditor) advance(to progress) error {
+	text, err := json.Marshal(to)
+	if err != nil {
+		return err
+	}
+	if err := disk.WriteFile(a.dir, progressFile, text); err != nil {
+		return err
+	}
+	a.last = to
+	a.metrics.audited.Set(float64(to.Epoch))
+	return nil
+}
