@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
@@ -76,13 +75,6 @@ func (p payer) finish(name string) {
 	}
 }
 
-func (p payer) adopt() {
-	ctx, acme := p.t.Context(), p.NewHost(ownersName)
-	consent := p.Operator.Approve(p.Hosts[0].Consent(&pb.Consent{Epoch: p.Epoch().GetNumber(), Owner: acme.Public()}))
-	order := get(get(owner.NewDrafter(ctx, p.Client, ownersName)).Adopt(ctx, consent, "", ledgertest.Funds/2))
-	get(owner.Send(ctx, p.Client, acme.OwnerOrder(order)))
-}
-
 func (p payer) lastCheckpoint() (last *pb.Checkpoint) {
 	for item, err := range p.Client.ExportWithoutOpenings(p.t.Context(), p.Epoch().GetNumber()-1) {
 		last = get(item, err).GetAfter()
@@ -105,7 +97,7 @@ func TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 	p.finish("overtaken")
 	p.Play()
 	p.writeOnly("adopted")
-	p.adopt()
+	get(0, p.tryAdoption(p.Client))
 	p.finish("adopted")
 
 	// The backup has unpaid earnings. It lacks two epochs, a payout, one that was short, and one that has only its file.

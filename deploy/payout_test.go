@@ -50,8 +50,13 @@ func (p payer) crashUntilDone(name string) (crashes int) {
 }
 
 func newPayer(t *testing.T, c *keepertest.Cluster) payer {
+	return newPayerWith(t, filepath.Dir(build(t)), c)
+}
+
+// newPayerWith takes the folder that has the program.
+func newPayerWith(t *testing.T, bin string, c *keepertest.Cluster) payer {
 	recipe := regexp.MustCompile("(?s)```sh\n(send\\(\\).*?)```").FindSubmatch(get(os.ReadFile("../docs/deployment.md")))[1]
-	p := payer{c, t, filepath.Dir(build(t)), t.TempDir(), string(recipe)}
+	p := payer{c, t, bin, t.TempDir(), string(recipe)}
 	get(keys.Generate(filepath.Join(p.dir, "payments.key")))
 	p.allow()
 	return p

@@ -123,6 +123,11 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err != nil {
 		return err
 	}
+	return b.fill(ctx, target, data)
+}
+
+// fill gives a data folder's archive the epochs that it lacks.
+func (b *Backup) fill(ctx context.Context, target *archive.Archive, data string) error {
 	if err := target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1); err != nil {
 		return err
 	}

@@ -1,0 +1,9 @@
+package deploy
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+)
+
+func TestMain(m *testing.M) { keepertest.Main(m) }
