@@ -68,7 +68,7 @@ func checkDeadlinesStay(rec *record, result *Result) {
 				{seen.GetDeadline(), rec.summary.GetDeadline()},
 				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
 			} {
-				if d.shown != 0 && d.shown != d.final {
+				if d.shown != 0 && d.shown != d.final && d.final != rec.summary.GetClosedOutAt() {
 					result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", e.GetKeeper(), d.shown, d.final)
 				}
 			}

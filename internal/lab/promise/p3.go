@@ -118,7 +118,8 @@ func (h *hearing) givenUp() bool {
 	ended := h.claim.GetResolution()
 	byRules := h.openedAFailedUnit(h.claim) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
 		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
-	return byRules || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
+	byUpgrade := h.closedOut() && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && ended.GetStamp() >= h.summary.GetClosedOutAt()
+	return byRules || byUpgrade || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
 }
 
 // tally counts slots.

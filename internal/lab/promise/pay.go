@@ -133,7 +133,7 @@ func checkRewards(r *run, rec *record, result *Result) {
 // fee returns what a claim costs its host. The claim may be nil.
 func (rec *record) fee(c *pb.ClaimRecord) uint64 {
 	const unopenedDivisor = 10
-	if c == nil || spoilt(c) {
+	if c == nil || spoilt(c) || rec.closedOut() && !history.Accepted(c) && !c.GetRuledFalse() {
 		return 0
 	}
 	params := rec.summary.GetParams()

@@ -160,6 +160,9 @@ func (rec *record) addRoles(roles map[uint32]*history.Role) {
 	}
 }
 
+// closedOut reports whether the upgrade to rules 5 cut the epoch short.
+func (rec *record) closedOut() bool { return rec.summary.GetClosedOutAt() != 0 }
+
 // hasFirstCommittee reports whether a claim was opened in time for one.
 func (rec *record) hasFirstCommittee(c *pb.ClaimRecord) bool {
 	return c.GetOpenedAt() != 0 && c.GetOpenedAt() <= rec.summary.GetMidpoint()

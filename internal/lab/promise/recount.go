@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // recount is what the checkers make of an epoch's log, by the rules of docs/protocol.md.
@@ -27,6 +28,7 @@ type recount struct {
 
 	// The rest is the state after the entries that have been read.
 	rosters
+	stopped         bool
 	signers         map[string]string
 	sealedSigners   map[string]string
 	nonces, refused map[string]uint64
@@ -72,6 +74,10 @@ func (rec *record) readLog(log *history.Log) *recount {
 	}
 	for _, entry := range log.Entries {
 		commands := entry.GetBatch().GetCommands()
+		if rec.closedOut() && entry.GetBatch().GetVersion() > protocol.Version4 {
+			l.readClosingEntry(entry)
+			continue
+		}
 		for _, command := range commands {
 			l.read(entry, command)
 		}
@@ -83,6 +89,26 @@ func (rec *record) readLog(log *history.Log) *recount {
 		}
 	}
 	return l
+}
+
+// readClosingEntry reads an entry from after the upgrade stopped the epoch. Disputes start again, and only rulings count.
+func (l *recount) readClosingEntry(entry *pb.Entry) {
+	if !l.stopped {
+		l.stopped = true
+		l.dropDisputes()
+	}
+	for _, command := range entry.GetBatch().GetCommands() {
+		l.readRuling(entry, command.GetRuling())
+		if o := command.GetOpening(); o != nil {
+			l.openings = append(l.openings, o)
+		}
+	}
+}
+
+func (l *recount) dropDisputes() {
+	for i := range l.claims {
+		l.claims[i].accusers = nil
+	}
 }
 
 func (l *recount) read(entry *pb.Entry, command *pb.Command) {

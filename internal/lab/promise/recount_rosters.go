@@ -52,7 +52,5 @@ func (l *recount) readJoin(j *pb.Join) {
 // enforceNext brings the next roster into force, which drops the rulings of open disputes.
 func (l *recount) enforceNext() {
 	l.keepers, l.next = keeperIDs(l.next.GetKeepers()), nil
-	for i := range l.claims {
-		l.claims[i].accusers = nil
-	}
+	l.dropDisputes()
 }

@@ -42,6 +42,9 @@ func checkNextTable(r *run, rec *record, result *Result) {
 		if spoilt(h.GetClaim()) {
 			pace = min(rec.paceOf(h.GetClaim()), weight)
 		}
+		if pace == 0 && rec.closedOut() {
+			pace = weight
+		}
 		switch due := rec.nextWeight(weight, pace); {
 		case payout.GetLeft() && behaviour != scenario.Leave && behaviour != history.MayLeave:
 			result.broken(rec.Number, "%s was punished: it is said to have left, and did not", name)
