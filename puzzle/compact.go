@@ -3,6 +3,7 @@ package puzzle
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 )
@@ -69,76 +70,51 @@ func hashCompactRoot(score uint64, top compactNode) []byte {
 	return canon.New("compact-root").Uint(score).Bytes(top[:]).Sum()
 }
 
-// compactTree is the tree of the [Compact] layout. Its nodes add 25% to the outputs.
-type compactTree struct {
-	outputs []byte
-	levels  [][]compactNode // from the leaves to the top
-}
-
-func newCompactTree(salt Salt, outputs []byte) *compactTree {
-	t := &compactTree{outputs: outputs}
-	var batch [Samples]message
-	saltMessages(batch[:], salt)
-	for width := compactLeaves(t.score()); ; width = parents(width) {
-		level := make([]compactNode, width)
-		for first := 0; first < len(level); first += len(batch) {
-			messages := batch[:min(len(batch), len(level)-first)]
-			for i := range messages {
-				t.fill(&messages[i], len(t.levels), first+i)
-			}
-			HashBlocks(messages, level[first:])
+// appendCompactNodes is appendNodes for the [Compact] layout. Outputs and children past the end are zeros.
+func appendCompactNodes(nodes []byte, salt Salt, height int, position uint64, contents []byte) []byte {
+	var messages [Lanes]message
+	var sums [Lanes]compactNode
+	saltMessages(messages[:], salt)
+	left := (max(len(contents), 1)-1)/len(content{}) + 1
+	nodes = slices.Grow(nodes, left*compactNodeSize)
+	for ; left > 0; left -= Lanes {
+		batch := messages[:min(left, Lanes)]
+		for i := range batch {
+			c := address(&batch[i], height, position)
+			*c = content{}
+			taken := copy(c[:], contents)
+			contents = contents[taken:]
+			position++
 		}
-		t.levels = append(t.levels, level)
-		if width == 1 {
-			return t
+		HashBlocks(batch, sums[:])
+		for i := range batch {
+			nodes = append(nodes, sums[i][:]...)
 		}
 	}
+	return nodes
 }
 
-// fill writes a node's message. Outputs and children past the end are zeros.
-func (t *compactTree) fill(m *message, height, position int) {
-	c := address(m, height, uint64(position))
-	*c = content{}
-	if height == 0 {
-		outputs := t.outputs[position*compactLeafUnits*OutputSize:]
-		for i := range min(compactLeafUnits, len(outputs)/OutputSize) {
-			*shortAt(c, uint64(i)) = short(outputs[i*OutputSize:])
-		}
-		return
-	}
-	children := t.levels[height-1][2*position:]
-	for i := range min(2, len(children)) {
-		*childAt(c, uint64(i)) = children[i]
-	}
-}
-
-func (t *compactTree) score() uint64 { return uint64(len(t.outputs)) / OutputSize }
-
-func (t *compactTree) root() []byte {
-	return hashCompactRoot(t.score(), t.levels[len(t.levels)-1][0])
-}
-
-// prove appends the unpicked outputs of each opened leaf, and then, level by
+// proveCompact appends the unpicked outputs of each opened leaf, and then, level by
 // level, the nodes that the level below does not give.
-func (t *compactTree) prove(proof []byte, draws []draw) []byte {
+func (t *Tree) proveCompact(proof []byte, draws []draw) []byte {
 	known := make([]uint64, 0, Samples)
 	for len(draws) > 0 {
-		leaf, picks, unpicked := firstLeaf(draws, t.score())
+		leaf, picks, unpicked := firstLeaf(draws, t.score)
 		for ; unpicked != 0; unpicked &= unpicked - 1 {
 			unit := leaf*compactLeafUnits + uint64(bits.TrailingZeros8(unpicked))
-			proof = append(proof, t.outputs[unit*OutputSize:][:ShortSize]...)
+			proof = append(proof, t.output(unit)...)
 		}
 		known = append(known, leaf)
 		draws = draws[picks:]
 	}
-	for _, level := range t.levels {
+	for height, width := 0, compactLeaves(t.score); width > 1; height, width = height+1, parents(width) {
 		above := known[:0]
 		for i := 0; i < len(known); i++ {
 			sibling := known[i] ^ 1
 			if i+1 < len(known) && known[i+1] == sibling {
 				i++
-			} else if sibling < uint64(len(level)) {
-				proof = append(proof, level[sibling][:]...)
+			} else if sibling < width {
+				proof = append(proof, t.node(height, sibling)...)
 			}
 			above = append(above, sibling/2)
 		}

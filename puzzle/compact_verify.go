@@ -3,7 +3,7 @@ package puzzle
 import "math/bits"
 
 // compactRoot returns the root that an opening in the [Compact] layout leads
-// to. It reads the proof in the order in which compactTree.prove wrote it, and
+// to. It reads the proof in the order in which Tree.proveCompact wrote it, and
 // hashes all the nodes of a level at once.
 func compactRoot(salt Salt, score uint64, draws []draw, outputs, proof []byte) ([]byte, error) {
 	v := compactVerifier{proof: proofReader{bytes: proof}}

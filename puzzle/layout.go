@@ -1,6 +1,11 @@
 package puzzle
 
-import "kestrelgrid.example/assay/internal/support/canon"
+import (
+	"math/bits"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/support/canon"
+)
 
 // Layout is the form of a claim's tree and of its opening.
 type Layout uint8
@@ -31,6 +36,28 @@ var layoutSizes = [...]sizes{
 
 // OutputSize returns how many of an output's first bytes an opening holds.
 func (l Layout) OutputSize() int { return layoutSizes[l].output }
+
+// appendOpened appends the part that an opening holds of each whole output.
+func (l Layout) appendOpened(opened, outputs []byte) []byte {
+	units := len(outputs) / OutputSize
+	if l == Wide {
+		return append(opened, outputs[:units*OutputSize]...)
+	}
+	start := len(opened)
+	opened = slices.Grow(opened, units*ShortSize)[:start+units*ShortSize]
+	for i := range units {
+		*(*short)(opened[start+i*ShortSize:]) = short(outputs[i*OutputSize:])
+	}
+	return opened
+}
+
+// unitsUnder returns how many units a node of some height has room for. Leaves have height 0.
+func (l Layout) unitsUnder(height int) uint64 { return uint64(layoutSizes[l].leafUnits) << height }
+
+// heightOver returns the height of the lowest node that has room for so many units.
+func (l Layout) heightOver(units uint64) int {
+	return bits.Len64((max(units, 1) - 1) / l.unitsUnder(0))
+}
 
 // MaxProofSize returns the size in bytes of the largest valid proof.
 func (l Layout) MaxProofSize() int { return l.ProofSize(MaxScore) }

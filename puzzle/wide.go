@@ -62,74 +62,44 @@ func cut(draws []draw, unit uint64) (below, rest []draw) {
 	return draws[:n], draws[n:]
 }
 
-// keptUnits sets how much of a wide tree is kept: only nodes over more units
-// than this. They add 19% to the outputs, and opening rehashes the rest.
-const keptUnits = 8
-
-// wideTree is the tree of the [Wide] layout.
-type wideTree struct {
-	outputs []byte
-	// kept is indexed by the unit at which a node splits, over keptUnits.
-	// No two nodes split at the same unit.
-	kept []node
+// appendWideNodes is appendNodes for the [Wide] layout. A child with no sibling takes its parent's place.
+func appendWideNodes(nodes []byte, height int, contents []byte) []byte {
+	for {
+		var parent node
+		var taken int
+		switch {
+		case height == 0:
+			taken = min(len(contents), wideLeafUnits*OutputSize)
+			parent = hashLeaf(contents[:taken])
+		case len(contents) == wideNodeSize:
+			parent, taken = node(contents), wideNodeSize
+		default:
+			parent, taken = hashInner(node(contents), node(contents[wideNodeSize:])), 2*wideNodeSize
+		}
+		nodes, contents = append(nodes, parent[:]...), contents[taken:]
+		if len(contents) == 0 {
+			return nodes
+		}
+	}
 }
 
-func newWideTree(outputs []byte) *wideTree {
-	t := &wideTree{outputs: outputs}
-	t.kept = make([]node, t.whole().hi/keptUnits+1)
-	t.build(t.whole())
-	return t
-}
-
-func (t *wideTree) root() []byte { return hashRoot(t.whole().hi, t.node(t.whole())) }
-
-func (t *wideTree) prove(proof []byte, draws []draw) []byte {
-	return t.appendProof(proof, t.whole(), draws)
-}
-
-// appendProof adds, from left to right, whatever under s the draws leave out.
-func (t *wideTree) appendProof(proof []byte, s span, draws []draw) []byte {
+// proveWide adds, from left to right, whatever under s the draws leave out.
+func (t *Tree) proveWide(proof []byte, s span, draws []draw) []byte {
 	switch {
 	case len(draws) == 0:
-		n := t.node(s)
-		return append(proof, n[:]...)
+		height := Wide.heightOver(s.hi - s.lo)
+		return append(proof, t.node(height, s.lo/Wide.unitsUnder(height))...)
 	case s.isLeaf():
 		for unit := s.lo; unit < s.hi; unit++ {
 			var here []draw
 			if here, draws = cut(draws, unit+1); len(here) == 0 {
-				proof = append(proof, t.units(span{unit, unit + 1})...)
+				proof = append(proof, t.output(unit)...)
 			}
 		}
 		return proof
 	default:
 		left, right := s.split()
 		below, rest := cut(draws, right.lo)
-		return t.appendProof(t.appendProof(proof, left, below), right, rest)
+		return t.proveWide(t.proveWide(proof, left, below), right, rest)
 	}
 }
-
-// build fills in the kept nodes under s and returns its hash.
-func (t *wideTree) build(s span) node {
-	if s.hi-s.lo <= keptUnits {
-		return t.node(s)
-	}
-	left, right := s.split()
-	n := hashInner(t.build(left), t.build(right))
-	t.kept[right.lo/keptUnits] = n
-	return n
-}
-
-func (t *wideTree) node(s span) node {
-	if s.isLeaf() {
-		return hashLeaf(t.units(s))
-	}
-	left, right := s.split()
-	if s.hi-s.lo > keptUnits {
-		return t.kept[right.lo/keptUnits]
-	}
-	return hashInner(t.node(left), t.node(right))
-}
-
-func (t *wideTree) whole() span { return span{0, uint64(len(t.outputs)) / OutputSize} }
-
-func (t *wideTree) units(s span) []byte { return t.outputs[s.lo*OutputSize : s.hi*OutputSize] }

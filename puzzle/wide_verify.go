@@ -8,7 +8,7 @@ func wideRoot(score uint64, draws []draw, outputs, proof []byte) ([]byte, error)
 }
 
 // wideVerifier rebuilds the top node, reading the proof in the order in which
-// wideTree.appendProof wrote it.
+// Tree.proveWide wrote it.
 type wideVerifier struct {
 	outputs []byte
 	proof   proofReader

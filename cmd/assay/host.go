@@ -25,12 +25,9 @@ import (
 	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 )
-
-// defaultMaxScore keeps the outputs to 256 MiB, which at production cost is
-// more than 100 cores make.
-const defaultMaxScore = 1 << 24
 
 // hostFlags are the flags that `assay host` shares with its subcommands.
 type hostFlags struct {
@@ -58,8 +55,8 @@ func hostCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
 	configFlag(cmd)
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
-	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", defaultMaxScore,
-		"stop working at this score; each unit takes 16 bytes of memory")
+	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", puzzle.MaxScore,
+		"stop working at this score; the default is the highest that the rules allow")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", 0,
 		"make no claim whose fee exceeds its reward by more than this")
 	cmd.PersistentFlags().StringVar(&f.runner, "runner", "",

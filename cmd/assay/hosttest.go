@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 func hostTestCommand(f *hostFlags) *cobra.Command {
@@ -42,8 +43,10 @@ cannot reach the minimum score, would lose more than --max-loss, or cannot keep 
 			printForecast(cmd.OutOrStdout(), forecast, account)
 		}
 		switch {
+		case forecast.Reach < forecast.MinScore:
+			return exitError{exitBadAnswer, errors.New("the score is below the minimum: raise --cores, or use a --runner")}
 		case forecast.Score < forecast.MinScore:
-			return exitError{exitBadAnswer, errors.New("the score is below the minimum: raise --cores or --max-score")}
+			return exitError{exitBadAnswer, errors.New("the score is below the minimum: raise --max-score")}
 		case forecast.Declines:
 			return exitError{exitBadAnswer, errors.New("the fee exceeds the reward by more than --max-loss")}
 		case !forecast.KeepsUp:
@@ -110,6 +113,12 @@ func (m *machine) weightUnder(ctx context.Context, params *pb.Params, epoch, wei
 func printForecast(w io.Writer, f host.Forecast, account *pb.Account) {
 	fmt.Fprintf(w, "Speed    %.0f units or %.1f checks a second on %s\n", f.Units, f.Checks, english.Plural(f.Cores, "core", ""))
 	fmt.Fprintf(w, "Score    about %d (the minimum is %d)\n", f.Score, f.MinScore)
+	switch {
+	case f.Score == puzzle.MaxScore:
+		fmt.Fprintf(w, "Limit    the rules allow no higher score, though the machine reaches about %d\n", f.Reach)
+	case f.Score < f.Reach:
+		fmt.Fprintf(w, "Limit    --max-score stops the work there, though the machine reaches about %d\n", f.Reach)
+	}
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
 	fmt.Fprintf(w, "Reward   %d an epoch at full weight, and %d at its weight now\n", f.Reward, f.FirstReward)
 	fmt.Fprintf(w, "Funds    %d held, %d needed to claim that in every epoch\n", f.Held, f.Needed)

@@ -20,15 +20,16 @@ const (
 // claimant makes, raises and opens the host's claim of one term.
 type claimant struct {
 	*term
-	work     work
-	worked   bool
-	failures failures
+	work    work
+	outputs *outputs
+	// worked is set once this process has worked towards a claim.
+	worked, warnedOfFailures bool
 	// supervisor is nil without a runner.
 	supervisor *supervisor
 	// least is the lowest score that the host claims.
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
-	restoring <-chan []byte
+	restoring <-chan *outputs
 	// saved is how many units are on disk, or on their way there since savedAt.
 	saved   uint64
 	savedAt time.Time
@@ -44,8 +45,8 @@ func (t *term) claim(working context.Context) {
 		return
 	}
 	c := &claimant{
-		term:  t,
-		work:  work{pool: config.Pool, puzzle: p, job: job},
+		term: t,
+		work: work{pool: config.Pool, puzzle: p, job: job}, outputs: t.newOutputs(),
 		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(),
 	}
 	untilOpened, stop := context.WithCancel(t.ctx)
@@ -105,8 +106,8 @@ func (c *claimant) goal(v *view) uint64 {
 		return 0
 	}
 	limit := c.plan.Target
-	if c.failures.hopeless() {
-		limit = min(limit, c.failures.claimable)
+	if c.outputs.failures.hopeless() {
+		limit = min(limit, c.outputs.failures.Claimable)
 	}
 	// Without funds it still tries the least: the refusal tells the operator what is missing.
 	return min(limit, max(protocol.Affordable(c.params(), capital(c.params(), v.standing.GetAccount(), c.host.config.Restake)), c.least))
@@ -133,7 +134,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.begin(ctx, v, score, early)
 		return
 	}
-	if untilPost <= 0 && c.work.units() >= goal && c.mayHaveMissedNews(v) {
+	if untilPost <= 0 && c.outputs.units() >= goal && c.mayHaveMissedNews(v) {
 		c.lookAgain(ctx, max(now, next))
 		return
 	}
@@ -143,7 +144,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		length, due = min(length, untilPost), time.After(untilPost)
 	}
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
-	if needed := max(goal, c.score.Load()); c.work.units() < needed {
+	if needed := max(goal, c.score.Load()); c.outputs.units() < needed {
 		c.worked = true
 		c.step(ctx, needed, length)
 		if len(c.posting) > 0 {
@@ -154,8 +155,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	select {
 	case p := <-c.posting:
 		c.finish(p)
-	case outputs := <-c.restoring:
-		c.adopt(outputs)
+	case saved := <-c.restoring:
+		c.adopt(saved)
 		c.save()
 	case <-due:
 	case <-v.superseded:
@@ -168,14 +169,18 @@ func (c *claimant) stepLength() time.Duration {
 }
 
 func (c *claimant) step(ctx context.Context, goal uint64, length time.Duration) {
-	before := c.work.units()
+	before := c.outputs.units()
 	c.work.use(c.supervisor.current())
-	c.work.step(ctx, goal, length)
-	c.counters.Units.Add(c.work.units() - before)
+	computed := c.work.step(ctx, before, goal, length)
+	c.outputs.add(computed)
+	if c.outputs.units() >= goal {
+		c.work.rest()
+	}
+	c.counters.Units.Add(c.outputs.units() - before)
 	if len(c.restoring) > 0 {
 		c.adopt(<-c.restoring)
 	}
-	c.units.Store(c.work.units())
+	c.units.Store(c.outputs.units())
 	if time.Since(c.savedAt) > millis(c.params().GetWorkMs()/savesPerPhase) {
 		c.save()
 	}

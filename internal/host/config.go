@@ -60,9 +60,14 @@ type Config struct {
 	newChecker func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker
 	// startRunner is startProgram, except where a test plays a runner in virtual time.
 	startRunner runnerStarter
+	// treeWidth is defaultTreeWidth, except where a test has a small claim drop its outputs.
+	treeWidth uint64
 }
 
 func (c *Config) setDefaults() {
+	if c.treeWidth == 0 {
+		c.treeWidth = defaultTreeWidth
+	}
 	if c.startRunner == nil {
 		c.startRunner = startProgram
 	}

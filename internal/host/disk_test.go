@@ -102,9 +102,8 @@ func TestFullDiskHoldsNoClaimBackAndTheSaveIsRetried(t *testing.T) {
 		h.log.want(t, "cannot save the outputs")
 		dir.SetFull(false)
 		r.until(sealed)
-		job := puzzle.NewJob(r.net.Operator.Network, e.GetNumber(), e.GetChallenge(), r.net.Hosts[0].Public())
-		if outputs, err := loadOutputs(dir, job); len(outputs) != testScore*puzzle.OutputSize {
-			t.Errorf("by the seal %d bytes are saved, %v", len(outputs), err)
+		if units := r.savedTree(t, dir, e).Units(); units != testScore {
+			t.Errorf("by the seal %d units are saved", units)
 		}
 		r.wantPaid(r.settle(), 0, testScore)
 	})
@@ -125,14 +124,23 @@ func TestEachClaimsOutputsSurviveAPowerCutSoonAfter(t *testing.T) {
 			c := <-posted
 			synctest.Wait()
 			dir.Crash(nil)
-			job := puzzle.NewJob(r.net.Operator.Network, c.GetEpoch(), c.GetChallenge(), c.GetHost())
-			salt := puzzle.NewSalt(r.net.Operator.Network, c.GetEpoch(), c.GetHost())
-			outputs, err := loadOutputs(dir, job)
-			if err != nil || len(outputs) == 0 || !bytes.Equal(puzzle.Compact.NewTree(salt, outputs).Root(), c.GetRoot()) {
-				t.Errorf("a power cut at a claim of %d left %d bytes, %v", c.GetScore(), len(outputs), err)
+			saved := r.savedTree(t, dir, &pb.Epoch{Number: c.GetEpoch(), Challenge: c.GetChallenge()})
+			if !bytes.Equal(saved.Tree(saved.Units()).Root(), c.GetRoot()) {
+				t.Errorf("a power cut at a claim of %d left %d units", c.GetScore(), saved.Units())
 			}
 		}
 	})
+}
+
+// savedTree returns what host 0 has saved of its work in an epoch.
+func (r *record) savedTree(tb testing.TB, dir disk.FS, e *pb.Epoch) *puzzle.Builder {
+	tb.Helper()
+	network, key := r.net.Operator.Network, r.net.Hosts[0].Public()
+	saved := outputs{tree: puzzle.Compact.NewBuilder(puzzle.NewSalt(network, e.GetNumber(), key), defaultTreeWidth)}
+	if err := saved.load(dir, puzzle.NewJob(network, e.GetNumber(), e.GetChallenge(), key)); err != nil {
+		tb.Fatal(err)
+	}
+	return saved.hashed()
 }
 
 // keptReceipts returns the receipts in a network's file of an epoch. Every line must be whole.

@@ -20,34 +20,43 @@ const (
 
 // failures counts the units of a host's work on which the module failed. A claim earns nothing if one of
 // its samples is such a unit, so a higher score may be worth less. journal/bug-21-broken-module.md has the sums.
+// It is stored field by field in the outputs file.
 type failures struct {
-	// Of the first seen units, failed have failed.
-	seen, failed uint64
-	// claimable is the score that earns most on average, and bestWorth is how many units' reward that is.
-	claimable uint64
-	bestWorth float64
+	// Of the first Seen units, Failed have failed.
+	Seen, Failed uint64
+	// Claimable is the score that earns most on average, and BestWorth is how many units' reward that is.
+	Claimable uint64
+	BestWorth float64
 }
 
-// count takes in those of a job's outputs that it has not seen yet.
+// count takes in the outputs of the next units. The worth only grows between two failures, so it is not worked out there.
 func (f *failures) count(outputs []byte) {
-	for rest := outputs[f.seen*puzzle.OutputSize:]; len(rest) > 0; rest = rest[puzzle.OutputSize:] {
-		f.seen++
-		if puzzle.Failed(rest) {
-			f.failed++
+	for ; len(outputs) > 0; outputs = outputs[puzzle.OutputSize:] {
+		if !puzzle.Failed(outputs) {
+			f.Seen++
+			continue
 		}
-		if worth := f.worth(); worth > f.bestWorth {
-			f.claimable, f.bestWorth = f.seen, worth
-		}
+		f.noteWorth()
+		f.Seen++
+		f.Failed++
+		f.noteWorth()
+	}
+	f.noteWorth()
+}
+
+func (f *failures) noteWorth() {
+	if worth := f.worth(); worth > f.BestWorth {
+		f.Claimable, f.BestWorth = f.Seen, worth
 	}
 }
 
 // worth returns how many units' reward a claim to all the units seen earns on average.
 func (f *failures) worth() float64 {
-	if f.failed > f.seen/unitsPerFailure {
+	if f.Seen == 0 || f.Failed > f.Seen/unitsPerFailure {
 		return 0
 	}
-	units := float64(f.seen)
-	share := float64(f.failed) / units
+	units := float64(f.Seen)
+	share := float64(f.Failed) / units
 	paid, opens := math.Pow(1-share, puzzle.Samples), chanceToOpen(share)
 	return units * (paid + opens*weightWorth - (1-opens)*unopenedLoss)
 }
@@ -63,17 +72,17 @@ func chanceToOpen(share float64) float64 {
 }
 
 // hopeless reports whether more work is unlikely to raise the claimable score.
-func (f *failures) hopeless() bool { return f.failed > f.seen/unitsPerFailure+hopelessFailures }
+func (f *failures) hopeless() bool { return f.Failed > f.Seen/unitsPerFailure+hopelessFailures }
 
 // claimable returns how many of the units done are worth claiming. It warns once if the module has failed on any.
 func (c *claimant) claimable() uint64 {
 	if !puzzle.IsModule(c.params().GetPuzzle()) {
-		return c.work.units()
+		return c.outputs.units()
 	}
-	before := c.failures.failed
-	c.failures.count(c.work.outputs)
-	if before == 0 && c.failures.failed > 0 {
-		c.log.Warn("the network's module fails on some units", "failed", c.failures.failed, "of", c.failures.seen, "advice", adviceModule)
+	f := &c.outputs.failures
+	if f.Failed > 0 && !c.warnedOfFailures {
+		c.warnedOfFailures = true
+		c.log.Warn("the network's module fails on some units", "failed", f.Failed, "of", f.Seen, "advice", adviceModule)
 	}
-	return c.failures.claimable
+	return f.Claimable
 }

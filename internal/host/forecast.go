@@ -51,10 +51,9 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 // measure returns the units done in a second, over about the given time.
 func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 	units, start := uint64(0), time.Now()
-	for ; ctx.Err() == nil && (units == 0 || time.Since(start) < length); w.outputs = w.outputs[:0] {
-		const largestStep = 1 << 20
-		w.step(ctx, largestStep, min(length/4, longestStep))
-		units += w.units()
+	for ctx.Err() == nil && (units == 0 || time.Since(start) < length) {
+		outputs := w.step(ctx, 0, largestStep, min(length/4, longestStep))
+		units += uint64(len(outputs)) / puzzle.OutputSize
 	}
 	return float64(units) / time.Since(start).Seconds()
 }
@@ -62,7 +61,9 @@ func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 // Forecast is what a host can expect of an epoch.
 type Forecast struct {
 	Pace
-	// Score is what the machine reaches, and MinScore the least that counts.
+	// Reach is the units that the machine does in a work phase. Score is
+	// as many of them as the limits allow, and MinScore the least that counts.
+	Reach    uint64 `json:"reach"`
 	Score    uint64 `json:"score"`
 	MinScore uint64 `json:"min_score"`
 	// A claim of Score pays Fee and locks Bond.
@@ -100,7 +101,8 @@ type Limits struct {
 // the network. With none, the host is taken to be of average weight.
 func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Account, seal *pb.Seal) Forecast {
 	_, marginMs := postPlan{epoch: &pb.Epoch{Params: params}}.margins()
-	score := min(uint64(pace.Units*millis(params.GetWorkMs()-marginMs).Seconds()), limits.Score, puzzle.MaxScore)
+	reach := uint64(pace.Units * millis(params.GetWorkMs()-marginMs).Seconds())
+	score := min(reach, limits.Score, puzzle.MaxScore)
 	duties, samples := float64(committee.Slots), float64(committee.Slots*vote.Window)
 	if seal != nil {
 		others := seal.GetTotalWeight() - min(account.GetWeight(), seal.GetTotalWeight())
@@ -109,7 +111,7 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		samples = float64(seal.GetClaims()) * puzzle.Samples * (1 - math.Pow(1-share, vote.Window))
 	}
 	f := Forecast{
-		Pace: pace, Score: score, MinScore: params.GetMinScore(),
+		Pace: pace, Reach: reach, Score: score, MinScore: params.GetMinScore(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
 		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
 		Needed: fundsNeeded(params, account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),

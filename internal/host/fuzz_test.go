@@ -4,38 +4,28 @@ import (
 	"bytes"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
-func savedFile(tb testing.TB, outputs []byte) []byte {
-	dir := memdisk.New()
-	if err := saveOutputs(dir, puzzle.Job{1}, outputs); err != nil {
-		tb.Fatal(err)
-	}
-	file, err := disk.ReadFile(dir, outputsFile)
-	if err != nil {
-		tb.Fatal(err)
-	}
-	return file
-}
-
 func FuzzLoadOutputs(f *testing.F) {
-	whole := savedFile(f, bytes.Repeat([]byte{7}, 2*puzzle.OutputSize))
-	f.Add(whole)
-	f.Add(whole[:len(whole)-puzzle.OutputSize])
-	f.Fuzz(func(t *testing.T, file []byte) {
-		dir := memdisk.New()
-		if err := disk.WriteFile(dir, outputsFile, file); err != nil {
-			t.Fatal(err)
+	for _, units := range []int{2, 1000} {
+		whole := savedFile(f, narrowOutputs(bytes.Repeat([]byte{7}, units*puzzle.OutputSize)))
+		f.Add(whole[outputsStart : len(whole)-checksumSize])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		file := fileOf(outputsFormat, body)
+		loaded, err := loadFile(t, file)
+		if err != nil {
+			return
 		}
-		if outputs, _ := loadOutputs(dir, puzzle.Job{1}); outputs != nil && !bytes.Equal(savedFile(t, outputs), file) {
-			t.Errorf("%x was read from a file that saving it does not give", outputs)
+		if !bytes.Equal(savedFile(t, loaded), file) {
+			t.Errorf("%d units were read from a file that saving them does not give", loaded.units())
 		}
+		loaded.add(make([]byte, 1000*puzzle.OutputSize))
+		loaded.hashed().Tree(loaded.units()).Root()
 	})
 }
 

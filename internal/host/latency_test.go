@@ -173,10 +173,11 @@ func wantShareOfWork(t *testing.T, s *session, length, perUnit time.Duration, le
 		t.Fatal(err)
 	}
 	w, start := &work{pool: NewPool(s.copies), puzzle: p, session: s}, time.Now()
+	var units int
 	for time.Since(start) < length && s.ctx.Err() == nil {
-		w.step(s.ctx, puzzle.MaxScore, time.Second)
+		units += len(w.step(s.ctx, uint64(units), puzzle.MaxScore, time.Second)) / puzzle.OutputSize
 	}
-	share := float64(w.units()) * float64(perUnit) / float64(time.Since(start))
+	share := float64(units) * float64(perUnit) / float64(time.Since(start))
 	if share < least || s.ctx.Err() != nil {
 		t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
 	}

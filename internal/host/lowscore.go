@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
@@ -25,7 +26,7 @@ type pastScore struct {
 	limited bool
 }
 
-// explainLowScore says so if the sealed score is all that the funds covered, or is well below the one before.
+// explainLowScore says so if the sealed score is all that a limit or the funds allowed, or is well below the one before.
 func (c *claimant) explainLowScore(v *view) {
 	p, account := c.params(), v.standing.GetAccount()
 	stakeable := capital(c.params(), account, c.host.config.Restake)
@@ -36,14 +37,18 @@ func (c *claimant) explainLowScore(v *view) {
 		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, now) })
 	}
 	switch {
+	case now.score == puzzle.MaxScore:
+		c.log.Warn("the score is the highest that the rules allow", "score", now.score,
+			"advice", "Ask the market's operator to raise the puzzle's cost.")
 	case now.score >= c.plan.Target:
+		c.log.Info("the work stopped at --max-score", "limit", c.plan.Target)
 	case now.limited:
 		c.log.Warn("the funds limit the score", "score", now.score, "funds", stakeable, "earnings_kept_back", funds(account)-stakeable,
 			"advice", "The host stopped working at the highest score whose stake it can cover. "+
 				"`assay host test` says how much it needs; ask the market's operator or the host's owner for that. "+
 				"With --restake it stakes its earnings too.")
 	case before != nil && bytes.Equal(before.params, now.params) && now.score < before.score-before.score/fallParts:
-		c.log.Warn("the score fell", "score", now.score, "before", before.score, "units", c.work.units(),
+		c.log.Warn("the score fell", "score", now.score, "before", before.score, "units", c.outputs.units(),
 			"advice", "If units is as low as the score, the machine did less work: look for other load, or for heat. "+
 				"Otherwise its last raise did not reach the keepers in time.")
 	}

@@ -122,17 +122,15 @@ func TestHostClaimsTheScoreThatEarnsMostDespiteFailures(t *testing.T) {
 		"every unit":         {func(int) bool { return true }, 0, true},
 	} {
 		var f failures
-		var outputs []byte
 		for unit := range units {
 			output := puzzle.Output{1}
 			if c.fails(unit) {
 				output = puzzle.Output{}
 			}
-			outputs = append(outputs, output[:]...)
-			f.count(outputs)
+			f.count(output[:])
 		}
-		if f.claimable != c.score || f.hopeless() != c.hopeless {
-			t.Errorf("if %s fails it claims %d units, and hopeless is %t", name, f.claimable, f.hopeless())
+		if f.Claimable != c.score || f.hopeless() != c.hopeless {
+			t.Errorf("if %s fails it claims %d units, and hopeless is %t", name, f.Claimable, f.hopeless())
 		}
 	}
 }

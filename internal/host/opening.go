@@ -105,25 +105,34 @@ func (c *claimant) awaitSeal() *view {
 func (c *claimant) explainNoClaim(sealed *view) {
 	switch {
 	case sealed.standing.GetScore() > 0:
-	case c.failures.hopeless() && c.score.Load() == 0:
+	case c.outputs.failures.hopeless() && c.score.Load() == 0:
 		c.log.Error("no claim is made, as the module fails on too many units", "advice", adviceModule)
 	case c.score.Load() > 0:
 		c.log.Warn("the claim got no place, as the epoch has too many",
 			"advice", "Its stake is refunded, but it earns nothing and any weight falls. Places go by weight and then by score. Tell the operator if it recurs.")
-	case c.worked && c.work.units() < c.least && !c.staysOut(sealed):
-		c.log.Warn("the work fell short of a score worth claiming", "units", c.work.units(), "needs", c.least,
+	case c.worked && c.outputs.units() < c.least && !c.staysOut(sealed):
+		c.log.Warn("the work fell short of a score worth claiming", "units", c.outputs.units(), "needs", c.least,
 			"advice", "If the host ran for the whole work phase, run `assay host test`.")
 	}
 }
 
 // prepareOpening returns the signed opening of the sealed claim, once its samples have been found right.
 func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
-	tree := c.treeOf(v.standing.GetScore())
-	if !bytes.Equal(tree.Root(), v.standing.GetRoot()) {
-		return nil, errors.New("the sealed root is not that of this host's outputs")
-	}
+	tree := c.outputs.hashed().Tree(v.standing.GetScore())
 	signer, sealID := c.host.signer, v.epoch.GetSeal().GetId()
 	picks := puzzle.Pick(sealID, signer.Public(), tree.Score())
+	err := c.recompute(c.ctx, tree, picks[:]...)
+	if errors.Is(err, errOtherOutputs) {
+		c.counters.Faults.Add(1)
+		c.blameRunner()
+	}
+	if err != nil {
+		return nil, err
+	}
+	root := tree.Root()
+	if !bytes.Equal(root, v.standing.GetRoot()) {
+		return nil, errors.New("the sealed root is not that of this host's outputs")
+	}
 	outputs, proof := tree.Open(picks)
 	// This comes first: zeros that a runner or a fault has made up are not the module's failure.
 	if err := c.checkOwn(c.ctx, v.epoch, &picks, outputs); err != nil {
@@ -136,7 +145,7 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 		c.log.Warn("the claim will earn nothing, as the module failed on a sampled unit", "failed", failed, "advice", adviceModule)
 	}
 	return signer.Opening(&pb.Opening{
-		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: tree.Root(),
+		Epoch: v.epoch.GetNumber(), SealId: sealID, Score: tree.Score(), Root: root,
 		Outputs: outputs, Proof: proof,
 	}), nil
 }
@@ -151,25 +160,9 @@ func (c *claimant) completeOutputs(score uint64) (needed bool, _ error) {
 			return false, context.Canceled
 		case v.standing.GetOpened():
 			return false, nil
-		case c.work.units() >= score:
+		case c.outputs.units() >= score:
 			return true, nil
 		}
 		c.step(c.ctx, score, longestStep)
 	}
-}
-
-// treeOf returns the tree over the first outputs. It is nearly always that of a post.
-func (c *claimant) treeOf(score uint64) *puzzle.Tree {
-	for _, tree := range []*puzzle.Tree{c.accepted, c.last.tree} {
-		if tree != nil && tree.Score() == score {
-			return tree
-		}
-	}
-	return c.newTree(c.work.outputs[:score*puzzle.OutputSize])
-}
-
-// newTree commits to outputs, in the wide layout if the epoch's claims began under older rules.
-func (c *claimant) newTree(outputs []byte) *puzzle.Tree {
-	salt := puzzle.NewSalt(c.host.config.Network, c.epoch.GetNumber(), c.host.signer.Public())
-	return protocol.Layout(c.epoch).NewTree(salt, outputs)
 }

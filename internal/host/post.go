@@ -2,12 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // posts is what a claimant knows of its tries at putting a score on the record.
@@ -22,9 +22,7 @@ type posts struct {
 	plannedAt int64
 	// scoredAt is when the claimant last learnt that the record had taken a score.
 	scoredAt time.Time
-	// accepted is the tree of the last post that the record took.
-	accepted *puzzle.Tree
-	// acceptedPace is the least that its score comes to in the usual time.
+	// acceptedPace is the least that the last score which the record took comes to in the usual time.
 	acceptedPace uint64
 	times        postTimes
 	// sent is the highest score that this process can account for.
@@ -44,7 +42,6 @@ type post struct {
 	// early is set if all hosts post at this moment.
 	early bool
 
-	tree              *puzzle.Tree
 	building, sending time.Duration
 	error             error
 }
@@ -117,16 +114,18 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 // It does not wait for the outputs to be saved: they can be computed again, and
 // an unopened claim loses only its fee.
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
+	start := time.Now()
 	c.save()
 	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
-	outputs := c.work.outputs[:score*puzzle.OutputSize]
+	tree := c.outputs.hashed().Tree(score)
 	result := make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
 	go func() {
-		start := time.Now()
-		p.tree = c.newTree(outputs)
+		p.error = c.recompute(ctx, tree)
 		p.building = time.Since(start)
-		c.sendFunded(ctx, &p)
+		if p.error == nil {
+			c.sendFunded(ctx, &p, tree.Root())
+		}
 		p.sending = time.Since(start) - p.building
 		result <- p
 	}()
@@ -134,11 +133,11 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 
 // sendFunded sends a post. If the funds fall short it looks them up, since the view
 // may be a whole poll old, and sends it again if they have come back meanwhile.
-func (c *claimant) sendFunded(ctx context.Context, p *post) {
+func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	const tries = 3
 	for try := range tries {
 		wake.Sleep(ctx, time.Duration(try)*firstPause, nil)
-		p.error = c.send(ctx, p.tree)
+		p.error = c.send(ctx, p.score, root)
 		if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
 			return
 		}
@@ -150,9 +149,9 @@ func (c *claimant) sendFunded(ctx context.Context, p *post) {
 	}
 }
 
-func (c *claimant) send(ctx context.Context, tree *puzzle.Tree) error {
+func (c *claimant) send(ctx context.Context, score uint64, root []byte) error {
 	claim := &pb.Claim{
-		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: tree.Score(), Root: tree.Root(),
+		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: score, Root: root,
 	}
 	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim)}
 	return c.retry(ctx, "post the claim", func() error {
@@ -167,10 +166,12 @@ func (c *claimant) finish(p post) {
 	case p.error == nil:
 		c.times.note(p.sending, p.early)
 		// The post may have waited out an outage, and is paced by when it was logged.
-		c.accepted, c.acceptedPace, c.inherited = p.tree, paceNow(c.host.view.Load(), p.score), false
+		c.acceptedPace, c.inherited = paceNow(c.host.view.Load(), p.score), false
 		c.score.Store(max(c.score.Load(), p.score))
 		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)
+	case errors.Is(p.error, errOtherOutputs):
+		c.log.Error("this machine has computed wrongly", "in", "its own claim", "advice", adviceFault)
 	case reason == pb.Reason_REASON_CONFLICT:
 		// An earlier process's post shows twice, in either order: as this refusal, and as the record's score.
 		if !c.inherited && p.score > c.inheritedScore && p.score >= c.inheritedUnits {

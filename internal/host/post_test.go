@@ -326,13 +326,14 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 		return false
 	})
 	w := work{pool: NewPool(4), puzzle: cancelling}
-	w.step(ctx, 1<<20, time.Hour)
-	if w.units() > 100_000 {
-		t.Errorf("%d units were kept", w.units())
+	outputs := w.step(ctx, 0, 1<<20, time.Hour)
+	units := uint64(len(outputs) / puzzle.OutputSize)
+	if units > 100_000 {
+		t.Errorf("%d units were kept", units)
 	}
-	for unit := range w.units() {
-		if puzzle.Output(w.outputs[unit*puzzle.OutputSize:]) != chain.Unit(w.job, unit) {
-			t.Fatalf("unit %d of %d is wrong", unit, w.units())
+	for unit := range units {
+		if puzzle.Output(outputs[unit*puzzle.OutputSize:]) != chain.Unit(w.job, unit) {
+			t.Fatalf("unit %d of %d is wrong", unit, units)
 		}
 	}
 }

@@ -1,10 +1,6 @@
 package host
 
-import (
-	"time"
-
-	"kestrelgrid.example/assay/puzzle"
-)
+import "time"
 
 // readPatience is how long a new process waits for its folder before it works without it.
 const readPatience = time.Second
@@ -27,7 +23,7 @@ func (c *claimant) resume(v *view) {
 	if c.host.config.Dir == nil {
 		return
 	}
-	restoring := make(chan []byte, 1)
+	restoring := make(chan *outputs, 1)
 	c.restoring = restoring
 	go func() { restoring <- c.restore() }()
 	c.awaitRestoring(c.ctx.Done())
@@ -39,31 +35,34 @@ func (c *claimant) awaitRestoring(stop <-chan struct{}) {
 		return
 	}
 	select {
-	case outputs := <-c.restoring:
-		c.adopt(outputs)
+	case saved := <-c.restoring:
+		c.adopt(saved)
 	case <-time.After(readPatience):
 	case <-stop:
 	}
 }
 
 // restore reads the folder, and returns the outputs that it holds for this claim.
-func (c *claimant) restore() []byte {
+func (c *claimant) restore() *outputs {
 	c.host.readLeaving()
-	outputs, err := loadOutputs(c.host.config.Dir, c.work.job)
+	saved := c.newOutputs()
+	err := saved.load(c.host.config.Dir, c.work.job)
 	if err != nil {
 		c.log.Error("cannot read the saved outputs", "why", err,
 			"advice", "The host computes them again. Check the disk.")
+		return c.newOutputs()
 	}
-	return outputs
+	return saved
 }
 
 // adopt takes over saved outputs, unless work has overtaken them.
-func (c *claimant) adopt(outputs []byte) {
+func (c *claimant) adopt(saved *outputs) {
 	c.restoring = nil
-	units := uint64(len(outputs)) / puzzle.OutputSize
+	units := saved.units()
 	c.inheritedUnits = units
-	if units > c.work.units() {
-		c.work.outputs, c.saved = outputs, units
+	if units > c.outputs.units() {
+		c.work.rest() // the outputs that are replaced may still be reading a buffer
+		c.outputs, c.saved = saved, units
 		c.units.Store(units)
 		c.log.Info("read the saved outputs", "units", units)
 	}
@@ -72,10 +71,11 @@ func (c *claimant) adopt(outputs []byte) {
 // save writes the outputs to disk in the background, so that a restart need not compute them again.
 // A file that is still being read may hold more, so it is left as it is.
 func (c *claimant) save() {
-	dir, job, outputs := c.host.config.Dir, c.work.job, c.work.outputs
-	if dir == nil || c.restoring != nil || c.work.units() <= c.saved {
+	dir, job := c.host.config.Dir, c.work.job
+	if dir == nil || c.restoring != nil || c.outputs.units() <= c.saved {
 		return
 	}
-	c.saved, c.savedAt = c.work.units(), time.Now()
-	c.host.outputs.submit(c.ctx, func() error { return saveOutputs(dir, job, outputs) })
+	c.saved, c.savedAt = c.outputs.units(), time.Now()
+	body := c.outputs.body()
+	c.host.outputs.submit(c.ctx, func() error { return saveOutputs(dir, job, body) })
 }

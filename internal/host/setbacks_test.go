@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // settledScore returns host 0's sealed score in the open epoch, once that has settled.
@@ -122,16 +121,11 @@ func TestAStopDuringASlowReadKeepsTheSavedWork(t *testing.T) {
 		const target = 4_000_000
 		r, saved := tunedRecord(t, func(p *pb.Params) { p.WorkMs = time.Minute.Milliseconds() }, testScore), memdisk.New()
 		plan, e := Plan{Target: target, Work: slowWork}, r.until(working)
-		job := puzzle.NewJob(r.net.Operator.Network, e.GetNumber(), e.GetChallenge(), r.net.Hosts[0].Public())
-		runFor := func(length time.Duration, dir disk.FS) (units int) {
+		runFor := func(length time.Duration, dir disk.FS) (units uint64) {
 			h := r.start(0, plan, onDisk(dir), oneCore)
 			time.Sleep(length)
 			h.stop()
-			outputs, err := loadOutputs(saved, job)
-			if err != nil {
-				t.Fatal(err)
-			}
-			return len(outputs) / puzzle.OutputSize
+			return r.savedTree(t, saved, e).Units()
 		}
 		before := runFor(10*time.Second, saved)
 		after := runFor(2*time.Second, slowReads{saved, 3 * time.Second})

@@ -12,6 +12,9 @@ import (
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
+// largestStep is the most units in one step. It keeps their outputs to 64 MiB on the fastest machine.
+const largestStep = 1 << 22
+
 // work computes the units of one job in order, a step at a time.
 type work struct {
 	pool   *Pool
@@ -19,14 +22,12 @@ type work struct {
 	job    puzzle.Job
 	// session is the runner to work with. While it is nil, the puzzle does the work.
 	session *session
-	// outputs only grows, so others may go on reading an earlier prefix.
-	outputs []byte
+	// buffers take the steps' outputs in turn, so that one step's can be hashed during the next.
+	buffers [2][]byte
 	// perSecond is the pace of the last step. A step may run over by chunkTime, as it finishes the chunks under way.
 	perSecond float64
 	chunkTime time.Duration
 }
-
-func (w *work) units() uint64 { return uint64(len(w.outputs)) / puzzle.OutputSize }
 
 // method is how a step computes its units: with the puzzle, or with a runner.
 type method struct {
@@ -41,7 +42,7 @@ func (w *work) method(length time.Duration) method {
 		// Requests grow with the pace, so a GPU soon gets enough units to fill it.
 		chunk := uint64(math.Ceil(s.timings.requestSize(length, w.perSecond/float64(s.copies))))
 		return method{
-			chunk:   min(max(chunk, 1), runner.MaxCount),
+			chunk:   min(max(chunk, 1), runner.MaxCount, largestStep/uint64(s.copies)),
 			workers: func(uint64) int { return s.copies },
 			compute: func(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
 				return s.work(ctx, w.puzzle, job, first, outputs)
@@ -66,17 +67,26 @@ func (w *work) use(s *session) {
 	}
 }
 
-// step works for about the given time on all cores, but not past goal. If ctx
-// ends first, it returns at once and keeps what was finished.
-func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
+func (w *work) nextBuffer(units uint64) []byte {
+	size := int(units) * puzzle.OutputSize
+	next := slices.Grow(w.buffers[0][:0], size)[:size]
+	w.buffers = [2][]byte{w.buffers[1], next}
+	return next
+}
+
+// rest frees the buffers.
+func (w *work) rest() { w.buffers = [2][]byte{} }
+
+// step works from a first unit on for about the given time on all cores, but not past goal, and returns the
+// outputs, which last until the step after the next. If ctx ends first, it returns at once with those that were finished.
+func (w *work) step(ctx context.Context, first, goal uint64, length time.Duration) []byte {
 	const firstHashes = 1 << 20
 	m := w.method(length)
 	chunk := m.chunk
 	// There is room for more than the last pace gives, so that time ends the step.
 	room := max(uint64(1.5*w.perSecond*length.Seconds()), firstHashes/puzzle.Effort(w.puzzle), chunk*uint64(w.pool.Cores()))
-	first := w.units()
-	end := min(goal, first+room/chunk*chunk)
-	outputs := slices.Grow(w.outputs, int(end-first)*puzzle.OutputSize)[:end*puzzle.OutputSize]
+	end := min(goal, first+min(room, largestStep)/chunk*chunk)
+	outputs := w.nextBuffer(end - first)
 
 	start := time.Now()
 	var taken atomic.Uint64
@@ -94,7 +104,7 @@ func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
 					return
 				}
 				from := min(first+taken.Add(chunk)-chunk, end)
-				part := outputs[from*puzzle.OutputSize : min(from+chunk, end)*puzzle.OutputSize]
+				part := outputs[(from-first)*puzzle.OutputSize : (min(from+chunk, end)-first)*puzzle.OutputSize]
 				if m.compute(ctx, w.job, from, part) != nil {
 					stoppedAt[worker] = from
 					return
@@ -103,8 +113,8 @@ func (w *work) step(ctx context.Context, goal uint64, length time.Duration) {
 		})
 	}
 	group.Wait()
-	w.outputs = outputs[:min(first+taken.Load(), slices.Min(stoppedAt))*puzzle.OutputSize]
-	took, done := time.Since(start), w.units()-first
+	took, done := time.Since(start), min(taken.Load(), slices.Min(stoppedAt)-first)
 	w.perSecond = float64(done) / max(took, time.Millisecond).Seconds()
 	w.chunkTime = took / time.Duration(max(done/chunk/uint64(len(stoppedAt)), 1))
+	return outputs[:done*puzzle.OutputSize]
 }

@@ -32,7 +32,7 @@ func TestWorkFillsEveryCoreAndADevice(t *testing.T) {
 			w := work{pool: NewPool(cores), puzzle: millisecondUnits{}}
 			w.use(s)
 			for range 8 {
-				w.step(t.Context(), puzzle.MaxScore, longestStep)
+				w.step(t.Context(), 0, puzzle.MaxScore, longestStep)
 			}
 			if w.perSecond < 0.9*limit || w.chunkTime > longestStep/4 {
 				t.Errorf("it does %.0f of %.0f units a second, in chunks of %v", w.perSecond, limit, w.chunkTime)

@@ -118,12 +118,13 @@ func (p *process) exchange(r request, outputs []byte) error {
 	if _, err := fmt.Fprintln(p.requests, r); err != nil {
 		return err
 	}
+	var decoded puzzle.Output
 	for i := range r.count {
 		line, _, err := p.answers.ReadLine()
 		if err != nil {
 			return err
 		}
-		output, err := hex.AppendDecode(nil, line)
+		output, err := hex.AppendDecode(decoded[:0], line)
 		if err != nil || len(output) != puzzle.OutputSize {
 			return fmt.Errorf("the runner wrote %.80q in place of %d hex digits", line, 2*puzzle.OutputSize)
 		}

@@ -5,6 +5,7 @@ package disk
 
 import (
 	"fmt"
+	"hash"
 	"hash/crc32"
 	"io"
 )
@@ -74,6 +75,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(data []byte) uint32 {
 	return crc32.Checksum(data, castagnoli)
 }
+
+// NewChecksum returns a hash that gives the [Checksum] of data that comes in parts.
+func NewChecksum() hash.Hash32 { return crc32.New(castagnoli) }
 
 // ReadFile returns a file's whole content.
 func ReadFile(dir FS, name string) ([]byte, error) {
