@@ -109,6 +109,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The margin before the seal](seal-margin.md) | A host works until the seal, and times its last two posts by how long its early ones waited. |
 | [Flipped bits](flipped-bits.md) | Whatever could burn a bond is computed twice. |
 | [The host's disk](host-disk.md) | No claim or vote waits for it. |
+| [A host's memory](host-memory.md) | Bug 66. It keeps a bounded top of the tree and computes the sampled blocks again. A file of outputs lost. |
 | [Leaving](leaving.md) | How the command reaches a running host, and the limit on losses. |
 
 ## The operator
@@ -154,6 +155,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | page | decided or measured |
 | --- | --- |
 | [Proofs and the audit](proofs.md) | The group key signs a tree of facts, and the audit replays the log. |
+| [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The second verifier](second-verifier.md) | Written from the protocol page alone, and what that page left open. |
 | [A second implementation of rules 3](second-verifier-rules-3.md) | It found two faults in the ledger and one unclear sentence, all in upgraded epochs. |
 | [Holding a tuned ledger to its rules](ledger-tests.md) | A naive twin, the release's own logs, upgrades at random entries, and 30 planted bugs. |

@@ -24,6 +24,8 @@ type claimant struct {
 	outputs *outputs
 	// worked is set once this process has worked towards a claim.
 	worked, warnedOfFailures bool
+	// allowed is used only if the plan has a rate.
+	allowed allowance
 	// supervisor is nil without a runner.
 	supervisor *supervisor
 	// least is the lowest score that the host claims.
@@ -47,7 +49,7 @@ func (t *term) claim(working context.Context) {
 	c := &claimant{
 		term: t,
 		work: work{pool: config.Pool, puzzle: p, job: job}, outputs: t.newOutputs(),
-		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(),
+		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
 	}
 	untilOpened, stop := context.WithCancel(t.ctx)
 	defer stop()
@@ -146,7 +148,11 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
 	if needed := max(goal, c.score.Load()); c.outputs.units() < needed {
 		c.worked = true
-		c.step(ctx, needed, length)
+		if c.plan.Rate > 0 {
+			c.steadyStep(ctx, needed, length)
+		} else {
+			c.step(ctx, needed, length)
+		}
 		if len(c.posting) > 0 {
 			c.finish(<-c.posting)
 		}

@@ -92,6 +92,8 @@ type Plan struct {
 	// Target is the score at which work stops. Time and funds may stop it
 	// sooner. With 0 the host makes no claim.
 	Target uint64
+	// Rate, if set, holds the work phase to so many units a second, as if the host had a machine of that speed to itself.
+	Rate float64
 	// Work, if set, replaces the puzzle for the host's own claim. Any prefix
 	// of the units may be claimed, and a unit may be computed more than once.
 	Work func(puzzle.Puzzle) puzzle.Puzzle

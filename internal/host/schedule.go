@@ -72,12 +72,15 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 		queuedMs = 0
 	}
 	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
-	closingMs = closingSlackMs + aloneMs + aloneMs/2 + queueFactor*queuedMs
+	closingMs = ClosingMargin(millis(aloneMs)).Milliseconds() + queueFactor*queuedMs
 	if queueFactor*queuedMs >= spareMs || closingMs+aloneMs >= safeMs {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
 }
+
+// ClosingMargin returns how long before the seal a host makes its closing post, if posts take so long and meet no queue.
+func ClosingMargin(post time.Duration) time.Duration { return millis(closingSlackMs) + post + post/2 }
 
 // reserveMs returns how long before the seal the reserve post is made, or the safe one if there is none. It is a
 // further post because an earlier safe one would cost work whenever the closing one is lost.

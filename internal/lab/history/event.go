@@ -76,6 +76,17 @@ func (x *Role) ShouldClaim(epoch uint64) bool {
 	return x.Works(epoch) && b != scenario.Offline && b != scenario.CannotClaim
 }
 
+// ScoreIn returns the units that the host's machine does in an epoch's whole work phase.
+func (x *Role) ScoreIn(epoch uint64) uint64 {
+	var latest uint64
+	for from := range x.GetScores() {
+		if from <= epoch {
+			latest = max(latest, from)
+		}
+	}
+	return x.GetScores()[latest]
+}
+
 // MembersHash returns the value of [CommitteeRead.Members] for a committee.
 func MembersHash(keys [][]byte) []byte {
 	f := canon.New("history-members")

@@ -982,9 +982,12 @@ func (x *RightOutputs) GetOutputs() []byte {
 
 // The last event of a process that was not killed.
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PeakRssBytes  uint64                 `protobuf:"varint,1,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
-	CpuUs         int64                  `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PeakRssBytes uint64                 `protobuf:"varint,1,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
+	CpuUs        int64                  `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// What its hosts with weight wrote to their connections, and read from them.
+	BytesSent     uint64 `protobuf:"varint,60,opt,name=bytes_sent,json=bytesSent,proto3" json:"bytes_sent,omitempty"`
+	BytesReceived uint64 `protobuf:"varint,61,opt,name=bytes_received,json=bytesReceived,proto3" json:"bytes_received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1036,20 @@ func (x *End) GetCpuUs() int64 {
 	return 0
 }
 
+func (x *End) GetBytesSent() uint64 {
+	if x != nil {
+		return x.BytesSent
+	}
+	return 0
+}
+
+func (x *End) GetBytesReceived() uint64 {
+	if x != nil {
+		return x.BytesReceived
+	}
+	return 0
+}
+
 // Who a host is and how it behaves.
 type Role struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,7 +1062,13 @@ type Role struct {
 	// How many times its work an inflating host claims.
 	Factor float64 `protobuf:"fixed64,5,opt,name=factor,proto3" json:"factor,omitempty"`
 	// Its first balance. Absent for a fake, whose account is not followed.
-	Funds         *uint64 `protobuf:"varint,6,opt,name=funds,proto3,oneof" json:"funds,omitempty"`
+	Funds *uint64 `protobuf:"varint,6,opt,name=funds,proto3,oneof" json:"funds,omitempty"`
+	// The units that its machine does in a whole work phase, by the epoch from which that holds.
+	Scores map[uint64]uint64 `protobuf:"bytes,60,rep,name=scores,proto3" json:"scores,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Present if it does them at an even rate, and not at once.
+	Steady *SteadyWork `protobuf:"bytes,61,opt,name=steady,proto3" json:"steady,omitempty"`
+	// The epochs in which the scenario's faults may stop it or cut it off.
+	EpochsOut     []uint64 `protobuf:"varint,62,rep,packed,name=epochs_out,json=epochsOut,proto3" json:"epochs_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1145,80 @@ func (x *Role) GetFunds() uint64 {
 	return 0
 }
 
+func (x *Role) GetScores() map[uint64]uint64 {
+	if x != nil {
+		return x.Scores
+	}
+	return nil
+}
+
+func (x *Role) GetSteady() *SteadyWork {
+	if x != nil {
+		return x.Steady
+	}
+	return nil
+}
+
+func (x *Role) GetEpochsOut() []uint64 {
+	if x != nil {
+		return x.EpochsOut
+	}
+	return nil
+}
+
+// The lasting delays of a scenario, one way. They cost steady work some time in a calm epoch too.
+type SteadyWork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HostDelayUs   int64                  `protobuf:"varint,1,opt,name=host_delay_us,json=hostDelayUs,proto3" json:"host_delay_us,omitempty"`
+	KeeperDelayUs int64                  `protobuf:"varint,2,opt,name=keeper_delay_us,json=keeperDelayUs,proto3" json:"keeper_delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SteadyWork) Reset() {
+	*x = SteadyWork{}
+	mi := &file_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SteadyWork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SteadyWork) ProtoMessage() {}
+
+func (x *SteadyWork) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SteadyWork.ProtoReflect.Descriptor instead.
+func (*SteadyWork) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SteadyWork) GetHostDelayUs() int64 {
+	if x != nil {
+		return x.HostDelayUs
+	}
+	return 0
+}
+
+func (x *SteadyWork) GetKeeperDelayUs() int64 {
+	if x != nil {
+		return x.KeeperDelayUs
+	}
+	return 0
+}
+
 // A keeper's machine accepted a connection from hosts with weight.
 type Connected struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1131,7 +1228,7 @@ type Connected struct {
 
 func (x *Connected) Reset() {
 	*x = Connected{}
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1240,7 @@ func (x *Connected) String() string {
 func (*Connected) ProtoMessage() {}
 
 func (x *Connected) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1253,7 @@ func (x *Connected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connected.ProtoReflect.Descriptor instead.
 func (*Connected) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{9}
+	return file_history_proto_rawDescGZIP(), []int{10}
 }
 
 // A goodbye was posted.
@@ -1168,7 +1265,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1277,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1290,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{10}
+	return file_history_proto_rawDescGZIP(), []int{11}
 }
 
 // A claim was posted.
@@ -1210,7 +1307,7 @@ type Claimed struct {
 
 func (x *Claimed) Reset() {
 	*x = Claimed{}
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1319,7 @@ func (x *Claimed) String() string {
 func (*Claimed) ProtoMessage() {}
 
 func (x *Claimed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1332,7 @@ func (x *Claimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimed.ProtoReflect.Descriptor instead.
 func (*Claimed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{11}
+	return file_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claimed) GetScore() uint64 {
@@ -1270,7 +1367,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1379,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1392,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{12}
+	return file_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outputs) GetRoot() []byte {
@@ -1323,7 +1420,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1432,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1445,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{13}
+	return file_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Opened) GetProofDigest() []byte {
@@ -1369,7 +1466,7 @@ type Seated struct {
 
 func (x *Seated) Reset() {
 	*x = Seated{}
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1478,7 @@ func (x *Seated) String() string {
 func (*Seated) ProtoMessage() {}
 
 func (x *Seated) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1491,7 @@ func (x *Seated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seated.ProtoReflect.Descriptor instead.
 func (*Seated) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{14}
+	return file_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seated) GetSealId() []byte {
@@ -1422,7 +1519,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1531,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1544,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{15}
+	return file_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Effort) GetChecks() uint64 {
@@ -1481,7 +1578,7 @@ type Sent struct {
 
 func (x *Sent) Reset() {
 	*x = Sent{}
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1590,7 @@ func (x *Sent) String() string {
 func (*Sent) ProtoMessage() {}
 
 func (x *Sent) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1603,7 @@ func (x *Sent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sent.ProtoReflect.Descriptor instead.
 func (*Sent) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{16}
+	return file_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Sent) GetId() uint64 {
@@ -1558,7 +1655,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1667,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1680,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{17}
+	return file_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1624,7 +1721,7 @@ type Streamed struct {
 
 func (x *Streamed) Reset() {
 	*x = Streamed{}
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1733,7 @@ func (x *Streamed) String() string {
 func (*Streamed) ProtoMessage() {}
 
 func (x *Streamed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1746,7 @@ func (x *Streamed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Streamed.ProtoReflect.Descriptor instead.
 func (*Streamed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{18}
+	return file_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Streamed) GetFacts() []*v1.Fact {
@@ -1672,7 +1769,7 @@ type VerdictRead struct {
 
 func (x *VerdictRead) Reset() {
 	*x = VerdictRead{}
-	mi := &file_history_proto_msgTypes[19]
+	mi := &file_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1781,7 @@ func (x *VerdictRead) String() string {
 func (*VerdictRead) ProtoMessage() {}
 
 func (x *VerdictRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[19]
+	mi := &file_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1794,7 @@ func (x *VerdictRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRead.ProtoReflect.Descriptor instead.
 func (*VerdictRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{19}
+	return file_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerdictRead) GetClaimant() []byte {
@@ -1742,7 +1839,7 @@ type CommitteeRead struct {
 
 func (x *CommitteeRead) Reset() {
 	*x = CommitteeRead{}
-	mi := &file_history_proto_msgTypes[20]
+	mi := &file_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1851,7 @@ func (x *CommitteeRead) String() string {
 func (*CommitteeRead) ProtoMessage() {}
 
 func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[20]
+	mi := &file_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1864,7 @@ func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeRead.ProtoReflect.Descriptor instead.
 func (*CommitteeRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{20}
+	return file_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitteeRead) GetClaimant() []byte {
@@ -1810,7 +1907,7 @@ type EpochRead struct {
 
 func (x *EpochRead) Reset() {
 	*x = EpochRead{}
-	mi := &file_history_proto_msgTypes[21]
+	mi := &file_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1919,7 @@ func (x *EpochRead) String() string {
 func (*EpochRead) ProtoMessage() {}
 
 func (x *EpochRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[21]
+	mi := &file_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1932,7 @@ func (x *EpochRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRead.ProtoReflect.Descriptor instead.
 func (*EpochRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{21}
+	return file_history_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EpochRead) GetSummary() *v1.Epoch {
@@ -1866,7 +1963,7 @@ type Received struct {
 
 func (x *Received) Reset() {
 	*x = Received{}
-	mi := &file_history_proto_msgTypes[22]
+	mi := &file_history_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1975,7 @@ func (x *Received) String() string {
 func (*Received) ProtoMessage() {}
 
 func (x *Received) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[22]
+	mi := &file_history_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1988,7 @@ func (x *Received) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Received.ProtoReflect.Descriptor instead.
 func (*Received) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{22}
+	return file_history_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Received) GetSource() string {
@@ -1929,7 +2026,7 @@ type KeeperUsage struct {
 
 func (x *KeeperUsage) Reset() {
 	*x = KeeperUsage{}
-	mi := &file_history_proto_msgTypes[23]
+	mi := &file_history_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2038,7 @@ func (x *KeeperUsage) String() string {
 func (*KeeperUsage) ProtoMessage() {}
 
 func (x *KeeperUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[23]
+	mi := &file_history_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2051,7 @@ func (x *KeeperUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperUsage.ProtoReflect.Descriptor instead.
 func (*KeeperUsage) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{23}
+	return file_history_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeeperUsage) GetFinal() bool {
@@ -1992,7 +2089,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_history_proto_msgTypes[24]
+	mi := &file_history_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2101,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[24]
+	mi := &file_history_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2114,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{24}
+	return file_history_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Results) GetDigest() []byte {
@@ -2063,7 +2160,7 @@ type Readback struct {
 
 func (x *Readback) Reset() {
 	*x = Readback{}
-	mi := &file_history_proto_msgTypes[25]
+	mi := &file_history_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2172,7 @@ func (x *Readback) String() string {
 func (*Readback) ProtoMessage() {}
 
 func (x *Readback) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[25]
+	mi := &file_history_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2185,7 @@ func (x *Readback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readback.ProtoReflect.Descriptor instead.
 func (*Readback) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{25}
+	return file_history_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Readback) GetSummary() *v1.Epoch {
@@ -2129,7 +2226,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_history_proto_msgTypes[26]
+	mi := &file_history_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2238,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[26]
+	mi := &file_history_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2251,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{26}
+	return file_history_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Accounts) GetAccounts() []*v1.Account {
@@ -2177,7 +2274,7 @@ type StatementRead struct {
 
 func (x *StatementRead) Reset() {
 	*x = StatementRead{}
-	mi := &file_history_proto_msgTypes[27]
+	mi := &file_history_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2286,7 @@ func (x *StatementRead) String() string {
 func (*StatementRead) ProtoMessage() {}
 
 func (x *StatementRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[27]
+	mi := &file_history_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2299,7 @@ func (x *StatementRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRead.ProtoReflect.Descriptor instead.
 func (*StatementRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{27}
+	return file_history_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StatementRead) GetHost() []byte {
@@ -2291,18 +2388,32 @@ const file_history_proto_rawDesc = "" +
 	"\x04what\x18\x02 \x01(\tR\x04what\"D\n" +
 	"\fRightOutputs\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\fR\bclaimant\x12\x18\n" +
-	"\aoutputs\x18\x02 \x01(\fR\aoutputs\"B\n" +
+	"\aoutputs\x18\x02 \x01(\fR\aoutputs\"\x88\x01\n" +
 	"\x03End\x12$\n" +
 	"\x0epeak_rss_bytes\x18\x01 \x01(\x04R\fpeakRssBytes\x12\x15\n" +
-	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\"\x9f\x01\n" +
+	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\x12\x1d\n" +
+	"\n" +
+	"bytes_sent\x18< \x01(\x04R\tbytesSent\x12%\n" +
+	"\x0ebytes_received\x18= \x01(\x04R\rbytesReceived\"\xeb\x02\n" +
 	"\x04Role\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tbehaviour\x18\x03 \x01(\tR\tbehaviour\x12\x16\n" +
 	"\x06epochs\x18\x04 \x03(\x04R\x06epochs\x12\x16\n" +
 	"\x06factor\x18\x05 \x01(\x01R\x06factor\x12\x19\n" +
-	"\x05funds\x18\x06 \x01(\x04H\x00R\x05funds\x88\x01\x01B\b\n" +
-	"\x06_funds\"\v\n" +
+	"\x05funds\x18\x06 \x01(\x04H\x00R\x05funds\x88\x01\x01\x12:\n" +
+	"\x06scores\x18< \x03(\v2\".assay.history.v1.Role.ScoresEntryR\x06scores\x124\n" +
+	"\x06steady\x18= \x01(\v2\x1c.assay.history.v1.SteadyWorkR\x06steady\x12\x1d\n" +
+	"\n" +
+	"epochs_out\x18> \x03(\x04R\tepochsOut\x1a9\n" +
+	"\vScoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +
+	"\x06_funds\"X\n" +
+	"\n" +
+	"SteadyWork\x12\"\n" +
+	"\rhost_delay_us\x18\x01 \x01(\x03R\vhostDelayUs\x12&\n" +
+	"\x0fkeeper_delay_us\x18\x02 \x01(\x03R\rkeeperDelayUs\"\v\n" +
 	"\tConnected\"\t\n" +
 	"\aGoodbye\"U\n" +
 	"\aClaimed\x12\x14\n" +
@@ -2397,7 +2508,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),                 // 0: assay.history.v1.Flaw
 	(*Event)(nil),             // 1: assay.history.v1.Event
@@ -2409,85 +2520,89 @@ var file_history_proto_goTypes = []any{
 	(*RightOutputs)(nil),      // 7: assay.history.v1.RightOutputs
 	(*End)(nil),               // 8: assay.history.v1.End
 	(*Role)(nil),              // 9: assay.history.v1.Role
-	(*Connected)(nil),         // 10: assay.history.v1.Connected
-	(*Goodbye)(nil),           // 11: assay.history.v1.Goodbye
-	(*Claimed)(nil),           // 12: assay.history.v1.Claimed
-	(*Outputs)(nil),           // 13: assay.history.v1.Outputs
-	(*Opened)(nil),            // 14: assay.history.v1.Opened
-	(*Seated)(nil),            // 15: assay.history.v1.Seated
-	(*Effort)(nil),            // 16: assay.history.v1.Effort
-	(*Sent)(nil),              // 17: assay.history.v1.Sent
-	(*Answer)(nil),            // 18: assay.history.v1.Answer
-	(*Streamed)(nil),          // 19: assay.history.v1.Streamed
-	(*VerdictRead)(nil),       // 20: assay.history.v1.VerdictRead
-	(*CommitteeRead)(nil),     // 21: assay.history.v1.CommitteeRead
-	(*EpochRead)(nil),         // 22: assay.history.v1.EpochRead
-	(*Received)(nil),          // 23: assay.history.v1.Received
-	(*KeeperUsage)(nil),       // 24: assay.history.v1.KeeperUsage
-	(*Results)(nil),           // 25: assay.history.v1.Results
-	(*Readback)(nil),          // 26: assay.history.v1.Readback
-	(*Accounts)(nil),          // 27: assay.history.v1.Accounts
-	(*StatementRead)(nil),     // 28: assay.history.v1.StatementRead
-	(v1.Reason)(0),            // 29: assay.v1.Reason
-	(*v1.Network)(nil),        // 30: assay.v1.Network
-	(*anypb.Any)(nil),         // 31: google.protobuf.Any
-	(*v1.Seat)(nil),           // 32: assay.v1.Seat
-	(*v1.Fact)(nil),           // 33: assay.v1.Fact
-	(*v1.Epoch)(nil),          // 34: assay.v1.Epoch
-	(*v1.HostRecord)(nil),     // 35: assay.v1.HostRecord
-	(*v1.ExportResponse)(nil), // 36: assay.v1.ExportResponse
-	(*v1.Account)(nil),        // 37: assay.v1.Account
-	(*v1.Line)(nil),           // 38: assay.v1.Line
+	(*SteadyWork)(nil),        // 10: assay.history.v1.SteadyWork
+	(*Connected)(nil),         // 11: assay.history.v1.Connected
+	(*Goodbye)(nil),           // 12: assay.history.v1.Goodbye
+	(*Claimed)(nil),           // 13: assay.history.v1.Claimed
+	(*Outputs)(nil),           // 14: assay.history.v1.Outputs
+	(*Opened)(nil),            // 15: assay.history.v1.Opened
+	(*Seated)(nil),            // 16: assay.history.v1.Seated
+	(*Effort)(nil),            // 17: assay.history.v1.Effort
+	(*Sent)(nil),              // 18: assay.history.v1.Sent
+	(*Answer)(nil),            // 19: assay.history.v1.Answer
+	(*Streamed)(nil),          // 20: assay.history.v1.Streamed
+	(*VerdictRead)(nil),       // 21: assay.history.v1.VerdictRead
+	(*CommitteeRead)(nil),     // 22: assay.history.v1.CommitteeRead
+	(*EpochRead)(nil),         // 23: assay.history.v1.EpochRead
+	(*Received)(nil),          // 24: assay.history.v1.Received
+	(*KeeperUsage)(nil),       // 25: assay.history.v1.KeeperUsage
+	(*Results)(nil),           // 26: assay.history.v1.Results
+	(*Readback)(nil),          // 27: assay.history.v1.Readback
+	(*Accounts)(nil),          // 28: assay.history.v1.Accounts
+	(*StatementRead)(nil),     // 29: assay.history.v1.StatementRead
+	nil,                       // 30: assay.history.v1.Role.ScoresEntry
+	(v1.Reason)(0),            // 31: assay.v1.Reason
+	(*v1.Network)(nil),        // 32: assay.v1.Network
+	(*anypb.Any)(nil),         // 33: google.protobuf.Any
+	(*v1.Seat)(nil),           // 34: assay.v1.Seat
+	(*v1.Fact)(nil),           // 35: assay.v1.Fact
+	(*v1.Epoch)(nil),          // 36: assay.v1.Epoch
+	(*v1.HostRecord)(nil),     // 37: assay.v1.HostRecord
+	(*v1.ExportResponse)(nil), // 38: assay.v1.ExportResponse
+	(*v1.Account)(nil),        // 39: assay.v1.Account
+	(*v1.Line)(nil),           // 40: assay.v1.Line
 }
 var file_history_proto_depIdxs = []int32{
-	29, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
-	17, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
-	18, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
-	12, // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
-	14, // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
-	15, // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
-	16, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
+	31, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	18, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
+	19, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
+	13, // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
+	15, // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
+	16, // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
+	17, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
 	9,  // 7: assay.history.v1.Event.role:type_name -> assay.history.v1.Role
-	19, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
-	20, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
-	21, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
-	22, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
-	25, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
-	26, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
+	20, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
+	21, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
+	22, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
+	23, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
+	26, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
+	27, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
 	2,  // 14: assay.history.v1.Event.start:type_name -> assay.history.v1.Start
 	8,  // 15: assay.history.v1.Event.end:type_name -> assay.history.v1.End
-	27, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
-	10, // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
-	11, // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
-	13, // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
-	23, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
-	24, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
+	28, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
+	11, // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
+	12, // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
+	14, // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
+	24, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
+	25, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
 	4,  // 22: assay.history.v1.Event.call:type_name -> assay.history.v1.Call
 	5,  // 23: assay.history.v1.Event.fault:type_name -> assay.history.v1.Fault
 	6,  // 24: assay.history.v1.Event.breach:type_name -> assay.history.v1.Breach
 	7,  // 25: assay.history.v1.Event.right_outputs:type_name -> assay.history.v1.RightOutputs
-	28, // 26: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
-	30, // 27: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	29, // 26: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
+	32, // 27: assay.history.v1.Start.network:type_name -> assay.v1.Network
 	3,  // 28: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
-	31, // 29: assay.history.v1.Call.request:type_name -> google.protobuf.Any
-	31, // 30: assay.history.v1.Call.response:type_name -> google.protobuf.Any
-	32, // 31: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 32: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	33, // 33: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	33, // 34: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	33, // 35: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	33, // 36: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	34, // 37: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	35, // 38: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	36, // 39: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
-	34, // 40: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	37, // 41: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	38, // 42: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 29: assay.history.v1.Call.request:type_name -> google.protobuf.Any
+	33, // 30: assay.history.v1.Call.response:type_name -> google.protobuf.Any
+	30, // 31: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
+	10, // 32: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
+	34, // 33: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 34: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	35, // 35: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	35, // 36: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	35, // 37: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	35, // 38: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	36, // 39: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	37, // 40: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	38, // 41: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
+	36, // 42: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	39, // 43: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	40, // 44: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -2530,7 +2645,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,9 @@ import (
 // event that Write has returned from survives SIGKILL. It is safe for
 // concurrent use.
 type Writer struct {
+	// BytesSent and BytesReceived go into the last event.
+	BytesSent, BytesReceived atomic.Uint64
+
 	began   time.Time
 	ballots atomic.Uint64
 
@@ -76,9 +79,11 @@ func (w *Writer) Err() error {
 	return w.err
 }
 
-// Close ends the file with the process's use of memory and CPU.
+// Close ends the file with the process's use of memory, CPU and the network.
 func (w *Writer) Close() error {
-	w.Write(&Event{AtUs: w.Now(), Kind: &Event_End{usage()}})
+	end := usage()
+	end.BytesSent, end.BytesReceived = w.BytesSent.Load(), w.BytesReceived.Load()
+	w.Write(&Event{AtUs: w.Now(), Kind: &Event_End{end}})
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err := errors.Join(w.err, w.file.Close()); err != nil {

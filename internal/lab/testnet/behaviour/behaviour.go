@@ -100,6 +100,10 @@ func (d *Director) Script(p Player) Script {
 		case scenario.Slow, scenario.Lazy, scenario.Collude, scenario.Rogue:
 			plan.Vote = misvote
 		}
+		plan.Rate = h.SteadyRate(plan.Target)
+		if plan.Rate > 0 {
+			plan.Target = puzzle.MaxScore
+		}
 		return plan
 	}
 	return script

@@ -69,7 +69,7 @@ func (p *Player) play(ctx, run context.Context, index int, f scenario.Fault) err
 	if err := p.await(ctx, f.Epoch, f.At); err != nil {
 		return err
 	}
-	victims, err := p.choose(ctx, f.Target, p.Scenario.Random("fault", index))
+	victims, err := p.choose(ctx, index)
 	if err != nil {
 		return err
 	}

@@ -10,15 +10,20 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// choose returns a target's victims, waiting for an election if it depends on the leader.
-func (p *Player) choose(ctx context.Context, t scenario.Target, rng *rand.Rand) ([]*Member, error) {
+// choose returns the victims of the fault with an index, waiting for an election if it depends on the leader.
+func (p *Player) choose(ctx context.Context, index int) ([]*Member, error) {
+	t, rng := p.Scenario.Faults[index].Target, p.Scenario.Random("fault", index)
 	switch t.Kind {
 	case scenario.All:
 		return p.Keepers, nil
 	case scenario.OneKeeper:
 		return p.Keepers[t.Keeper-1 : t.Keeper], nil
 	case scenario.HostShare:
-		return shuffled(p.Hosts, rng)[:t.Share(len(p.Hosts))], nil
+		var victims []*Member
+		for _, process := range p.Scenario.HostVictims(index, len(p.Hosts)) {
+			victims = append(victims, p.Hosts[process])
+		}
+		return victims, nil
 	case scenario.Relay:
 		return shuffled(p.Relays, rng)[:1], nil
 	}

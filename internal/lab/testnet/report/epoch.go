@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,7 +34,10 @@ type Epoch struct {
 	// Fates counts votes by what their receipt or refusal said.
 	Fates map[string]int `json:"fates"`
 	Times
-	KeepersReadBack int `json:"keepers_read_back"`
+	Pay
+	// ArchiveBytesPerHost is the size of each of the epoch's files in a keeper's archive, for each sealed claim.
+	ArchiveBytesPerHost map[archive.Part]int64 `json:"archive_bytes_per_host,omitempty"`
+	KeepersReadBack     int                    `json:"keepers_read_back"`
 	// HonestHostsShortOfReward counts hosts that meant to do every duty, and were paid for fewer than they owed.
 	HonestHostsShortOfReward int  `json:"honest_hosts_short_of_reward"`
 	DutiesExcused            bool `json:"duties_excused"`
@@ -85,7 +89,7 @@ func (s settled) sumUp() Epoch {
 		ValidatorChecks: s.events.Checks, ValidatorSamples: s.events.Samples, KeeperSamples: s.summary.GetCounts().GetKeeperSamples(),
 		AttackerWeightShare: s.share(s.colludes),
 		AcceptedWeightShare: s.share(func(h *pb.HostRecord) bool { return history.Accepted(h.GetClaim()) }),
-		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(),
+		Ballots:             len(s.events.Ballots), Fates: s.fates(), Times: s.times(), Pay: s.pay(),
 		KeepersReadBack: s.events.KeepersReadBack(),
 		DutiesExcused:   s.summary.GetDutiesExcused(), TableRule: pb.Word(s.summary.GetTableRule()),
 	}

@@ -27,10 +27,12 @@ func Print(w io.Writer, r *Report) {
 		if share := e.AcceptedWeightShare; share.Before < notableShare {
 			fmt.Fprintf(w, "  next table     accepted hosts hold %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
 		}
+		fmt.Fprintf(w, "  honest pay     %.3f%% lost, and %.3f%% by the host that lost most\n", 100*e.HonestPayLost, 100*e.HonestPayLostWorst)
 		fmt.Fprintf(w, "  seal to final  %s\n", e.HonestFinalS.seconds())
 		fmt.Fprintf(w, "  to the verdict %s\n", e.HonestVerdictS.seconds())
 		fmt.Fprintf(w, "  keepers        ran %.1f%% of the samples, and used %.2f ms of CPU a host\n", 100*e.KeeperSampleShare, e.KeeperCPUMSPerHost)
 		fmt.Fprintf(w, "  ballots        %d, acknowledged in p50 %.0f ms, p99 %.0f ms\n", e.Ballots, e.AckMS.P50, e.AckMS.P99)
+		fmt.Fprintf(w, "  longest wait   %.0f ms for the answer to a post\n", e.WorstAckMS)
 		fmt.Fprintf(w, "  votes          %s\n", listCounts(e.Fates))
 	}
 	if r.ConnectionsPerHost >= 1 {

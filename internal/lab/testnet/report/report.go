@@ -29,10 +29,16 @@ type Report struct {
 	HostPeakRSSMB float64 `json:"host_peak_rss_mb"`
 	HostCPUS      float64 `json:"host_cpu_s"`
 	// ConnectionsPerHost is HostConnections over the number of hosts with weight.
-	HostConnections    int              `json:"host_connections"`
-	ConnectionsPerHost float64          `json:"connections_per_host"`
-	HistoryEvents      int              `json:"history_events"`
-	Promises           []promise.Result `json:"promises"`
+	HostConnections    int     `json:"host_connections"`
+	ConnectionsPerHost float64 `json:"connections_per_host"`
+	// These two are for each host with weight and each epoch. They leave out processes that were killed.
+	BytesSentPerHost     uint64 `json:"bytes_sent_per_host"`
+	BytesReceivedPerHost uint64 `json:"bytes_received_per_host"`
+	// Pay and WorstAckMS are over all the epochs.
+	Pay
+	WorstAckMS    float64          `json:"worst_ack_ms"`
+	HistoryEvents int              `json:"history_events"`
+	Promises      []promise.Result `json:"promises"`
 	// Epochs holds those that were seen to settle.
 	Epochs []Epoch `json:"epochs"`
 }
@@ -76,27 +82,37 @@ func New(h *history.History) *Report {
 			names[p.Name] = true
 			r.HostPeakRSSMB = max(r.HostPeakRSSMB, float64(p.End.GetPeakRssBytes()>>10)/1024)
 			cpuUs += p.End.GetCpuUs()
+			r.BytesSentPerHost += p.End.GetBytesSent()
+			r.BytesReceivedPerHost += p.End.GetBytesReceived()
 		}
 	}
 	r.HostProcesses, r.HostCPUS = len(names), float64(cpuUs/usPerMs)/1000
-	r.HostConnections, r.ConnectionsPerHost = h.Connections, connectionsPerHost(h)
+	hosts := max(hostsWithWeight(h), 1)
+	r.HostConnections, r.ConnectionsPerHost = h.Connections, math.Round(100*float64(h.Connections)/float64(hosts))/100
+	hostEpochs := uint64(hosts * max(len(h.Epochs), 1))
+	r.BytesSentPerHost /= hostEpochs
+	r.BytesReceivedPerHost /= hostEpochs
 	roles := h.RolesByKey()
 	for _, e := range h.Epochs {
 		if summary, hosts := e.Settled(); summary != nil {
 			r.Epochs = append(r.Epochs, settled{h, e, roles, summary, hosts}.sumUp())
 		}
 	}
+	for _, e := range r.Epochs {
+		r.add(e.Pay)
+		r.WorstAckMS = max(r.WorstAckMS, e.WorstAckMS)
+	}
 	return r
 }
 
-func connectionsPerHost(h *history.History) float64 {
+func hostsWithWeight(h *history.History) int {
 	hosts := 0
 	for _, role := range h.Roles {
 		if role.GetBehaviour() != string(scenario.Fake) {
 			hosts++
 		}
 	}
-	return math.Round(100*float64(h.Connections)/float64(max(hosts, 1))) / 100
+	return hosts
 }
 
 // Save writes the report to a JSON file.

@@ -17,6 +17,11 @@ type Times struct {
 	HonestVerdictS Spread `json:"honest_verdict_s"`
 	// AckMS is how long a validator waited for a receipt, retries included.
 	AckMS Spread `json:"ack_ms"`
+	// ClaimAckMS and OpeningAckMS are how long hosts waited for those posts, until they got an answer or gave up.
+	// WorstAckMS is the longest such wait, ballots included. All three are of the hosts that Pay covers.
+	ClaimAckMS   Spread  `json:"claim_ack_ms"`
+	OpeningAckMS Spread  `json:"opening_ack_ms"`
+	WorstAckMS   float64 `json:"worst_ack_ms"`
 	// BallotSentS is when validators sent their ballots, by their own clocks.
 	BallotSentS Spread `json:"ballot_sent_s"`
 	// The rest are stamps on the record, and show where the time went.
@@ -81,7 +86,9 @@ func (s settled) times() Times {
 			sent = append(sent, b.AtUs-sealedUs)
 		}
 	}
+	claims, openings, ballots := s.postWaits()
 	return Times{
+		ClaimAckMS: claims, OpeningAckMS: openings, WorstAckMS: max(claims.Max, openings.Max, ballots.Max),
 		BallotSentS:  spreadOf(sent, usPerS),
 		HonestFinalS: spreadOf(final, usPerS), HonestVerdictS: spreadOf(verdict, usPerS),
 		AckMS: spreadOf(s.waits(), usPerMs), HonestOpenedS: spreadOf(opened, usPerS),

@@ -140,6 +140,9 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	if reportErr != nil {
 		return nil, cmp.Or(err, reportErr)
 	}
+	for _, m := range r.keepers {
+		result.MeasureArchive(filepath.Join(m.Data, setup.ArchiveFolder))
+	}
 	const megabyte = 1 << 20
 	result.HostProcesses = len(r.hosts)
 	result.HostPeakRSSMB = float64(hosts.PeakRSSBytes / megabyte)

@@ -35,7 +35,7 @@ func (s *Scenario) check(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkHosts(dir), s.checkChanges()); err != nil {
+	if err := cmp.Or(s.checkHosts(dir), s.locateRunner(dir), s.checkChanges()); err != nil {
 		return err
 	}
 	for i := range s.Groups {
@@ -58,7 +58,7 @@ func (s *Scenario) check(dir string) error {
 func (s *Scenario) checkHosts(dir string) error {
 	h := &s.Hosts
 	if h.WeightsFile != "" {
-		if *h != (Hosts{WeightsFile: h.WeightsFile}) {
+		if h.Count != 0 || h.Weights != (Distribution{}) || h.MeanScore != 0 {
 			return errors.New("hosts.weights_file cannot go with count, weights or mean_score")
 		}
 		return s.readWeights(dir)

@@ -79,14 +79,6 @@ func (s *Scenario) ModuleIn(epoch uint64) []byte {
 	return s.modules[now.Kind].content
 }
 
-// RunnerModule returns the path of the module that a host's runner serves, or "" if it has no runner.
-func (h Host) RunnerModule() string {
-	if h.Group == nil {
-		return ""
-	}
-	return h.scenario.modules[h.Group.Serves].path
-}
-
 // saveModules copies a scenario's modules into the folder, and makes it name the copies.
 func (f Folder) saveModules(s *Scenario) error {
 	s.Changes, s.Groups = slices.Clone(s.Changes), slices.Clone(s.Groups)

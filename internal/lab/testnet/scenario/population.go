@@ -21,6 +21,8 @@ const (
 	overshoot = 0.005
 	// fakesPerProcess sizes the extra swarms that carry fakes when every host has its own process.
 	fakesPerProcess = 5000
+	// longestWorkPhases is for how many usual phases a steady host has the funds to work, if outages lengthen one.
+	longestWorkPhases = 4
 	// maxIdentities bounds hosts and fakes together.
 	maxIdentities = 4 * protocol.MaxClaims
 )
@@ -70,12 +72,32 @@ func (h Host) In(epoch uint64) Host {
 	return h
 }
 
+// Scores returns the host's score in epoch 1, and in each epoch that changes it.
+func (h Host) Scores() map[uint64]uint64 {
+	scores := map[uint64]uint64{1: h.Score}
+	for _, c := range h.scenario.Changes {
+		scores[c.Epoch] = h.In(c.Epoch).Score
+	}
+	return scores
+}
+
+// SteadyRate returns the units a second that give a score in a whole work phase, or 0 if the scenario's work is not steady.
+func (h Host) SteadyRate(score uint64) float64 {
+	if !h.scenario.SteadyWork {
+		return 0
+	}
+	return float64(score) / h.scenario.Timing.Work.Seconds()
+}
+
 // Funds returns the host's first balance. It can lose its highest stake in
 // every epoch and still claim in the next, with a bond to spare behind its weight.
 func (h Host) Funds() uint64 {
 	s, score := h.scenario, h.InflatedScore()
 	for _, c := range s.Changes {
 		score = max(score, h.In(c.Epoch).InflatedScore())
+	}
+	if s.SteadyWork {
+		score *= longestWorkPhases
 	}
 	stake, stakes := protocol.Stake(s.Params(), score), s.Epochs+1
 	// Capped, so that absurd settings meet the ledger's limit on funds instead of wrapping round.

@@ -57,6 +57,8 @@ type Scenario struct {
 	OwnConnections bool `toml:"own_connections"`
 	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
 	Relays int `toml:"relays,omitempty"`
+	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
+	SteadyWork bool `toml:"steady_work,omitempty"`
 
 	rows    []weights.Row         // the content of Hosts.WeightsFile
 	modules map[string]moduleFile // by the names that the scenario gives their files
@@ -102,6 +104,8 @@ type Hosts struct {
 	Weights     Distribution `toml:"weights,omitempty"`
 	MeanScore   uint64       `toml:"mean_score,omitempty"`
 	WeightsFile string       `toml:"weights_file,omitempty"`
+	// Runner is a program and its arguments, with which all hosts work that are in no runner group.
+	Runner []string `toml:"runner,omitempty"`
 }
 
 // Duration is a time.Duration that a file gives as text, such as "300ms".

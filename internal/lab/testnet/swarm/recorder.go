@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -40,8 +41,10 @@ func (r *recorder) effort(epoch uint64) *history.Event {
 	}}
 }
 
-func (r *recorder) connected() {
+// connected counts a connection, and from then on its bytes.
+func (r *recorder) connected(conn *net.TCPConn) net.Conn {
 	r.Write(&history.Event{AtUs: r.Now(), Kind: &history.Event_Connected{Connected: new(history.Connected)}})
+	return countedConn{conn, r.Writer}
 }
 
 func (r *recorder) close() error {

@@ -68,6 +68,8 @@ type swarm struct {
 	director *behaviour.Director
 	pool     *host.Pool
 	seals    *host.Seals
+	// epochsOut are those in which faults may stop this process or cut it off.
+	epochsOut []uint64
 	// resolved maps an address to where a dial of it ended. Go's resolver has one lock for
 	// the process, behind which thousands of hosts that dial by name would wait for minutes.
 	resolved sync.Map
@@ -88,6 +90,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	s := &swarm{
 		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
 		director: behaviour.NewDirector(population), pool: host.NewPool(c.Cores), seals: host.NewSeals(c.Network),
+		epochsOut: population.EpochsOut(c.Process),
 	}
 	defer func() { err = errors.Join(err, s.record.close()) }()
 
@@ -148,14 +151,10 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	return nil
 }
 
-// runnerOf returns a host's runner, if it has one. That is one copy of this program, which serves a module.
+// runnerOf returns one copy of a host's runner, if it has one.
 func runnerOf(member scenario.Host) (runner.Config, error) {
-	module := member.RunnerModule()
-	if module == "" {
-		return runner.Config{}, nil
-	}
 	program, err := os.Executable()
-	return runner.Config{Command: []string{program, "puzzle", "serve", module}, Copies: 1}, err
+	return runner.Config{Command: member.RunnerCommand(program), Copies: 1}, err
 }
 
 // startFakes gives fakes connections apart from the other hosts', as an attacker's would be.
@@ -163,7 +162,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	if len(members) == 0 {
 		return nil
 	}
-	connections, err := s.connect(func() {})
+	connections, err := s.connect(func(conn *net.TCPConn) net.Conn { return conn })
 	if err != nil {
 		return err
 	}
@@ -184,7 +183,10 @@ func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) beha
 	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
 	role := &history.Role{Key: signer.Public(), Name: member.Name}
 	if member.Weight > 0 {
-		role.Funds = new(member.Funds())
+		role.Funds, role.Scores, role.EpochsOut = new(member.Funds()), member.Scores(), s.epochsOut
+	}
+	if delays := s.Scenario.Network; s.Scenario.SteadyWork {
+		role.Steady = &history.SteadyWork{HostDelayUs: delays.HostDelay.Microseconds(), KeeperDelayUs: delays.KeeperDelay.Microseconds()}
 	}
 	if g := member.Group; g != nil {
 		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
@@ -198,19 +200,19 @@ func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) beha
 	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
 
-// connect returns a client that follows the routes, and calls accepted for each connection that it makes.
-func (s *swarm) connect(accepted func()) (*client.Client, error) {
+// connect returns a client that follows the routes, and passes each connection that it makes through accepted.
+func (s *swarm) connect(accepted func(*net.TCPConn) net.Conn) (*client.Client, error) {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		target := cmp.Or(s.Routes[address], address)
 		if resolved, found := s.resolved.Load(address); found {
 			target = resolved.(string)
 		}
 		conn, err := new(net.Dialer).DialContext(ctx, network, target)
-		if err == nil {
-			s.resolved.Store(address, conn.RemoteAddr().String())
-			accepted()
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		s.resolved.Store(address, conn.RemoteAddr().String())
+		return accepted(conn.(*net.TCPConn)), nil
 	}
 	return client.New(s.Network, client.Options{Dial: dial})
 }

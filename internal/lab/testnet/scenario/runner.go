@@ -1,0 +1,37 @@
+package scenario
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// locateRunner makes hosts.runner name its program by a path that holds in any folder.
+func (s *Scenario) locateRunner(dir string) error {
+	if len(s.Hosts.Runner) == 0 {
+		return nil
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	program := s.Hosts.Runner[0]
+	if strings.ContainsRune(program, filepath.Separator) {
+		program = locateFile(dir, program)
+	}
+	s.Hosts.Runner[0], err = exec.LookPath(program)
+	if err != nil {
+		return fmt.Errorf("hosts.runner: %w", err)
+	}
+	return nil
+}
+
+// RunnerCommand returns the program and arguments of a host's runner, or nil if it has none.
+// In a runner group that is the given assay program, which serves the group's module.
+func (h Host) RunnerCommand(assay string) []string {
+	if h.Group == nil || h.Group.Behaviour != Runner {
+		return h.scenario.Hosts.Runner
+	}
+	return []string{assay, "puzzle", "serve", h.scenario.modules[h.Group.Serves].path}
+}
