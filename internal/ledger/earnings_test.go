@@ -98,6 +98,7 @@ func TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned(t *test
 		order := func(id string, transfer *pb.Transfer) func() error {
 			transfer.Host = host.Public()
 			return func() error {
+				transfer.Name = n.AccountOf(transfer.GetHost()).GetName()
 				return n.Order(&pb.Order{Id: id, Earnings: true, Transfers: []*pb.Transfer{transfer}}).Err
 			}
 		}
@@ -114,7 +115,7 @@ func TestLostRewardsPayoutsAndAdoptionsInAnyOrderNeverLeaveTooMuchEarned(t *test
 		if payout() != nil {
 			// The adoption came too early. What it moved goes back, and nothing is credited beyond that.
 			moved := n.AccountOf(owner.Public()).GetEarnings()
-			back := []*pb.Transfer{{Host: owner.Public(), Debit: moved}, {Host: host.Public(), Credit: moved}}
+			back := []*pb.Transfer{{Host: owner.Public(), Debit: moved}, {Host: host.Public(), Name: n.AccountOf(host.Public()).GetName(), Credit: moved}}
 			accept(t, n.Order(&pb.Order{Id: "back", Earnings: true, Transfers: back}))
 			if err := payout(); err != nil {
 				t.Fatal(err)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -33,20 +32,11 @@ func (s *state) checkOrderer(o *pb.Order) (byOperator bool, _ error) {
 	case bytes.Equal(signer, protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())): // guard: operator-key
 		return true, nil
 	case !bytes.Equal(signer, s.paymentsKey): // guard: payments-key
-		return false, wrongKey("key %.32x is neither the operator's key nor the payments key, or has been replaced%s", signer, s.noteIfUsed(o.GetId()))
+		return false, wrongKey("key %.32x is neither the operator's key nor the payments key, or has been replaced", signer)
 	case !onlyDebits(o):
 		return false, wrongKey("the payments key can only debit")
 	}
 	return false, nil
-}
-
-// noteIfUsed keeps the refusal of a replaced key's repeat from being taken for that of the order itself.
-func (s *state) noteIfUsed(id string) string {
-	past := s.ordersByID.get(id)
-	if past == nil {
-		return ""
-	}
-	return fmt.Sprintf("; an order with this ID WAS carried out in epoch %d, so repeat it with a key in force", past.GetEpoch())
 }
 
 // onlyDebits lists what an order may have, so that a field which is added later is the operator's alone.

@@ -228,12 +228,15 @@ func TestWrongReplacedAndUnderPrivilegedKeysAreRefusedForEachKindOfOrderAndPost(
 	}
 }
 
-func TestARevokedPaymentsKeyCannotEvenRepeatItsOrder(t *testing.T) {
+func TestARevokedPaymentsKeyLearnsThatItsOrderWasCarriedOut(t *testing.T) {
 	k := newKeyring(t)
 	debit := transfers(&pb.Transfer{Debit: 1})(k, k.keys["payments key"])
 	accept(t, k.Post(debit))
 	accept(t, k.Order(&pb.Order{Id: "revoke", PaymentsKey: []byte{}}))
-	wantRefusal(t, k.Post(debit), wrongKey)
+	retry := k.Post(debit)
+	accept(t, retry)
+	equal(t, "the retry changes something", retry.Changes, false)
+	wantRefusal(t, k.Post(transfers(&pb.Transfer{Debit: 2})(k, k.keys["payments key"])), wrongKey)
 	repeat := k.Post(transfers(&pb.Transfer{Debit: 1})(k, k.Operator))
 	accept(t, repeat)
 	equal(t, "the operator's repeat of it changes something", repeat.Changes, false)

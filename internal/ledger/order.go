@@ -18,6 +18,10 @@ func (v *View) PastOrder(id string) *pb.PastOrder { return v.ordersByID.get(id) 
 func (s *state) planOrder(o *pb.Order) (change, error) {
 	byOperator, err := s.checkOrderer(o)
 	if err != nil {
+		// The key may have been replaced after it gave this order, and a refusal would say that nothing has moved.
+		if past := s.ordersByID.get(o.GetId()); past != nil && checkRepeat(o, past) == nil {
+			return nil, nil
+		}
 		return nil, err
 	}
 	signersSubject, sets := paymentsSubject, s.subjectsSetBy(o)

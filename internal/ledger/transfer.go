@@ -49,7 +49,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 		free, what := debitable(h, o)
 		covered := t.GetDebit()-min(t.GetDebit(), t.GetCredit()) <= free
 		_, leftOut := slices.BinarySearch(o.GetLeaveOut(), uint32(i))
-		if a := s.bank.of(t.GetHost()); o.GetNamesMachines() && !leftOut && (covered || !o.GetSkipShort()) {
+		if a := s.bank.of(t.GetHost()); !leftOut && (covered || !o.GetSkipShort()) {
 			if err := protocol.CheckNamesMachine(t, a.message(a.read())); err != nil {
 				return nil, err
 			}

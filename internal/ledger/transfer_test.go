@@ -37,7 +37,7 @@ func TestAnOrderLeavesOutJustTheRowsThatItLists(t *testing.T) {
 	equal(t, "balance", n.AccountOf(key).GetBalance(), 90)
 }
 
-func TestAnOrderThatNamesMachinesCreditsNoOther(t *testing.T) {
+func TestACreditReachesAMachineOnlyUnderItsName(t *testing.T) {
 	n := smallNet(t)
 	owner, machine := n.NewOwner("acme", 100_000), n.NewHost("machine")
 	adoption := owner.Adoption(machine, 0)
@@ -46,16 +46,16 @@ func TestAnOrderThatNamesMachinesCreditsNoOther(t *testing.T) {
 	gift := func(id, name string, strict bool) *pb.Order {
 		return &pb.Order{Id: id, NamesMachines: strict, Transfers: []*pb.Transfer{{Host: machine.Public(), Name: name, Credit: 7}}}
 	}
-	wantRefusal(t, n.Order(gift("by key", "", true)), wrongKey)
-	wantRefusal(t, n.Order(gift("naming", "alpha", true)), wrongKey)
+	for _, strict := range []bool{true, false} {
+		wantRefusal(t, n.Order(gift("by key", "", strict)), wrongKey)
+		wantRefusal(t, n.Order(gift("naming", "alpha", strict)), wrongKey)
+	}
 	stripped := signedNow(n, n.Operator, gift("stripped", "", true))
 	stripped.GetOrder().NamesMachines = false
 	equal(t, "an order is taken without the flag that was signed", n.Post(stripped).Err == nil, false)
 	equal(t, "balance", n.AccountOf(machine.Public()).GetBalance(), 0)
 
-	accept(t, n.Order(gift("as before", "", false)))
-	accept(t, n.Order(gift("as before", "", true))) // a repeat
-	accept(t, n.Order(gift("naming", "alpha", false)))
+	accept(t, n.Order(&pb.Order{Id: "only a name", Transfers: []*pb.Transfer{{Host: machine.Public(), Name: "alpha"}}}))
 	accept(t, n.Order(gift("named", "alpha", true)))
-	equal(t, "balance", n.AccountOf(machine.Public()).GetBalance(), 21)
+	equal(t, "balance", n.AccountOf(machine.Public()).GetBalance(), 7)
 }

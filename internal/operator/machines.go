@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// refuseUnnamedMachines refuses a list before any of its parts moves, if names_machines would refuse one of them now.
+// refuseUnnamedMachines refuses a list before any of its parts moves, if keepers would refuse one of them now.
 // given has the rows before they got their keys, and found after.
 func (o Operator) refuseUnnamedMachines(ctx context.Context, given, found []*pb.Transfer) error {
 	type row struct{ key, name string }

@@ -72,7 +72,7 @@ func (o Operator) findHosts(ctx context.Context, order *pb.Order, first bool) (o
 		return false, err
 	}
 	// The keepers refuse a first part themselves, before anything has moved.
-	if !first || !order.GetNamesMachines() {
+	if !first {
 		err = o.refuseUnnamedMachines(ctx, given, order.GetTransfers())
 	}
 	if err != nil || !byName {

@@ -75,8 +75,8 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		if err != nil {
 			return nil, err
 		}
-		// Keepers of an earlier release give no index, and would take the signature for a bad one.
-		order.NamesMachines = direction == Credit && now.GetIndex() > 0
+		// Keepers of version 4 check machines' names only if they are asked to.
+		order.NamesMachines = direction == Credit
 		if now.GetOrder() != nil {
 			err = o.makeRepeat(ctx, order, now.GetOrder())
 		} else if err = o.refuseBeforeTakeBack(ctx, order, now); err == nil {
