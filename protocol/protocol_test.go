@@ -32,7 +32,11 @@ var hashers = map[string]hasher{
 	"claim": signed(ClaimHash), "opening": signed(OpeningHash), "ballot": signed(BallotHash), "receipt": signed(ReceiptHash),
 	"order": signed(OrderHash), "snapshot": signed(SnapshotHash), "seal": signed(SealID), "beacon": signed(BeaconMessage), "fact": signed(FactHash),
 	"goodbye": signed(GoodbyeHash), "ordered-roster": signed(OrderedRosterHash), "consent": signed(ConsentHash), "owner-order": signed(OwnerOrderHash),
-	"approval":   signed(ApprovalHash),
+	"approval": signed(ApprovalHash), "whole-opening": signed(WholeOpeningHash), "witness": signed(WitnessHash),
+	"batch": signed(func(id []byte, b *pb.Batch) []byte {
+		hash, _ := BatchHash(id, b)
+		return hash
+	}),
 	"succession": signed(func(id []byte, s *pb.Succession) []byte { return SuccessionHash(id, 2, s.GetKey()) }),
 	"network":    signed(func(_ []byte, n *pb.Network) []byte { return NetworkID(n) }),
 	"params":     signed(func(_ []byte, p *pb.Params) []byte { return ParamsHash(p) }),

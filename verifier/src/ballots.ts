@@ -19,8 +19,8 @@ export function checkBallot({ round, votes, briefsHash, claims, choices, checks 
   demand(claims.length + choices.length + checks.length === 0, "it has a field of an older version");
 }
 
-/** Takes a signed ballot of this epoch, which has the given hash. */
-export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void {
+/** Takes a signed ballot of this epoch, which has the given hash and is in the given keeper's batch. */
+export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array, keeper: bigint): void {
   const row = court.sealed.rowOf(ballot);
   const round = court.rounds[ballot.round - 1]?.round;
   demand(round, "the epoch has no second committees");
@@ -35,17 +35,22 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array): void
     if (court.sealed.books.rules >= 4) return;
   }
   const committeeOf = ({ claim }: Vote) => court.trials[claim]?.[round.number === 1 ? "first" : "second"];
-  const { books } = court.sealed;
-  const delayed = votes.filter(
-    (vote) => books.rules >= 4 && vote.fate === Fate.LATE && !committeeOf(vote)?.delayed.has(vote.slot),
-  );
-  const taken = court.sealed.takeBallot(hash, row, round.number, votes, delayed.length);
+  const { rules, clock } = court.sealed.books;
+  const key = round.key(ballot.validator);
+  const late = votes.flatMap((vote) => {
+    const [committee, opened] = [committeeOf(vote), court.trials[vote.claim]?.opened];
+    if (rules < 4 || vote.fate !== Fate.LATE || !committee) return [];
+    const valid = opened !== undefined && committee.isValid(vote, key, opened.outputs);
+    const isNews = rules === 4 ? !committee.delayed.has(vote.slot) : valid && !committee.lateValid.has(vote.slot);
+    return isNews ? [{ committee, slot: vote.slot, valid }] : [];
+  });
+  const taken = court.sealed.takeBallot(hash, row, round.number, votes, late.length);
   if (!taken) return;
 
-  const key = round.key(ballot.validator);
-  for (const vote of delayed) {
-    const { opened } = at(court.trials, vote.claim);
-    committeeOf(vote)?.noteDelayed(vote, key, opened?.outputs);
+  const held = !clock.hasServed(keeper, clock.deadline.due);
+  for (const { committee, slot, valid } of late) {
+    if (rules === 4) committee.delayed.set(slot, valid);
+    else committee.lateValid.set(slot, held);
   }
   for (const vote of votes.filter(({ fate }) => fate === Fate.COUNTED)) {
     const trial = at(court.trials, vote.claim);

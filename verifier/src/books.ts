@@ -7,6 +7,7 @@ import { MAX_INT64, hex, least, same } from "./frame.js";
 import { chainFact, checkpointHash, holdersHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { isModuleOf, type Puzzle } from "./puzzle.js";
+import { ServiceClock } from "./service.js";
 import { Timetable } from "./timetable.js";
 
 const KNOWN_EPOCHS = 4n;
@@ -36,6 +37,7 @@ export class Books {
   readonly startHash: Uint8Array;
   readonly epoch: bigint;
   readonly timetable: Timetable;
+  readonly clock = new ServiceClock(this);
   /** Not yet reduced modulo 2^64. */
   readonly totals: pb.Totals;
   /** By key in hex. */
@@ -43,6 +45,10 @@ export class Books {
   readonly orders: Map<string, pb.PastOrder>;
   /** By subject, in the order in which they were set. */
   readonly cutoffs: Map<string, pb.Cutoff>;
+  /** By ID. */
+  readonly backups: Map<bigint, pb.Backup>;
+  /** The key of each keeper that may sign this epoch's batches, by ID. */
+  readonly signers = new Map<bigint, Uint8Array>();
   /** This epoch's facts so far. */
   readonly facts: pb.Fact[] = [];
   /** The keys that have said goodbye, in hex. */
@@ -82,6 +88,7 @@ export class Books {
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
     demand(start.version >= 3 || holdersHash(start).length === 0, "it has a field of version 3");
     demand(start.version >= 4 || start.cutoffs.length === 0, "it has a field of version 4");
+    demand(start.version >= 5 || start.backups.length === 0, "it has a field of version 5");
     demand(roster && isRoster(roster, network.groupKey), "its roster is no group with the network's key");
     demand(
       accounts.every(
@@ -109,6 +116,9 @@ export class Books {
     );
     this.roster = roster;
     this.nextRoster = next;
+    this.addSigners(roster);
+    if (next) this.addSigners(next);
+    this.backups = new Map(start.backups.map((backup) => [backup.id, backup]));
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
     this.index = start.index;
@@ -159,6 +169,10 @@ export class Books {
     return this.roster.keepers.some((keeper) => keeper.id === id);
   }
 
+  addSigners({ keepers }: pb.Roster): void {
+    for (const { id, key } of keepers) this.signers.set(id, key);
+  }
+
   /** Makes the next fact, at the present stamp. */
   record(content: MessageInitShape<typeof pb.FactSchema>): pb.Fact {
     const fact = create(pb.FactSchema, content);
@@ -203,6 +217,7 @@ export class Books {
       factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
       orders,
       cutoffs: [...this.cutoffs.values()].filter(lasts),
+      backups: [...this.backups.values()].sort((a, b) => Number(a.id - b.id)),
       previousHash: this.startHash,
       ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: this.origin }),
     });

@@ -41,7 +41,15 @@ export class Court {
   }
 
   get canSettle(): boolean {
-    return this.sealed.deadlines.allowSettlement && this.trials.every((trial) => trial.closed);
+    return this.sealed.deadlines.allowSettlement && this.trials.every((trial) => trial.closed) && !this.awaitsVotes;
+  }
+
+  private get awaitsVotes(): boolean {
+    const { books, deadlines } = this.sealed;
+    if (books.rules < 5 || deadlines.dutiesExcused || deadlines.passed.secondDeadline) return false;
+    return this.trials.some(
+      ({ isOwed, hasFirstCommittee, first }) => isOwed && hasFirstCommittee && first.silent > first.lateValid.size,
+    );
   }
 
   private get isCongested(): boolean {
@@ -58,7 +66,7 @@ export class Court {
   /** Does all that has come due. */
   advance(): void {
     const { midpoint, deadline, abandonment } = this.sealed.deadlines.advance();
-    if (midpoint && this.sealed.books.rules >= 4 && this.isCongested) this.sealed.deadlines.noteCongestion();
+    if (midpoint && this.sealed.books.rules === 4 && this.isCongested) this.sealed.stamped?.noteCongestion();
     if (midpoint || deadline || abandonment) for (const trial of this.trials) this.review(trial);
   }
 
@@ -76,14 +84,14 @@ export class Court {
     trial.opened = { ...opening, at: books.now };
     trial.hasFailedSample = failed > 0;
     this.changed.add(trial);
-    if (deadlines.passed.midpoint && books.rules >= 4) deadlines.noteLateOpening(this.trials.length);
+    if (deadlines.passed.midpoint && books.rules === 4) this.sealed.stamped?.noteLateOpening(this.trials.length);
     if (deadlines.passed.midpoint) return;
     trial.hasFirstCommittee = true;
     for (const [vote, key] of trial.early.splice(0)) trial.first.mark(vote, key, opening.outputs);
   }
 
-  cast(ballot: Ballot, hash: Uint8Array): void {
-    castBallot(this, ballot, hash);
+  cast(ballot: Ballot, hash: Uint8Array, keeper: bigint): void {
+    castBallot(this, ballot, hash, keeper);
   }
 
   rule(ruling: Ruling): void {
@@ -115,7 +123,7 @@ export class Court {
       trial.second = new Committee(second.round, second.draw.committee(index), listed);
       trial.calledAt = books.now;
       trial.calledIn = books.index;
-      this.sealed.deadlines.noteCall();
+      this.sealed.stamped?.noteCall();
     }
   }
 

@@ -57,6 +57,7 @@ export function orderContent(o: pb.Order): Bytes {
     whole,
     funds,
     o.recall ? [3, recallHash(o.recall)] : [],
+    o.forgetBackup === undefined ? [] : [4, o.forgetBackup],
   );
 }
 
@@ -176,7 +177,13 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
           ...optional(cutoffsHash(c)),
         ],
     optional(c.nextRoster ? rosterHash(c.nextRoster) : EMPTY),
+    optional(backupsHash(c)),
   );
+}
+
+function backupsHash({ backups }: pb.Checkpoint): Bytes {
+  const fields = list(backups, (b) => [b.id, b.keeper, b.index, b.stamp, b.epoch]);
+  return backups.length > 0 ? H("backups", fields) : EMPTY;
 }
 
 function cutoffsHash({ cutoffs }: pb.Checkpoint): Bytes {

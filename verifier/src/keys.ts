@@ -45,7 +45,8 @@ export function authorOf(books: Books, order: pb.Order): "operator" | "payments"
   const { transfers, params, roster, holdEpoch, paymentsKey, replacesParams, module } = order;
   const debits = transfers.length > 0 && transfers.every(({ credit, debit }) => credit === 0n && debit > 0n);
   const more = params || roster || holdEpoch !== undefined || paymentsKey || replacesParams.length + module.length > 0;
-  return same(key, books.paymentsKey) && debits && !more && !order.deposit && !order.recall ? "payments" : undefined;
+  const later = order.deposit || order.recall || order.forgetBackup !== undefined;
+  return same(key, books.paymentsKey) && debits && !more && !later ? "payments" : undefined;
 }
 
 /** Whether a roster's successions start with the known ones. */

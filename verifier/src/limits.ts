@@ -1,10 +1,10 @@
 // The versions that this verifier knows, and the form that params and orders must have before a keeper logs them.
-import type { Order, Params } from "../gen/assay/v1/record_pb.js";
+import type { Order, Params, Recall } from "../gen/assay/v1/record_pb.js";
 import { isUsableKey } from "./ed25519.js";
 import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isModuleOf, isPuzzle, namesModule } from "./puzzle.js";
 
-const LATEST_VERSION = 4;
+const LATEST_VERSION = 5;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 export const MAX_VOTES = 4096;
@@ -57,12 +57,17 @@ export function checkOrderRows(version: number, order: Order): void {
     "it has a field of version 4",
   );
   demand(version >= 4 || !order.namesMachines, "it has a field of version 4");
+  demand(version >= 5 || order.forgetBackup === undefined, "it has a field of version 5");
   const rising = leaveOut.every((place, i) => place > (leaveOut[i - 1] ?? -1) && place < transfers.length);
   demand(rising && !(skipShort && leaveOut.length > 0), "its leave_out is malformed");
   demand(!(earnings && deposit), "it has both earnings and deposit");
   demand([0, 32].includes(listHash.length), "its list_hash is malformed");
   demand(!setsParams || (!!order.params && order.replacesParams.length > 0), "its sets_params stands alone");
-  if (!recall) return;
+  demand(version < 5 || !recall, "it has a recall");
+  if (recall) checkRecall(recall);
+}
+
+export function checkRecall(recall: Recall): void {
   const sized = recall.earnings.length + recall.orders.length <= 10_000;
   const keyed = recall.earnings.every(({ host }) => host.length === 32);
   const named = recall.orders.every(({ id, contentHash }) => id !== "" && isName(id) && contentHash.length === 32);

@@ -71,6 +71,7 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   if (order.roster) enterRoster(books, order.roster);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
   books.paymentsKey = order.paymentsKey ?? books.paymentsKey;
+  if (order.forgetBackup !== undefined) books.backups.delete(order.forgetBackup);
   const past = { id: order.id, short, contentHash: orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
   if (order.recall) recall(books, order.recall, order.seenIndex);
@@ -91,7 +92,8 @@ function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex: bigint
 
 /** Copies of the accounts as the transfers would leave them, and the places of those left out, unless one is refused. */
 function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
-  const { transfers, skipShort, leaveOut, earnings, deposit, namesMachines } = order;
+  const { transfers, skipShort, leaveOut, earnings, deposit } = order;
+  const namesMachines = order.namesMachines || books.rules >= 5;
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));

@@ -1,7 +1,9 @@
 // Applies an epoch's log entries, from the checkpoint before it to its settlement.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { noteBackup } from "./backups.js";
 import { checkBallot } from "./ballots.js";
+import { SIGNED_BATCHES, checkOrigin, checkWords } from "./batches.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { Court } from "./court.js";
@@ -21,6 +23,7 @@ import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
 import { checkRuling } from "./rulings.js";
 import { Sealed } from "./sealed.js";
+import type { Span } from "./service.js";
 import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
 import { inheritVotes, payBack, raiseFee } from "./upgrade.js";
@@ -57,6 +60,8 @@ export class Replay {
   private readonly challenges = new Set<string>();
   /** The version of the batch being applied, which its commands' forms and signatures follow. */
   private version = 1;
+  /** That batch's keeper. */
+  private keeper = 0n;
 
   /** `briefHashes` are those that the export states, by host in hex. Only with them may openings be pruned. */
   constructor(
@@ -75,28 +80,65 @@ export class Replay {
     this.beginIfDue();
   }
 
-  apply({ index, stamp, batch }: pb.Entry): void {
+  apply({ index, stamp, batch = create(pb.BatchSchema) }: pb.Entry): void {
     const { books } = this;
     demand(!this.result, "it comes after the settlement");
     demand(index > books.index, `it follows entry ${books.index}`);
     demand(stamp >= books.now, "its stamp goes back");
-    this.version = batch?.version || 1;
+    this.version = batch.version || 1;
+    this.keeper = batch.keeper;
     checkVersion(`entry ${index}`, this.version);
+    this.checkBatch(batch);
     if (this.version >= 2 && books.rules === 1) this.upgradeToRules2(stamp);
     if (this.version >= 3 && books.rules === 2) this.upgradeToRules3(stamp);
     if (this.version >= 4 && books.rules === 3) this.upgradeToRules4(index, stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
-    this.chargeAnyOutage(since);
-    this.advance();
-    const commands = (batch?.commands ?? []).map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
+    if (books.rules < 5) this.chargeAnyOutage(since);
+    this.advance(since);
+    const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
     for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
-    if (this.stage.phase !== "court") return;
-    const { court } = this.stage;
+    const court = this.stage.phase === "court" ? this.stage.court : undefined;
     if (court instanceof Court) court.endEntry();
-    if (court.canSettle) this.finish(court);
+    if (books.rules >= 5) this.hear(batch);
+    if (court?.canSettle) this.finish(court);
+  }
+
+  private checkBatch(batch: pb.Batch): void {
+    const { rules, networkId, signers, roster } = this.books;
+    if (this.version < SIGNED_BATCHES) {
+      demand(rules < SIGNED_BATCHES, `its batch has version ${this.version}`);
+      demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
+      return;
+    }
+    checkOrigin(networkId, signers, batch);
+    checkWords(networkId, signers, roster.keepers.length, batch);
+  }
+
+  /** Takes a batch's heartbeats, and moves the service clock. */
+  private hear({ keeper, commands }: pb.Batch): void {
+    const { clock } = this.books;
+    if (this.stage.phase === "waiting") return;
+    const counted = commands.filter(({ kind }) => kind.case === "heartbeat" && clock.hear(keeper, kind.value));
+    if (counted.length === 0) return;
+    for (const run of clock.servedRuns()) {
+      if (clock.open.length === 0) return;
+      if (run.since > clock.servedUntil) this.noteOutage({ since: clock.servedUntil, until: run.since });
+      clock.servedUntil = run.until;
+      if (this.stage.phase !== "work") continue;
+      this.summary.sealAt = clock.seal.due;
+      if (run.until >= clock.seal.due) this.freeze();
+    }
+  }
+
+  private noteOutage(outage: Span): void {
+    const { clock, params } = this.books;
+    const { attempt, workAt } = this.summary;
+    const outlastsWork = outage.until > workAt + params.workMs && outage.until - outage.since > outage.since - workAt;
+    if (this.stage.phase === "work" && attempt === 0 && outlastsWork) this.restartWork();
+    else clock.makeUpFor(outage);
   }
 
   /** Whether the batch's commands are refused, because the rules have moved past its version. */
@@ -144,19 +186,21 @@ export class Replay {
     const since = waiting ? greatest(lastStamp, timetable.dueAt) : lastStamp;
     if (now - since <= timetable.outageMs) return;
     if (books.rules > 1) timetable.extendGrace(now, now - since);
-    if (stage.phase === "court") stage.court.sealed.deadlines.chargeOutage(since);
+    if (stage.phase === "court") stage.court.sealed.stamped?.chargeOutage(since);
     if (stage.phase !== "work") return;
     stage.lost += now - since;
     stage.sealAt = greatest(stage.sealAt, now + books.params.workMs / 4n);
     if (books.rules > 1) this.summary.sealAt = stage.sealAt;
   }
 
-  private advance(): void {
+  private advance(lastStamp: bigint): void {
     const { stage, books } = this;
-    if (stage.phase === "waiting") this.beginIfDue();
-    else if (stage.phase === "work" && stage.lost > books.params.workMs / 4n) this.restartWork();
-    else if (stage.phase === "work" && books.now >= stage.sealAt) this.freeze();
-    else if (stage.phase === "court") stage.court.advance();
+    if (stage.phase === "waiting") this.beginIfDue(lastStamp && greatest(lastStamp, books.timetable.dueAt));
+    if (this.stage.phase !== "waiting") books.clock.servedUntil ||= books.now;
+    if (stage.phase === "court") stage.court.advance();
+    if (stage.phase !== "work" || books.rules >= 5) return;
+    if (stage.lost > books.params.workMs / 4n) this.restartWork();
+    else if (books.now >= stage.sealAt) this.freeze();
   }
 
   private enter(stage: Stage): void {
@@ -164,13 +208,16 @@ export class Replay {
     this.shares.clear();
   }
 
-  private beginIfDue(): void {
-    const { onHold, now, timetable } = this.books;
-    if (!onHold && now >= timetable.dueAt) this.enter({ phase: "challenge" });
+  private beginIfDue(servedUntil = this.books.now): void {
+    const { onHold, now, timetable, clock } = this.books;
+    if (onHold || now < timetable.dueAt) return;
+    clock.servedUntil = servedUntil;
+    this.enter({ phase: "challenge" });
   }
 
   private restartWork(): void {
     this.pool.refundAll();
+    this.books.clock.seal.due = 0n;
     this.summary.attempt++;
     this.summary.workAt = 0n;
     this.summary.wideOpenings = false;
@@ -212,6 +259,14 @@ export class Replay {
         return this.join(kind.value);
       case "backlog":
         return this.backlog(kind.value);
+      case "heartbeat":
+        demand(this.version >= 5, `version ${this.version} has no heartbeat`);
+        return demand(0n <= kind.value.since && kind.value.since < kind.value.until, "its span is malformed");
+      case "backup":
+        demand(this.version >= 5, `version ${this.version} has no backup`);
+        return noteBackup(this.books, kind.value);
+      case "closing":
+        return demand(this.version >= 5, `version ${this.version} has no closing`);
       case "share":
         return this.share(kind.value);
       case "order":
@@ -252,7 +307,7 @@ export class Replay {
     if (this.version < 3) checkOldBallot(this.version, ballot);
     else checkBallot(ballot);
     this.inCourt(ballot.epoch, (court) => {
-      if (mayPost(this.books, ballot.validator, ballot)) court.cast(ballot, hash);
+      if (mayPost(this.books, ballot.validator, ballot)) court.cast(ballot, hash, this.keeper);
     });
   }
 
@@ -269,8 +324,8 @@ export class Replay {
   }
 
   private backlog({ epoch, keeper }: pb.Backlog): void {
-    demand(this.version >= 4, `version ${this.version} has no backlog`);
-    if (this.books.isKeeper(keeper)) this.courtOf(epoch)?.sealed.deadlines.noteBacklog();
+    demand(this.version === 4, `version ${this.version} has no backlog`);
+    if (this.books.isKeeper(keeper)) this.courtOf(epoch)?.sealed.stamped?.noteBacklog();
   }
 
   private goodbye(goodbye: pb.Goodbye): void {
@@ -390,6 +445,8 @@ export class Replay {
     summary.workAt = books.now;
     summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
     books.timetable.beginWork(books.now);
+    books.clock.windowAt = books.now;
+    books.clock.seal.due = summary.sealAt;
     this.enter({ phase: "work", lost: 0n, sealAt: summary.sealAt });
   }
 
@@ -428,6 +485,7 @@ export class Replay {
       holdEpoch: books.holdEpoch,
       ...(books.rules > 1 && { rules: Math.min(books.rules, HOST_RULES), dueAt: books.timetable.dueAt }),
       ...(books.rules > HOST_RULES && { version: books.rules }),
+      ...(books.rules >= 5 && { servedUntil: books.clock.servedUntil, outageMs: books.clock.outageMs }),
     };
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
   }

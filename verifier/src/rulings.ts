@@ -1,5 +1,6 @@
 // Keepers' rulings, and their disputes.
 import { Scope, type Ruling } from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
 import { at } from "./frame.js";
@@ -26,23 +27,36 @@ export function applyRuling(court: Court, trial: Trial, ruling: Ruling): void {
 
   const keepers = books.roster.keepers.length;
   const changes = decodeSamples(ruling.clean).map((sample) =>
-    trial.disputes.has(sample) ? hear(trial, sample, ruling.keeper, false, keepers) : cover(trial, sample),
+    trial.disputes.has(sample)
+      ? hear(trial, sample, ruling.keeper, false, keepers)
+      : cover(books, trial, sample, ruling.keeper),
   );
   if (ruling.wrong && !trial.ruledRight.has(ruling.sample)) {
     trial.coveredByKeepers.delete(ruling.sample);
     changes.push(hear(trial, ruling.sample, ruling.keeper, true, keepers));
   }
-  trial.givenUp = ruling.givesUp && books.rules >= 4 && deadlines.passed.abandonment;
-  if (!changes.includes(true) && !trial.givenUp) return;
+  if (ruling.givesUp && books.rules >= 4 && deadlines.passed.abandonment)
+    changes.push(giveUp(books, trial, ruling.keeper));
+  if (!changes.includes(true)) return;
   trial.rulings.push(ruling);
   court.changed.add(trial);
 }
 
-/** Has keepers cover a sample, and returns whether that is new. */
-function cover({ coveredByKeepers }: Trial, sample: number): boolean {
-  const isNew = !coveredByKeepers.has(sample);
-  coveredByKeepers.add(sample);
-  return isNew;
+/** Takes a keeper's word that an undisputed sample is right. Returns whether that changes anything. */
+function cover({ rules, roster }: Books, trial: Trial, sample: number, keeper: bigint): boolean {
+  if (trial.coveredByKeepers.has(sample)) return false;
+  const isOwn = rules < 5 || at(roster.keepers, (trial.index + sample) % roster.keepers.length).id === keeper;
+  const earlier = trial.awaitingSecondWord.get(sample);
+  if (isOwn || (earlier !== undefined && earlier !== keeper)) trial.coveredByKeepers.add(sample);
+  else trial.awaitingSecondWord.set(sample, keeper);
+  return isOwn || earlier !== keeper;
+}
+
+/** Takes a keeper's word that it cannot decide a claim. Returns whether that changes anything. */
+function giveUp({ rules, roster }: Books, trial: Trial, keeper: bigint): boolean {
+  const earlier = trial.rulings.filter(({ givesUp }) => givesUp).map((ruling) => ruling.keeper);
+  trial.givenUp = rules < 5 || new Set([...earlier, keeper]).size >= Math.min(AGREEMENT, roster.keepers.length);
+  return trial.givenUp || !earlier.includes(keeper);
 }
 
 /** Takes a keeper's word in a sample's dispute, which it opens if need be. Returns whether the word is new. */

@@ -3,11 +3,12 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { bondOf, type Selection } from "./claims.js";
-import { Deadlines } from "./deadlines.js";
+import { ServedDeadlines, type Deadlines } from "./deadlines.js";
 import type { Table } from "./draw.js";
 import { demand } from "./errors.js";
 import { EMPTY, at, hex, same } from "./frame.js";
 import { chainPayout } from "./hashes.js";
+import { StampedDeadlines } from "./rules4/deadlines.js";
 
 const MAX_NOTED = 64;
 /** Only under rules 1 and 2. */
@@ -71,6 +72,8 @@ export class SealedClaim {
 
 export class Sealed {
   readonly deadlines: Deadlines;
+  /** The same, before rules 5. */
+  readonly stamped?: StampedDeadlines;
   /** The index of each claim and the row of each validator, by key in hex. */
   private readonly claims: Map<string, number>;
   private readonly rows: Map<string, number>;
@@ -86,7 +89,8 @@ export class Sealed {
     readonly selection: Selection,
     dutiesExcused: boolean,
   ) {
-    this.deadlines = new Deadlines(books, dutiesExcused);
+    if (books.rules < 5) this.stamped = new StampedDeadlines(books, dutiesExcused);
+    this.deadlines = this.stamped ?? new ServedDeadlines(books, dutiesExcused);
     this.claims = new Map(selection.claims.map(({ host }, index) => [hex(host), index]));
     this.rows = new Map(table.rows.map(({ key }, row) => [hex(key), row]));
     this.refusals = table.rows.map(() => ({ noted: [], excess: 0 }));
@@ -126,13 +130,13 @@ export class Sealed {
     row: number,
     round: number,
     votes: { claim: number | bigint; fate: pb.Fate }[],
-    delayed = 0,
+    payable = 0,
   ): boolean {
     const refusals = at(this.refusals, row);
     const refused = votes.filter(({ fate }) => fate !== pb.Fate.COUNTED);
     const counted = votes.length - refused.length;
     if (this.ballots.has(hex(hash))) return false;
-    if (counted + delayed === 0 && refusals.noted.length >= MAX_NOTED) return false;
+    if (counted + payable === 0 && refusals.noted.length >= MAX_NOTED) return false;
     if (this.books.rules < 3 && refused.length > 0 && refusals.excess > MAX_REFUSED_LESS_COUNTED) return false;
     this.ballots.add(hex(hash));
     refusals.excess += refused.length - counted;

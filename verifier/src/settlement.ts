@@ -1,24 +1,17 @@
-// Duties, offences and payouts.
+// Offences and payouts.
 import { create } from "@bufbuild/protobuf";
 import { Offence, PayoutSchema } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
 import { cutOff } from "./cutoffs.js";
+import { conductByRow } from "./duties.js";
 import { at, greatest, hex, least } from "./frame.js";
 import { inRange, paceOf, reward } from "./money.js";
 import { sweepAll } from "./owners.js";
-import { VALID, type Member, type Settlement } from "./sealed.js";
+import type { Member, Settlement } from "./sealed.js";
 import type { Trial } from "./trial.js";
 import { weigh, type Standing } from "./weights.js";
-
-/** What a row of the weight table did with its slots. */
-interface Conduct {
-  owed: number;
-  done: number;
-  /** The lowest false claim whose wrong sample it vouched for. */
-  backed?: number;
-}
 
 interface Party extends Member, Standing {
   trial?: Trial;
@@ -85,31 +78,6 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   if (books.uncoveredFees.length > 0) cutOff(books, "loss");
   const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
-}
-
-function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
-  const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
-  if (inheritedVotes) return conduct;
-  const { lastOwedCall, backloggedAt } = sealed.deadlines;
-  for (const { index, first, second, hasFirstCommittee, calledAt, wrongSample, givenUp, spoilt } of trials) {
-    if (givenUp || spoilt) continue;
-    const committees = [
-      { committee: first, owed: hasFirstCommittee },
-      { committee: second, owed: calledAt <= lastOwedCall },
-    ];
-    for (const { committee, owed } of committees) {
-      committee?.rows.forEach((row, slot) => {
-        const [holder, checks, valid] = [at(conduct, row), committee.checks(slot), committee.votes[slot] === VALID];
-        if (wrongSample !== undefined) {
-          if (valid && checks.includes(wrongSample)) holder.backed ??= index;
-        } else if (owed && checks.length > 0 && !(backloggedAt && committee.delayed.get(slot))) {
-          holder.owed++;
-          holder.done += Number(valid);
-        }
-      });
-    }
-  }
-  return conduct;
 }
 
 function offenceOf(trial: Trial | undefined, backed: number | undefined): Offence {

@@ -13,8 +13,10 @@ export const UNMARKED = 253;
 
 /** The slots of one round, and their votes. */
 export class Committee {
-  /** Whether each delayed vote was valid, by slot. */
+  /** Only under rules 4: whether each slot's first late vote was valid. */
   readonly delayed = new Map<number, boolean>();
+  /** The late-valid slots, and whether each is held. */
+  readonly lateValid = new Map<number, boolean>();
   readonly votes: Uint8Array;
   valid = 0;
   invalid = 0;
@@ -55,11 +57,7 @@ export class Committee {
     for (const sample of this.checks(slot)) this.support[sample] = at(this.support, sample) + 1;
   }
 
-  noteDelayed(vote: Vote, key: Uint8Array, opened?: Uint8Array): void {
-    this.delayed.set(vote.slot, opened !== undefined && this.isValid(vote, key, opened));
-  }
-
-  private isValid({ claim, slot, tag }: Vote, key: Uint8Array, opened: Uint8Array): boolean {
+  isValid({ claim, slot, tag }: Vote, key: Uint8Array, opened: Uint8Array): boolean {
     const outputs = this.checks(slot).map((sample) => shortOutput(opened, sample));
     return same(tag, this.round.tag(key, claim, slot, outputs));
   }
@@ -76,12 +74,14 @@ export class Trial extends SealedClaim {
   /** The votes that came before the opening, each with its validator's key for tags. */
   readonly early: [Vote, Uint8Array][] = [];
   readonly coveredByKeepers = new Set<number>();
+  /** The samples that one keeper has found right outside its stripe, each with that keeper. */
+  readonly awaitingSecondWord = new Map<number, bigint>();
   /** For each disputed sample, each keeper's word on whether it is wrong, earliest first. */
   readonly disputes = new Map<number, Map<bigint, boolean>>();
   /** The samples whose dispute has ended as right. */
   readonly ruledRight = new Set<number>();
   wrongSample?: number;
-  /** Whether a keeper has said that it cannot decide it. */
+  /** Whether keepers have said that they cannot decide it. */
   givenUp = false;
   /** Whether its opening has a sample on which the module failed. It is then spoilt, and never accepted. */
   hasFailedSample = false;
@@ -99,6 +99,11 @@ export class Trial extends SealedClaim {
     super(index, claim);
   }
 
+  /** Whether its committees' slots can be owed. */
+  get isOwed(): boolean {
+    return !this.isFalse && !this.spoilt && !this.givenUp;
+  }
+
   get uncovered(): Samples {
     return ALL_SAMPLES.filter((sample) => {
       const vouched = this.coveredByKeepers.has(sample) || this.first.covers(sample) || this.second?.covers(sample);
@@ -114,6 +119,10 @@ export class Trial extends SealedClaim {
       record.secondVotes = second.votes;
       record.listed = encodeSamples(second.listed);
     }
+    const unseconded = [...this.awaitingSecondWord.keys()].filter(
+      (s) => !this.coveredByKeepers.has(s) && !this.disputes.has(s),
+    );
+    if (unseconded.length > 0) record.unseconded = encodeSamples(unseconded);
     if (opened && sample !== undefined && !this.inherited) {
       const openedOutput = shortOutput(opened.outputs, sample);
       record.finding = create(pb.FindingSchema, { claim: this.index, sample, openedOutput });

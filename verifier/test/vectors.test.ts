@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { batchHash, wholeOpeningHash, witnessHash } from "../src/batches.js";
 import { blsSignedBy } from "../src/bls.js";
 import { provesCompactRoot, saltOf } from "../src/compact.js";
 import { Draw, Table } from "../src/draw.js";
@@ -39,6 +40,9 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     approval: of(pb.ConsentSchema, hashes.approvalHash),
     "owner-order": of(pb.OwnerOrderSchema, hashes.ownerOrderHash),
     succession: of(pb.SuccessionSchema, (n, m) => hashes.successionHash(n, 2, m.key)),
+    batch: of(pb.BatchSchema, batchHash),
+    "whole-opening": of(pb.OpeningSchema, wholeOpeningHash),
+    witness: of(pb.WitnessSchema, witnessHash),
     receipt: of(pb.ReceiptSchema, hashes.receiptHash),
     params: of(pb.ParamsSchema, (_, m) => hashes.paramsHash(m)),
     roster: of(pb.RosterSchema, (_, m) => hashes.rosterHash(m)),

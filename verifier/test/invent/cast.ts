@@ -53,6 +53,8 @@ export function newSigner(dice: Dice, marked = false): Signer {
 /** Keepers with shares of one secret. */
 export class Group {
   readonly roster: Roster;
+  /** Those of its keepers that no earlier group has. */
+  readonly signers: Signer[] = [];
   private readonly coefficients: bigint[];
 
   constructor(dice: Dice, secret: bigint, generation: bigint, size: number, staying: Roster["keepers"] = []) {
@@ -65,13 +67,19 @@ export class Group {
           id,
           address: `k${id}.example:1`,
           peerAddress: `k${id}.example:2`,
-          key: newSigner(dice).key,
+          key: this.newKeeper(dice).key,
           identity: Buffer.concat([dice.bytes(), dice.bytes()]),
         }
       );
     });
     const commits = this.coefficients.map((c) => bls.getPublicKey(Fr.toBytes(c)).toBytes());
     this.roster = create(RosterSchema, { generation, keepers, commits });
+  }
+
+  private newKeeper(dice: Dice): Signer {
+    const signer = newSigner(dice);
+    this.signers.push(signer);
+    return signer;
   }
 
   /** Partials with one skew are on another polynomial with the same secret: none verifies, but they combine. */

@@ -2,6 +2,7 @@
 // on a deadline, orders and upgrades in mid-epoch, refused votes past their limits, and replaced claims.
 import { clone, create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { SIGNED_BATCHES } from "../../src/batches.js";
 import { Court } from "../../src/court.js";
 import type { Item } from "../../src/export.js";
 import { EMPTY, at, greatest } from "../../src/frame.js";
@@ -9,6 +10,7 @@ import { snapshotHash } from "../../src/hashes.js";
 import type { AnyCourt } from "../../src/replay.js";
 import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
+import { backup, batchSigner, heartbeat, someSigner } from "./batches.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
@@ -61,6 +63,8 @@ export class Invention {
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
+  /** The stamp that ended the last gap in the log. */
+  private servingSince = 0n;
 
   constructor(private readonly plan: Plan) {
     const lastRules = plan.upgrade?.to ?? plan.version;
@@ -103,10 +107,20 @@ export class Invention {
     const { scene } = this;
     const { books, dice } = scene;
     const version = (scene.version = this.nextVersion());
+    const signed = version >= SIGNED_BATCHES;
+    if (signed) scene.keeper = someSigner(scene);
     const commands = this.commands();
     // An order with no time before it meets the phase that it was made in.
     const stamp = commands[0]?.case === "order" && books.now > 0n && dice.oneIn(2) ? books.now : this.stamp();
-    const batch = { version, keeper: 1n, commands: commands.map((kind) => ({ kind })) };
+    if (stamp - books.now >= books.timetable.outageMs) this.servingSince = stamp;
+    const beat = signed && heartbeat(scene, this.servingSince, stamp);
+    if (beat) commands.splice(Math.min(1, commands.length), 0, beat);
+    const batch = create(pb.BatchSchema, {
+      version,
+      keeper: scene.keeper,
+      commands: commands.map((kind) => ({ kind })),
+    });
+    if (signed) batchSigner(scene)(batch);
     return create(pb.EntrySchema, { index: books.index + 1n, stamp, batch });
   }
 
@@ -161,7 +175,10 @@ export class Invention {
     posted.push(...commands);
     const repeated = posted.at(-1 - dice.below(40));
     const stale = repeated?.case === "claim" && repeated.value.epoch < books.epoch;
-    return repeated && !stale && dice.oneIn(6) ? [...commands, repeated] : commands;
+    const named = repeated?.value && "keeper" in repeated.value ? repeated.value.keeper : this.scene.keeper;
+    return repeated && !stale && named === this.scene.speaker(() => named) && dice.oneIn(6)
+      ? [...commands, repeated]
+      : commands;
   }
 
   private freshCommands(): (Kind | undefined)[] {
@@ -173,6 +190,7 @@ export class Invention {
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
     if (scene.version >= 4) fresh.push(rosterInBreach(scene));
+    if (scene.version >= 5 && dice.oneIn(odds.backup)) fresh.push(backup(scene));
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
     if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));
     const sealed = stage.phase === "sealed" || stage.phase === "court";
@@ -206,11 +224,12 @@ export class Invention {
     const { epoch, index } = scene.books;
     // A long backlog takes many entries, so only short windows get one.
     const gap = court.sealed.books.params.validationMs < 1000n ? 4n : 101n;
-    if (version >= 4 && epoch % 3n === 0n && index % gap === 0n) fresh.push(keepers.backlog(scene));
+    if (version === 4 && epoch % 3n === 0n && index % gap === 0n) fresh.push(keepers.backlog(scene));
     for (let n = 0; n < 2; n++) {
       const opens = odds.congested ? court.sealed.deadlines.isOver(1) && dice.oneIn(4) : dice.oneIn(odds.opening);
       if (opens) fresh.push(hosts.opening(scene, court.sealed));
-      if (dice.oneIn(odds.ballot)) fresh.push(ballot());
+      const votes = version < 5 || court.sealed.deadlines.isOver(1) || dice.oneIn(odds.timelyBallot);
+      if (votes && dice.oneIn(odds.ballot)) fresh.push(ballot());
       if (dice.oneIn(odds.ruling) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
       if (court instanceof Court && dice.oneIn(odds.call)) fresh.push(voting.call(scene, court));
     }

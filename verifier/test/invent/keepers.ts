@@ -7,7 +7,7 @@ import type { Kind, Scene } from "./scene.js";
 export function share(scene: Scene, purpose: pb.Purpose, stateHash: Uint8Array): Kind {
   const { dice, books, replay } = scene;
   const { generation, keepers } = books.roster;
-  const keeper = dice.pick(keepers).id;
+  const keeper = scene.speaker(() => dice.pick(keepers).id);
   const { attempt } = replay.summary;
   const value = create(pb.ShareSchema, { epoch: books.epoch, attempt, purpose, keeper, generation, stateHash });
   const group = scene.group(generation);
@@ -20,9 +20,13 @@ export function share(scene: Scene, purpose: pb.Purpose, stateHash: Uint8Array):
 }
 
 /** Mostly a join for the next roster, by any of its keepers. */
-export function join({ dice, books }: Scene): Kind {
+export function join(scene: Scene): Kind {
+  const { dice, books } = scene;
   const { generation, keepers } = books.nextRoster?.keepers.length ? books.nextRoster : books.roster;
-  const value = { keeper: dice.pick(keepers).id, generation: dice.oneIn(6) ? generation + 1n : generation };
+  const value = {
+    keeper: scene.speaker(() => dice.pick(keepers).id),
+    generation: dice.oneIn(6) ? generation + 1n : generation,
+  };
   return { case: "join", value: create(pb.JoinSchema, value) };
 }
 

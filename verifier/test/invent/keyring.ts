@@ -178,7 +178,8 @@ export class Keyring {
       );
       if (dice.oneIn(6)) order.transfers.push(transfer(dice.pick(hosts), { credit: dice.pick([0n, 5n]) }));
       if (dice.oneIn(8)) order.holdEpoch = 0n;
-      if (this.scene.version >= 4 && dice.oneIn(10)) order.recall = recall(this.scene);
+      if (this.scene.version === 4 && dice.oneIn(10)) order.recall = recall(this.scene);
+      if (this.scene.version >= 5 && dice.oneIn(10)) order.forgetBackup = 1n;
       return this.order(order, books.paymentsKey.length > 0 ? books.paymentsKey : undefined);
     }
     return this.order(order);
@@ -187,7 +188,7 @@ export class Keyring {
   /** Now and then, a recall for the owners that has not seen the fees of its own entry. */
   private overtakenRecall(): Kind[] {
     const { books, version } = this.scene;
-    if (version < 4 || books.index % 3n !== 0n) return [];
+    if (version !== 4 || books.index % 3n !== 0n) return [];
     const earnings = this.owners.map(({ key }) => ({ host: key, amount: 5n }));
     const fields = { id: `recall-${books.index}`, epoch: books.epoch, seenIndex: books.index, recall: { earnings } };
     return [this.order(create(pb.OrderSchema, fields), undefined, true)];

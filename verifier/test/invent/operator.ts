@@ -43,7 +43,8 @@ export function order(scene: Scene): Kind {
     if (dice.oneIn(5)) value.listHash = paramsHash(books.params);
     if (value.replacesParams.length > 0)
       value.setsParams = at([0n, 1n << 8n, 1n << 9n, 3n << 8n], Number(books.index % 4n));
-    if (dice.oneIn(5)) value.recall = recall(scene);
+    if (version === 4 && dice.oneIn(5)) value.recall = recall(scene);
+    if (version >= 5 && dice.oneIn(3)) value.forgetBackup = BigInt(dice.below(4));
   }
   return signOrder(scene, value);
 }

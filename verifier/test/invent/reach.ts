@@ -2,7 +2,8 @@
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { blsSignedBy, keeperKey } from "../../src/bls.js";
 import { Court } from "../../src/court.js";
-import { hex, same } from "../../src/frame.js";
+import { lostQuorumToLateness } from "../../src/duties.js";
+import { at, hex, same } from "../../src/frame.js";
 import { paramsHash, shareMessage } from "../../src/hashes.js";
 import { MAX_SCORE } from "../../src/puzzle.js";
 import type { Recount, Replay } from "../../src/replay.js";
@@ -116,6 +117,37 @@ export const IN_A_DISPUTE: Record<string, (step: Step) => unknown> = {
   "a dispute across rosters": (step) => anyTrial(step, (trial) => wordsIn(trial).some((w) => w.length === 0)),
 };
 
+const lateVote = (costQuorum: boolean, held: boolean) => (step: Step) =>
+  step.replay.result &&
+  anyTrial(
+    step,
+    ({ first, isOwed }) =>
+      isOwed && lostQuorumToLateness(first) === costQuorum && [...first.lateValid.values()].includes(held),
+  );
+
+const WITH_SIGNED_BATCHES: Record<string, (step: Step) => unknown> = {
+  ...Object.fromEntries(
+    (["seal", "midpoint", "deadline", "secondDeadline"] as const).map((name) => [
+      `grace before the ${name}`,
+      ({ books }: Step) => books.clock[name].graceUsed,
+    ]),
+  ),
+  "all the grace of a milestone": ({ books }) => books.clock.open.some(({ graceUsed }) => graceUsed === 30_000n),
+  "an outage that starts the work again": ({ was, replay, commands }) =>
+    was.phase === "work" && phaseOf(replay) === "challenge" && !commands.some((c) => c.case === "order"),
+  "a late vote that cost nothing": lateVote(false, false),
+  "a late vote that cost a quorum": lateVote(true, false),
+  "a held vote that cost a quorum": lateVote(true, true),
+  "a late vote in round 2": (step) => anyTrial(step, ({ second }) => second?.lateValid.size),
+  "a sample that awaits a second word": (step) =>
+    anyTrial(step, (trial) => trial.uncovered.some((sample) => trial.awaitingSecondWord.has(sample))),
+  "one keeper that gives up": (step) => anyTrial(step, (t) => !t.givenUp && t.rulings.some(({ givesUp }) => givesUp)),
+  "two keepers that give up": (step) => anyTrial(step, (t) => t.rulings.filter(({ givesUp }) => givesUp).length > 1),
+  "a backup that has not worked": ({ books }) => books.backups.has(0n),
+  "a full list of backups": ({ books }) => books.backups.size === 8,
+  "a forgotten backup": (step) => leadingOrder(step)?.done && leadingOrder(step)?.forgetBackup !== undefined,
+};
+
 const origin = (start: pb.Checkpoint) => start.tableOrigin?.params;
 const sameUnits = ({ epoch: { params } }: Pick<Recount, "epoch">, start: pb.Checkpoint) =>
   origin(start)?.cost === params?.cost && origin(start)?.workMs === params?.workMs;
@@ -213,7 +245,27 @@ const UNDER_RULES_4: Situations = {
   "shares with no cap": ({ epoch }) => epoch.tableRule === pb.TableRule.BLEND_SHARES && !epoch.pacesCapped,
 };
 
-const inASettlement = (rules: number) => (rules === 2 ? UNDER_RULES_2 : rules === 3 ? UNDER_RULES_3 : UNDER_RULES_4);
+const UNDER_RULES_5: Situations = {
+  ...Object.fromEntries(
+    Object.entries(UNDER_RULES_3).filter(([name]) => !/inherited|wide opening|back pay/.test(name)),
+  ),
+  "a claim after the seal was due": anyClaim(({ unusedOvertimeMs }) => unusedOvertimeMs < 0n),
+  "a deadline that waited for heartbeats": ({ epoch: e }) =>
+    !e.outageMs && e.params && e.deadline > e.seedAt + e.params.validationMs,
+  "a second committee that was needed": anyClaim(
+    (c, e) =>
+      c.calledAt &&
+      c.calledAt < e.midpoint &&
+      !e.dutiesExcused &&
+      !c.acceptance &&
+      c.resolution?.outcome === pb.Outcome.UPHELD &&
+      c.resolution.stamp > e.secondDeadline,
+  ),
+  "a settlement before the second deadline": ({ epoch: e }) =>
+    e.counts?.slots && !e.dutiesExcused && e.settledAt <= e.secondDeadline,
+};
+
+const inASettlement = (rules: number) => at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], rules - 2);
 
 const POSTS_PER_QUARTER = 8;
 const NINTH_POST = "a ninth post in a quarter";
@@ -224,6 +276,14 @@ export function situations(rules: number): string[] {
   // Rules 4 otherwise vote and settle as rules 3 do.
   const underRules4 = Object.keys({ ...IN_AN_ENTRY, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS, ...UNDER_RULES_4 });
   if (rules === 4) return underRules4.filter((name) => name !== "a ballot of an older version");
+  const underRules5 = Object.keys({
+    ...IN_AN_ENTRY,
+    ...WITH_CUTOFFS,
+    ...IN_A_CHANGE_OF_KEEPERS,
+    ...WITH_SIGNED_BATCHES,
+    ...UNDER_RULES_5,
+  });
+  if (rules === 5) return underRules5.filter((name) => !/older version|upgrade|^grace in|delayed/.test(name));
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 
@@ -244,7 +304,10 @@ export class Reach {
     apply();
     if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
-    this.note({ ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS }, step);
+    this.note(
+      { ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS, ...WITH_SIGNED_BATCHES },
+      step,
+    );
     if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }

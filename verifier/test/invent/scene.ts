@@ -1,8 +1,9 @@
 // An invented network as it stands: who is in it, and what this verifier makes of its log so far.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { SIGNED_BATCHES } from "../../src/batches.js";
 import { Books } from "../../src/books.js";
-import { at, same } from "../../src/frame.js";
+import { EMPTY, at, same } from "../../src/frame.js";
 import { checkpointHash } from "../../src/hashes.js";
 import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
@@ -33,6 +34,12 @@ function drawOdds(dice: Dice, version: number) {
     /** No claim is opened before escalation, as if the keepers were overloaded. */
     congested: version >= 4 && dice.oneIn(6),
     join: version < 4 ? NEVER : odds(12, 12, NEVER),
+    /** A heartbeat that does not end at its stamp, one that does not follow on from the last, and a word on a backup. */
+    lag: version < 5 ? NEVER : odds(2, 10, NEVER),
+    hole: version < 5 ? NEVER : odds(3, 20, NEVER),
+    backup: version < 5 ? NEVER : odds(5, NEVER),
+    /** Nobody votes before the deadline, or only some do. */
+    timelyBallot: version < 5 ? 1 : odds(1, 1, 6, NEVER),
     rerun: version < 3 ? 4 : odds(4, 40, NEVER),
   };
   // Scores become the weights only if nearly all hosts claim, open and vote honestly.
@@ -50,6 +57,8 @@ export class Scene {
   /** This epoch's whole openings and their brief hashes, by host in hex. */
   readonly openings = new Map<string, Opened>();
   readonly briefHashes = new Map<string, Uint8Array>();
+  /** The keeper whose batch is being made. */
+  keeper = 1n;
   books: Books;
   replay: Replay;
   odds: ReturnType<typeof drawOdds>;
@@ -96,6 +105,21 @@ export class Scene {
       return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3, 3, 3, 3, 3]), staying);
     };
     return (this.groups[Number(generation)] ??= make());
+  }
+
+  /** The secret of one of the open epoch's signers. */
+  keeperSigner(id: bigint): Signer {
+    const key = this.books.signers.get(id) ?? EMPTY;
+    const all = this.groups.flatMap(({ signers }) => signers);
+    return at(
+      all.filter((signer) => same(signer.key, key)),
+      0,
+    );
+  }
+
+  /** The keeper that a word names. Before version 5 that need not be the batch's. */
+  speaker(other: () => bigint): bigint {
+    return this.version >= SIGNED_BATCHES ? this.keeper : other();
   }
 
   signer(key: Uint8Array): Signer {

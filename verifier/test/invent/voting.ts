@@ -68,8 +68,9 @@ export function ballot(scene: Scene, court: Court): Extract<Kind, { case: "ballo
 }
 
 /** Mostly a keeper of the roster. */
-function someKeeper({ dice, books }: Scene): bigint {
-  return dice.oneIn(10) ? 1n : dice.pick(books.roster.keepers).id;
+function someKeeper(scene: Scene): bigint {
+  const { dice, books } = scene;
+  return scene.speaker(() => (dice.oneIn(10) ? 1n : dice.pick(books.roster.keepers).id));
 }
 
 /** With `mayBeFalse`, some get one sample the other way round. */

@@ -1,0 +1,98 @@
+// The service clock: the time in which keepers served hosts, and the milestones that wait for it.
+import type { Heartbeat } from "../gen/assay/v1/record_pb.js";
+import { threshold } from "./bls.js";
+import type { Books } from "./books.js";
+import { at, greatest, least } from "./frame.js";
+
+const KEPT_SPANS = 8;
+const MAX_GRACE_MS = 30_000n;
+
+/** The milliseconds after `since`, up to and including `until`. */
+export interface Span {
+  since: bigint;
+  until: bigint;
+}
+
+const holds = (spans: Span[], ms: bigint) => spans.some(({ since, until }) => since < ms && ms <= until);
+const endOf = (spans: Span[]) => spans.at(-1)?.until ?? 0n;
+
+export class Milestone {
+  due = 0n;
+  published = 0n;
+  graceUsed = 0n;
+}
+
+export class ServiceClock {
+  servedUntil = 0n;
+  outageMs = 0n;
+  /** The stamp that began the work, validation or escalation phase. */
+  windowAt = 0n;
+  readonly seal = new Milestone();
+  readonly midpoint = new Milestone();
+  readonly deadline = new Milestone();
+  readonly secondDeadline = new Milestone();
+  private readonly spans = new Map<bigint, Span[]>();
+
+  constructor(private readonly books: Books) {}
+
+  /** The milestones that it has yet to reach, in order. */
+  get open(): Milestone[] {
+    return [this.seal, this.midpoint, this.deadline, this.secondDeadline].filter(({ due }) => due > this.servedUntil);
+  }
+
+  setDue(milestone: Milestone, due: bigint): void {
+    milestone.due = due;
+    milestone.published = milestone === this.seal ? due : greatest(due, this.books.now);
+  }
+
+  /** Keeps the present stamp from passing a milestone that is open. */
+  holdOpen(): void {
+    for (const milestone of this.open) this.setDue(milestone, milestone.due);
+  }
+
+  hasServed(keeper: bigint, ms: bigint): boolean {
+    return holds(this.spans.get(keeper) ?? [], ms);
+  }
+
+  /** Takes a keeper's heartbeat, and returns whether it counts. */
+  hear(keeper: bigint, heartbeat: Heartbeat): boolean {
+    const spans = this.spans.get(keeper) ?? [];
+    const [since, until] = [greatest(heartbeat.since, endOf(spans)), least(heartbeat.until, this.books.now)];
+    if (!this.books.isKeeper(keeper) || since >= until) return false;
+    const last = spans.at(-1);
+    if (last?.until === since) last.until = until;
+    else this.spans.set(keeper, [...spans, { since, until }].slice(-KEPT_SPANS));
+    return true;
+  }
+
+  /** The longest runs of served time after `servedUntil`. */
+  servedRuns(): Span[] {
+    const keepers = this.books.roster.keepers.map(({ id }) => this.spans.get(id) ?? []);
+    const ends = keepers.flat().flatMap(({ since, until }) => [since, until]);
+    const cuts = [this.servedUntil, ...new Set(ends.filter((ms) => ms > this.servedUntil))];
+    cuts.sort((a, b) => Number(a - b));
+    const runs: Span[] = [];
+    // Nothing changes between two cuts, so the last millisecond stands for all.
+    for (const [i, until] of cuts.slice(1).entries()) {
+      const heard = keepers.filter((spans) => endOf(spans) >= until).length;
+      const serving = keepers.filter((spans) => holds(spans, until)).length;
+      if (heard < threshold(keepers.length) || 2 * serving < heard) continue;
+      const [since, last] = [at(cuts, i), runs.at(-1)];
+      if (last?.until === since) last.until = until;
+      else runs.push({ since, until });
+    }
+    return runs;
+  }
+
+  /** Moves the open milestones, of which there is at least one, for an outage. */
+  makeUpFor({ since, until }: Span): void {
+    const { open } = this;
+    const next = at(open, 0);
+    const lost = greatest(until - greatest(since, this.windowAt), 0n);
+    const hostsBackAt = until + least(until - since, MAX_GRACE_MS);
+    const grace = least(greatest(hostsBackAt - next.due - lost, 0n), MAX_GRACE_MS - next.graceUsed);
+    next.graceUsed += grace;
+    this.outageMs += lost + grace;
+    for (const milestone of open) this.setDue(milestone, milestone.due + lost + grace);
+  }
+}
