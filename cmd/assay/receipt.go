@@ -19,10 +19,9 @@ import (
 // idSuffix makes the name of the file that says whose a receipt is. The receipt itself has only rows, as scripts pay each line.
 const idSuffix = ".id"
 
-const adviceOnLostDebit = `This network lacks the debit of which %s is the receipt. First make good the lost rewards and orders before it,
-in their first order and epoch by epoch. Credit no more earnings than the lost results show, or they are paid twice.
-If the earnings are there but locked, lend the account what it lacks with a plain credit, and later take that back with debit --deposit.
-If it lacks just fees or burns that the old network took from its deposit, credit those with --earnings and debit them with --deposit`
+const adviceOnLostDebit = `This network lacks the debit of which %s is the receipt, and the earnings that it paid.
+It was founded from a backup that payments did not wait for. Found it again from a later backup, or with --survivor.
+If there is neither, credit with --earnings just what each row lacks`
 
 // transfer holds an order to its receipt, if that exists.
 func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {

@@ -33,17 +33,16 @@ func succeed(ctx context.Context, folder string, survivors []string) (start *ope
 	}
 	report += ". That epoch's claims are refunded.\n"
 
-	start = operator.Succeeding(books)
-	if b.IsListedIn(ctx, books) {
+	start = operator.Succeeding(books.Checkpoint)
+	if books.Awaited {
 		// Only then can no revocation have been lost.
 		start.PaymentsKey = books.GetPaymentsKey()
 		report += "Payments waited for this backup, so if the old network ended then, no confirmed order is lost. Any payments key stays in force.\n"
 	} else {
 		report += "Payments did NOT wait for this backup, so any later order is lost. No payments key is in force.\n"
 	}
-	// A damaged old epoch must not keep the only backup from founding a network.
-	if err := start.Recall(ctx, b, books); err != nil {
-		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", err)
+	if books.Unrecalled != nil {
+		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)
 	}
-	return start, report, ctx.Err()
+	return start, report, nil
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Books returns what a new network takes over if this one ends with the last entry. Every order stands.
-// The open epoch is dropped: its claims are refunded, and it pays, burns and weighs nothing.
+// The open epoch is dropped: its claims are refunded, and it pays, burns and weighs nothing. Earlier must be nil.
 func (l *Ledger) Books() *pb.Checkpoint {
 	books := &pb.Checkpoint{
 		Version: protocol.Version, Epoch: l.number(), Index: l.index, Stamp: l.now,

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -32,15 +30,7 @@ type Start struct {
 	Accounts []*pb.Account
 	// PaymentsKey may debit from the start, if it is set.
 	PaymentsKey []byte
-	// BackPay lists what rules 2 had left unpaid, which the accounts now hold.
-	BackPay []weights.Amount
-	// UncoveredFees lists the fees of rules 1 and 2 that no reward had covered. They come out of back pay, also of any that is made good.
-	UncoveredFees []weights.Amount
-	// BackPayFees lists how much of those the debit of BackPay takes from earlier earnings, which must then get it back.
-	BackPayFees []weights.Amount
-	// InheritsBackPay is set if the last network was founded with back pay, and settled no epoch. Its lists hold for this one.
-	InheritsBackPay bool
-	orders          []*pb.PastOrder
+	orders      []*pb.PastOrder
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
 	// origin has the units of the weights, if they are known.
@@ -69,59 +59,18 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	return s
 }
 
-// Succeeding starts from another network's checkpoint: its funds, bonds, owners, weights and
-// settings, and the IDs of its orders, so that none is carried out twice.
-// What rules 2 had left unpaid is paid, as in an upgrade.
+// Succeeding starts from another network's books under today's rules: its funds, bonds, owners,
+// weights and settings, and the IDs of its orders, so that none is carried out twice.
 func Succeeding(last *pb.Checkpoint) *Start {
-	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(rules4.OriginOf(last)), unbonded: map[string]bool{}}
-	if last.GetVersion() < protocol.Version2 {
-		// As in an upgrade: under rules 2 an unopened fake loses only its fee.
-		s.Params.Fee = max(s.Params.GetFee(), protocol.DefaultFee(s.Params))
-	}
+	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	for _, a := range last.GetAccounts() {
-		if a.GetUnpaid() > 0 {
-			s.BackPay = append(s.BackPay, weights.Amount{Key: a.GetKey(), Amount: a.GetUnpaid()})
-		}
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
-		a = proto.CloneOf(a)
-		a.Balance, a.Unpaid = a.GetBalance()+a.GetUnpaid(), 0
-		s.Accounts = append(s.Accounts, a)
+		s.Accounts = append(s.Accounts, proto.CloneOf(a))
 	}
-	mark := backPayMark()
 	for _, o := range last.GetOrders() {
-		// The mark is of no more use once epoch 1 has settled.
-		if isMark := proto.Equal(o, mark); last.GetEpoch() == 1 || !isMark {
-			s.orders, s.InheritsBackPay = append(s.orders, inherited(o)), s.InheritsBackPay || isMark
-		}
-	}
-	if len(s.BackPay) > 0 {
-		s.orders = append(s.orders, mark)
+		s.orders = append(s.orders, inherited(o))
 	}
 	return s
-}
-
-// EndWeight does to a host what an offence does, but for the burn. It leaves the weight table, which frees its
-// bond, and a machine's funds return to its owner. It is given by name or key.
-func (s *Start) EndWeight(host string) error {
-	text := protocol.CanonicalHost(host)
-	key, isKey := protocol.ParseKey(text)
-	for _, a := range s.Accounts {
-		if isKey && bytes.Equal(a.GetKey(), key[:]) || !isKey && text != "" && a.GetName() == text {
-			a.Weight = 0
-			s.returnFunds(a)
-			return nil
-		}
-	}
-	return fmt.Errorf("the backup has no account %q", host)
-}
-
-func (s *Start) returnFunds(machine *pb.Account) {
-	for _, owner := range s.Accounts {
-		if len(machine.GetOwner()) > 0 && bytes.Equal(owner.GetKey(), machine.GetOwner()) {
-			owner.Balance += protocol.Total(machine)
-			machine.Balance, machine.Bond, machine.Allowance = 0, 0, 0
-		}
-	}
 }
 
 // inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.

@@ -79,7 +79,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		order.NamesMachines = direction == Credit
 		if now.GetOrder() != nil {
 			err = o.makeRepeat(ctx, order, now.GetOrder())
-		} else if err = o.refuseBeforeTakeBack(ctx, order, now); err == nil {
+		} else {
 			var overtaken bool
 			if overtaken, err = o.findHosts(ctx, order, before == 0); overtaken {
 				return o.makeParts(ctx, id, rows, direction)

@@ -42,15 +42,6 @@ func (l Layout) OperatorKey() string { return l.path("operator.key") }
 // Hosts returns the folder of the hosts whose keys were made at set-up.
 func (l Layout) Hosts() string { return l.path("hosts") }
 
-// BackPay returns the list of what rules 2 had left unpaid in the backup that the network was founded from.
-func (l Layout) BackPay() string { return l.path("back-pay.csv") }
-
-// BackPayFees returns the list of the fees that taking that back pay back would take from earlier earnings.
-func (l Layout) BackPayFees() string { return l.path("back-pay-fees.csv") }
-
-// UncoveredFees returns the list of that backup's fees that come out of back pay.
-func (l Layout) UncoveredFees() string { return l.path("uncovered-fees.csv") }
-
 // Keys returns a keeper's key folder.
 func (l Layout) Keys(id uint64) keys.Folder { return keys.Folder(l.keeperPath(id, "keys")) }
 

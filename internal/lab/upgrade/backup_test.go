@@ -1,9 +1,12 @@
 package upgrade_test
 
 import (
+	"bytes"
+	"encoding/hex"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/client"
@@ -12,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func openReleasedBackup(t *testing.T, format uint32) *backup.Backup {
@@ -47,7 +51,7 @@ func TestAReleasedBackupRestoresAKeeper(t *testing.T) {
 func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, answers := unpackPhase(t, format, "waiting"), unpackFolder(t, format, "answers")
-		founded := found(t, get(openReleasedBackup(t, format).Checkpoint()))
+		founded := found(t, get(openReleasedBackup(t, format).Books(t.Context())).Checkpoint)
 		n := startKeepers(t, founded.Layout, s.atMs)
 		for _, path := range glob(answers, "accounts", "*") {
 			old := readMessage(path, new(pb.Account))
@@ -68,9 +72,9 @@ func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 func TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, b := unpackPhase(t, format, "waiting"), openReleasedBackup(t, format)
-		last := get(b.Checkpoint())
-		start := operator.Succeeding(last)
-		check(t, start.Recall(t.Context(), b, last))
+		books := get(b.Books(t.Context()))
+		check(t, books.Unrecalled)
+		start := operator.Succeeding(books.Checkpoint)
 		got := map[string]int64{}
 		for _, a := range start.Accounts {
 			if a.GetEarnings() > 0 {
@@ -83,6 +87,56 @@ func TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements(t *testing.
 			t.Errorf("the earnings are %x, and the statements show %x", got, want)
 		}
 	})
+}
+
+func TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		b := openReleasedBackup(t, format)
+		old, books := get(b.Checkpoint()).GetParams(), get(b.Books(t.Context()))
+		fee := old.GetFee()
+		if format == protocol.Version1 {
+			fee = protocol.DefaultFee(old)
+		}
+		if old.GetFee() >= protocol.DefaultFee(old) || books.GetParams().GetFee() != fee || books.GetTableOrigin().GetParams().GetCost() != old.GetCost() {
+			t.Errorf("the settings {%v} have become {%v}, with weights of {%v}", old, books.GetParams(), books.GetTableOrigin())
+		}
+	})
+}
+
+// The backup lacks an adoption, whose fee rules 3 took from the deposit, and a payout after it.
+func TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption(t *testing.T) {
+	t.Parallel()
+	for _, format := range []uint32{protocol.Version3, protocol.Version4} {
+		s, b := unpackPhase(t, format, "market"), openReleasedBackup(t, format)
+		check(t, b.Salvage(t.Context(), s.layout.Data(2), 1))
+		successor := startKeepers(t, found(t, get(b.Books(t.Context())).Checkpoint).Layout, s.atMs)
+		old := startKeepers(t, s.layout, s.atMs)
+		old.awaitUpgrade()
+		kinds := map[pb.LineKind]bool{}
+		for _, a := range get(b.Books(t.Context())).GetAccounts() {
+			who := &pb.GetAccountRequest{Host: hex.EncodeToString(a.GetKey())}
+			var total int64
+			for line, err := range old.client.Statement(old.ctx, who.GetHost(), 0, 0) {
+				check(t, err)
+				if line.GetEpoch() < openEpoch || !line.GetAtSettlement() {
+					total += line.GetAmount()
+				}
+				kinds[line.GetKind()] = kinds[line.GetKind()] || line.GetEpoch() == openEpoch && !line.GetAtSettlement()
+				ask := &pb.GetSettingsRequest{OrderId: line.GetOrder()}
+				was, is := get(old.client.GetSettings(old.ctx, ask)).GetOrder(), get(successor.client.GetSettings(old.ctx, ask)).GetOrder()
+				if !bytes.Equal(was.GetContentHash(), is.GetContentHash()) || !slices.Equal(was.GetShort(), is.GetShort()) {
+					t.Errorf("format %d: the order %v has become %v", format, was, is)
+				}
+			}
+			was, is := get(old.client.GetAccount(old.ctx, who)).GetAccount(), get(successor.client.GetAccount(old.ctx, who)).GetAccount()
+			if int64(protocol.Total(is)) != total || is.GetStaked() > 0 || !bytes.Equal(is.GetOwner(), was.GetOwner()) || is.GetNonce() != was.GetNonce() {
+				t.Errorf("format %d: an account is %v, and was %v with %d before the settlement", format, is, was, total)
+			}
+		}
+		if !kinds[pb.LineKind_LINE_KIND_DEBIT] || !kinds[pb.LineKind_LINE_KIND_FEE] {
+			t.Errorf("format %d: the open epoch had only %v", format, kinds)
+		}
+	}
 }
 
 func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {

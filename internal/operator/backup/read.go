@@ -6,6 +6,8 @@ import (
 	"iter"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -51,7 +53,11 @@ func (b *Backup) Transfers(number uint64) ([]*pb.Order, error) {
 }
 
 func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
-	return epochs.NewStore(a, protocol.NetworkID(b.Network))
+	stored := epochs.NewStore(a, protocol.NetworkID(b.Network))
+	stored.NewLedger = func(from *pb.Checkpoint) (*rules4.Ledger, error) {
+		return rules4.New(b.Network, from, ledger.CombineBLS)
+	}
+	return stored
 }
 
 // storeWith returns the stored epochs, if the given one was sealed by the network of the backup's network file.

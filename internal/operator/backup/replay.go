@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/recall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -28,19 +28,26 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 	return u.addLog(ctx)
 }
 
-// Books replays the log that follows the backup's last epoch, and returns what a new network takes over.
-func (b *Backup) Books(ctx context.Context) (*pb.Checkpoint, error) {
+// Books is what a new network takes over from a backup.
+type Books struct {
+	// Checkpoint has every order of the log, under today's rules. The open epoch's claims are refunded.
+	*pb.Checkpoint
+	// Awaited is set if answers to orders were waiting for this backup when its log ended.
+	Awaited bool
+	// Unrecalled says why the books lack the earnings and orders' IDs that rules 1 to 3 forgot, if they do.
+	// That is no failure, since a damaged old epoch must not keep the only backup from founding a network.
+	Unrecalled error
+}
+
+// Books replays the log that follows the backup's last epoch.
+func (b *Backup) Books(ctx context.Context) (Books, error) {
 	last, err := b.Checkpoint()
 	if err != nil {
-		return nil, err
-	}
-	spans, err := b.log.spansAfter(ctx, last.GetIndex())
-	if err != nil || len(spans) == 0 {
-		return last, err
+		return Books{}, err
 	}
 	replayed, err := ledger.New(b.Network, last, ledger.CombineBLS)
 	if err != nil {
-		return nil, err
+		return Books{}, err
 	}
 	_, err = b.log.walk(ctx, markAt(last), func(at link) (mark, error) {
 		p, err := b.log.readFrom(ctx, at)
@@ -49,10 +56,17 @@ func (b *Backup) Books(ctx context.Context) (*pb.Checkpoint, error) {
 		}
 		return p.end(), replay(replayed, p.entries)
 	})
-	if err != nil {
-		return nil, err
+	if isDamage(err) {
+		return Books{}, fmt.Errorf("%w; a keeper's data folder may still have those entries", err)
 	}
-	return replayed.Books(), nil
+	if err != nil {
+		return Books{}, err
+	}
+	if replayed.Earlier() != nil {
+		return b.earlierBooks(ctx, replayed)
+	}
+	id, err := readID(ctx, b.log.store)
+	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil}, nil
 }
 
 func replay(l *ledger.Ledger, entries []replica.Entry) error {
@@ -69,8 +83,20 @@ func replay(l *ledger.Ledger, entries []replica.Entry) error {
 	return nil
 }
 
-// IsListedIn reports whether keepers were holding back orders for this backup when the books ended.
-func (b *Backup) IsListedIn(ctx context.Context, books *pb.Checkpoint) bool {
-	id, err := readID(ctx, b.log.store)
-	return err == nil && slices.ContainsFunc(books.GetBackups(), func(listed *pb.Backup) bool { return listed.GetId() == id })
+// earlierBooks takes an epoch of earlier rules through the steps of an upgrade that need no keeper.
+func (b *Backup) earlierBooks(ctx context.Context, replayed *ledger.Ledger) (Books, error) {
+	if err := replayed.Earlier().Stop(replayed.View().Now()); err != nil {
+		return Books{}, err
+	}
+	stop := replayed.Earlier().Stopped()
+	forgotten, err := recall.Forgotten(ctx, b, stop)
+	amounts := map[string]uint64{}
+	for _, row := range forgotten.GetEarnings() {
+		amounts[string(row.GetHost())] = row.GetAmount()
+	}
+	for _, a := range stop.Books.GetAccounts() {
+		a.Earnings += amounts[string(a.GetKey())]
+	}
+	stop.Books.Orders = append(stop.Books.Orders, forgotten.GetOrders()...)
+	return Books{Checkpoint: stop.Books, Unrecalled: err}, ctx.Err()
 }
