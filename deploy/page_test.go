@@ -109,7 +109,7 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	dir := t.TempDir()
 	followPage(t, "deployment.md", dir)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
-	epochs := readBackup(filepath.Join(dir, "backup"))
+	epochs := readBackup(filepath.Join(dir, "old-backup"))
 	if len(epochs) < 4 {
 		t.Fatalf("only %d epochs settled", len(epochs))
 	}

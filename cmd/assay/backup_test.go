@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // settledOnDisk returns a network that has settled one epoch, and the data folder of keeper 1.
@@ -147,4 +149,41 @@ func TestABackupsDamagedNetworkFileOrGenesisHasTheExitCodeOfDamage(t *testing.T)
 	expectOn(t, c, keeperCommand(), exitBadAnswer, "genesis.bin is damaged", "restore", "--data", t.TempDir(), folder)
 	noError(t, os.Truncate(setup.Layout(folder).Network(), 10))
 	expectOn(t, c, keeperCommand(), exitBadAnswer, "network.json is damaged", "backup", "--data", t.TempDir(), folder)
+}
+
+func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
+	t.Parallel()
+	c, data := withDataOnDisk(t, 1)
+	folder := filepath.Join(t.TempDir(), "backup")
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, folder)
+	expectOn(t, c, statusCommand(), 0, "has no backup that payments wait for")
+	c.Play()
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "payout", "--earnings", "host-0", "7")
+	c.Seal(c.Hosts...)
+	c.Stop(1)
+	for orders, flags := range [][]string{nil, {"--survivor", data}} {
+		layout := setup.Layout(t.TempDir())
+		said, err := outputOf(initCommand(), append(flags, "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")...)
+		noError(t, err)
+		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
+		if err != nil || len(genesis.GetOrders()) != orders || !strings.Contains(said, "did NOT wait") {
+			t.Errorf("with %v it has the orders %v, and says %q (%v)", flags, genesis.GetOrders(), said, err)
+		}
+	}
+}
+
+func TestStatusSaysWhichBackupPaymentsWaitFor(t *testing.T) {
+	behind := &pb.GetStatusResponse{Applied: 5, BackupTrouble: "disk full"}
+	ahead := &pb.GetStatusResponse{Applied: 9, Now: 70_000, BookedIndex: 7, Backups: []*pb.Backup{
+		{Id: 11, Keeper: 1, Index: 6, Stamp: 10_000, Epoch: 2}, {Id: 12, Keeper: 2, Index: 7, Stamp: 69_000, Epoch: 3},
+	}}
+	got := backupNotes(&pb.NetworkStatus{Ready: true, Keepers: []*pb.NetworkStatus_Report{{Keeper: 1, Status: behind}, {Keeper: 2, Status: ahead}}})
+	want := []string{
+		"Backup 11, fed by keeper 1, has 2 settled epochs and the log until 1m0s ago. Payments wait for it.",
+		"Backup 12, fed by keeper 2, has 3 settled epochs and the log until 1s ago.",
+		"keeper 1 cannot write its backup: disk full",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("it says %q", got)
+	}
 }

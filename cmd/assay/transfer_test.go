@@ -167,7 +167,7 @@ func TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt(t *testing.T) {
 		return []string{"--id", "week-1", "--csv", file, "--receipt", receipt}
 	}
 	expectOn(t, c, debitCommand(), exitBadInput, "is not its receipt", withReceipt(paid+",71")...)
-	expectOn(t, c, debitCommand(), exitBadInput, "in their first order", withReceipt(paid+",70")...)
+	expectOn(t, c, debitCommand(), exitBadInput, "payments did not wait for", withReceipt(paid+",70")...)
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "lost reward", "--earnings", paid, "70")
 	expectOn(t, c, debitCommand(), 0, "1 debited now", withReceipt(paid+",70")...)
 	expectOn(t, c, debitCommand(), 0, "1 already", withReceipt(paid+",70")...)

@@ -92,13 +92,18 @@ func TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements(t *testing.
 func TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		b := openReleasedBackup(t, format)
-		old, books := get(b.Checkpoint()).GetParams(), get(b.Books(t.Context()))
-		fee := old.GetFee()
-		if format == protocol.Version1 {
-			fee = protocol.DefaultFee(old)
+		if origin := get(b.Books(t.Context())).GetTableOrigin(); origin.GetParams().GetCost() != b.Genesis.GetParams().GetCost() {
+			t.Errorf("the weights are of {%v}", origin)
 		}
-		if old.GetFee() >= protocol.DefaultFee(old) || books.GetParams().GetFee() != fee || books.GetTableOrigin().GetParams().GetCost() != old.GetCost() {
-			t.Errorf("the settings {%v} have become {%v}, with weights of {%v}", old, books.GetParams(), books.GetTableOrigin())
+		b.Genesis.Params.Fee = 1
+		want := b.Genesis.GetParams().GetFee()
+		if format == protocol.Version1 {
+			want = protocol.DefaultFee(b.Genesis.GetParams())
+		}
+		cheap := get(backup.OpenOrCreate(t.TempDir(), b.Network, b.Genesis))
+		defer cheap.Close()
+		if fee := get(cheap.Books(t.Context())).GetParams().GetFee(); fee != want {
+			t.Errorf("the fee is %d, want %d", fee, want)
 		}
 	})
 }
