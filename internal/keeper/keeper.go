@@ -218,8 +218,8 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.latest = latest.New(k.ID(), k.core)
 	k.replica, err = k.config.newReplica(replica.Config{
 		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k},
-		Send:      func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
-		ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
+		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
+		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
 	k.feeder = &backups.Feeder{

@@ -2,9 +2,12 @@ package keeper
 
 import (
 	"context"
+	"crypto/ed25519"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // Replica is the replicated log as a keeper uses it. [replica.Runner] is the
@@ -28,4 +31,28 @@ func (c Config) newReplica(config replica.Config) (Replica, error) {
 		return c.NewReplica(config)
 	}
 	return replica.NewRunner(config)
+}
+
+// Members returns the log's members that follow from the entries applied so far.
+func (m machine) Members() replica.Members {
+	view := m.core.View()
+	return members.Wanted(view.Roster(), view.NextRoster())
+}
+
+// replicaKeys signs the replica's statements with the keeper's key in the roster.
+type replicaKeys struct{ *Keeper }
+
+// hash names the network by its genesis, which a keeper checks as it starts. So one whose
+// network file is damaged elsewhere still gets far enough to say so.
+func (k replicaKeys) hash(statement []byte) []byte {
+	return canon.New("log-statement").Bytes(k.config.Network.GetGenesisHash()).Bytes(statement).Sum()
+}
+
+func (k replicaKeys) Sign(statement []byte) []byte {
+	return ed25519.Sign(k.identity.Signing, k.hash(statement))
+}
+
+func (k replicaKeys) Verify(keeper uint64, statement, signature []byte) bool {
+	key := k.members.KeyOf(keeper)
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, k.hash(statement), signature)
 }

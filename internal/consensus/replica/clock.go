@@ -111,11 +111,13 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 		return wall, false
 	}
 	clocksMs := mono + n.time.offsetMs // guard: agreed-time
+	n.ceiling.raise(clocksMs, mono)
 	return n.runOn(clocksMs, mono, agreed), agreed
 }
 
 // learnTime lets a keeper that has started tell the right clocks from the wrong by the record time of one that
 // knows it. It takes the nearest clock and not that time itself, so that errors do not add up from start to start.
+// That must be another keeper's clock, or one faulty keeper could set the time.
 func (n *Node) learnTime(offsets []int64, monoMs int64) {
 	for _, id := range n.voters() {
 		c := &n.link(id).clock
@@ -123,7 +125,12 @@ func (n *Node) learnTime(offsets []int64, monoMs int64) {
 			continue
 		}
 		distance := func(offset int64) int64 { return max(offset-c.recordOffsetMs, c.recordOffsetMs-offset) }
-		nearest := slices.MinFunc(offsets, func(a, b int64) int { return cmp.Compare(distance(a), distance(b)) })
+		own := slices.Index(offsets, c.offsetMs)
+		others := slices.Delete(slices.Clone(offsets), own, own+1) // guard: second-clock
+		if len(others) == 0 {
+			continue
+		}
+		nearest := slices.MinFunc(others, func(a, b int64) int { return cmp.Compare(distance(a), distance(b)) })
 		if distance(nearest) <= MaxClockErrorMs {
 			n.time.known, n.time.offsetMs = true, nearest
 			return

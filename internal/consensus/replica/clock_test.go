@@ -78,7 +78,7 @@ func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 	c := running(t, 3)
 	last := c.commit(1)
 	c.run(time.Second)
-	c.keepers[2].Compact(c.keepers[2].journal.snapshot())
+	c.compact(c.keepers[2].journal.snapshot())
 	c.run(time.Second)
 	for _, k := range c.keepers {
 		k.skewMs = -60_000

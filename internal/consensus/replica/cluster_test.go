@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
@@ -26,8 +28,12 @@ type cluster struct {
 	sides   sides
 	flying  []flight
 	// divert, if set, takes messages out of the network.
-	divert  func(Message) bool
-	leaders map[uint64]uint64 // by term
+	divert    func(Message) bool
+	leaders   map[uint64]uint64 // by term
+	committed map[uint64][]byte // by index
+	// halts, if set, takes the reasons for which keepers halt. Otherwise a halt fails the test.
+	halts  map[uint64]error
+	roster roster
 }
 
 type member struct {
@@ -71,7 +77,7 @@ func split(groups ...[]uint64) sides {
 func newCluster(t testing.TB, count int, seed uint64) *cluster {
 	c := &cluster{
 		TB: t, rand: rand.New(rand.NewPCG(seed, 0)), ids: idsUpTo(count),
-		keepers: map[uint64]*member{}, leaders: map[uint64]uint64{},
+		keepers: map[uint64]*member{}, leaders: map[uint64]uint64{}, committed: map[uint64][]byte{},
 	}
 	for _, id := range c.ids {
 		c.keepers[id] = &member{disk: memdisk.New()}
@@ -93,8 +99,8 @@ func (c *cluster) start(ids ...uint64) {
 		k := c.keepers[id]
 		k.disk.Crash(nil)
 		k.unapplied = nil
-		k.journal, k.phaseMs = &journal{}, c.rand.Int64N(TickInterval.Milliseconds())
-		cfg := NodeConfig{ID: id, Members: c.ids, Log: must(wal.Open(k.disk, wal.Options{}))}
+		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(TickInterval.Milliseconds())
+		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{}))}
 		cfg.Clock = func() (int64, int64) { return epochMs + c.nowMs + k.skewMs, c.nowMs }
 		copy(cfg.Seed[:], appendWords(nil, c.rand.Uint64()))
 		k.Node = must(NewNode(cfg))
@@ -143,6 +149,16 @@ func (c *cluster) propose(id uint64, item string) {
 	c.run(20 * time.Millisecond)
 }
 
+// compact has every running keeper compact its log at one entry, as each does after an epoch.
+func (c *cluster) compact(index uint64, state []byte) {
+	for _, id := range c.ids {
+		if k := c.keepers[id]; k.Node != nil {
+			k.Compact(index, state)
+		}
+	}
+	c.run(2 * time.Millisecond)
+}
+
 func (c *cluster) applied(id uint64) []string { return c.keepers[id].journal.items }
 
 func (c *cluster) leads(id uint64) bool {
@@ -154,7 +170,7 @@ func (c *cluster) run(d time.Duration) {
 	for range d.Milliseconds() {
 		c.nowMs++
 		flying := c.flying
-		c.flying = nil
+		c.flying = flying[:0]
 		for _, f := range flying {
 			if k := c.keepers[f.To]; f.dueMs > c.nowMs || k.paused {
 				c.flying = append(c.flying, f)
@@ -205,7 +221,12 @@ func (c *cluster) work(id uint64, k *member) {
 		k.busyMs++
 	}
 	for busy := true; busy; {
-		k.out = must(k.Output())
+		var err error
+		if k.out, err = k.Output(); err != nil {
+			c.halt(id, err)
+			return
+		}
+		c.compareBatches(id, k.out.Batches)
 		for _, m := range k.out.Messages {
 			if c.sides[m.From] == c.sides[m.To] && (c.divert == nil || !c.divert(m)) {
 				c.flying = append(c.flying, flight{m, c.nowMs + c.delayMs})
@@ -232,12 +253,37 @@ func (c *cluster) work(id uint64, k *member) {
 	}
 }
 
+func (c *cluster) halt(id uint64, reason error) {
+	if c.halts == nil {
+		c.Fatalf("keeper %d halted: %v", id, reason)
+	}
+	c.halts[id] = reason
+	c.stop(id)
+}
+
+// compareBatches fails if two keepers apply different entries, unless the test expects them to halt for that.
+func (c *cluster) compareBatches(id uint64, batches []Batch) {
+	for _, b := range batches {
+		first, known := c.committed[b.entry.GetIndex()]
+		if !known {
+			c.committed[b.entry.GetIndex()] = b.entry.GetData()
+		} else if !bytes.Equal(first, b.entry.GetData()) && c.halts == nil {
+			c.Fatalf("keeper %d applies another entry %d than the first to do so", id, b.entry.GetIndex())
+		}
+	}
+}
+
 // until runs until a condition holds, for at most 30 seconds.
 func (c *cluster) until(what string, done func() bool) {
 	c.Helper()
 	start := c.nowMs
 	for ; !done(); c.run(time.Millisecond) {
 		if c.nowMs-start > 30_000 {
+			for _, id := range c.ids {
+				if k := c.keepers[id]; k.Node != nil {
+					c.Logf("%+v", k.Status())
+				}
+			}
 			c.Fatalf("gave up waiting for %s", what)
 		}
 	}

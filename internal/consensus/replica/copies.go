@@ -37,9 +37,12 @@ const (
 	maxNamedEntries = 1 << 14
 )
 
-// copyName is the run of the keeper that made a proposal, and how many copies it had sent by then.
-// The zero value names none.
-type copyName struct{ keeper, incarnation, number uint64 }
+// copyName is the run of the keeper that made a proposal, how many copies it had sent by then, and
+// the hash of the leader's copy, since a faulty proposer may have sent others. The zero value names none.
+type copyName struct {
+	keeper, incarnation, number uint64
+	hash                        digest
+}
 
 // keeperSet has a bit for each ID modulo 64. An ID that shares a bit only costs bandwidth.
 type keeperSet uint64
@@ -50,6 +53,7 @@ func setOf(id uint64) keeperSet { return 1 << (id % 64) }
 type proposalCopy struct {
 	number uint64
 	data   []byte // an entry's, with any stamp
+	hash   digest // of its payload
 	tick   int64  // when it came
 	term   uint64 // the term then
 	index  uint64 // the entry that it last filled, or 0
@@ -73,7 +77,7 @@ type filling struct {
 }
 
 type waitingAppend struct {
-	*pb.Message
+	Message
 	tick int64 // when it came
 }
 
@@ -88,7 +92,7 @@ func isLarge(proposal *pb.Entry) bool { return len(proposal.GetData()) > maxSmal
 
 // sendCopies offers a follower's large proposal. All keepers get the same bytes, encoded once.
 func (n *Node) sendCopies(proposal *pb.Entry) {
-	c := proposalCopy{number: n.self.copies.lastNumber + 1, data: proposal.GetData()}
+	c := proposalCopy{number: n.self.copies.lastNumber + 1, data: proposal.GetData(), hash: payloadHash(proposal.GetData())}
 	m := n.address(n.leader, Message{kind: kindCopy, copy: c})
 	m.encoded = m.encodeCopy()
 	for _, l := range n.links {
@@ -115,7 +119,7 @@ func (n *Node) isUnderWay(proposal *pb.Entry) bool {
 
 func (n *Node) takeCopy(from *link, c proposalCopy) {
 	if n.role == raft.StateLeader {
-		n.hold(&n.intake.copied, copyName{from.id, from.incarnation, c.number}, &pb.Entry{Data: c.data})
+		n.hold(&n.intake.copied, copyName{from.id, from.incarnation, c.number, c.hash}, &pb.Entry{Data: c.data})
 		return
 	}
 	n.keepCopy(from, c)
@@ -170,12 +174,12 @@ func (n *Node) nameCopies(entries []*pb.Entry, to *link) []*pb.Entry {
 	return entries
 }
 
-func (n *Node) takeAppend(m *pb.Message) {
+func (n *Node) takeAppend(m Message) {
 	f := &n.filling
-	if len(f.appends) > 0 && m.GetTerm() < f.appends[0].GetTerm() {
+	if len(f.appends) > 0 && m.raft.GetTerm() < f.appends[0].raft.GetTerm() {
 		return
 	}
-	if len(f.appends) > 0 && m.GetTerm() > f.appends[0].GetTerm() {
+	if len(f.appends) > 0 && m.raft.GetTerm() > f.appends[0].raft.GetTerm() {
 		f.appends = nil
 	}
 	f.appends = append(f.appends, waitingAppend{m, n.ticks})
@@ -184,7 +188,7 @@ func (n *Node) takeAppend(m *pb.Message) {
 
 // forget drops the appends of a leader that has restarted, so that its next run gets no answer to them.
 func (f *filling) forget(id uint64) {
-	if len(f.appends) > 0 && f.appends[0].GetFrom() == id {
+	if len(f.appends) > 0 && f.appends[0].From == id {
 		f.appends = nil
 	}
 }
@@ -192,30 +196,38 @@ func (f *filling) forget(id uint64) {
 // stepFilled gives Raft the appends that need wait no longer.
 func (n *Node) stepFilled() {
 	f := &n.filling
-	for len(f.appends) > 0 && n.fill(f.appends[0]) {
-		n.step(f.appends[0].Message)
-		n.drain()
+	for len(f.appends) > 0 {
+		first := f.appends[0]
+		filled, done := n.fill(first)
+		if !done {
+			return
+		}
 		f.appends[0] = waitingAppend{}
 		f.appends = f.appends[1:]
+		n.stepAppend(first.Message, filled)
+		n.drain()
 	}
 }
 
-// fill puts copies in the place of an append's names. It returns false if one is still on its way.
-func (n *Node) fill(m waitingAppend) bool {
-	for i, e := range m.GetEntries() {
+// fill puts copies in the place of an append's names, and counts the entries before the first that it lacks.
+// It is not done if that one is still on its way.
+func (n *Node) fill(m waitingAppend) (filled int, done bool) {
+	for i, e := range m.raft.GetEntries() {
 		name, named := nameOf(e)
 		if !named {
 			continue
 		}
+		if len(n.links) >= maxLinks && !n.hasLink(name.keeper) {
+			return i, true
+		}
 		proposer := n.link(name.keeper)
 		c := proposer.findCopy(name)
 		if c == nil && n.ticks-m.tick < waitTicks && n.isComing(proposer, name) {
-			return false
+			return i, false
 		}
-		if c == nil {
-			m.Entries = m.GetEntries()[:i]
-			n.askForWholeEntries(proposer, m.GetFrom())
-			return true
+		if c == nil || c.hash != name.hash { // guard: same-copy
+			n.askForWholeEntries(proposer, m.From)
+			return i, true
 		}
 		stamp := stampOfEntry(e)
 		e.Data = c.data
@@ -225,13 +237,13 @@ func (n *Node) fill(m waitingAppend) bool {
 		c.index, proposer.copies.filledTick = e.GetIndex(), n.ticks
 		setStamp(e, stamp) // guard: stamp-copy
 	}
-	return true
+	return len(m.raft.GetEntries()), true
 }
 
 func (l *link) findCopy(name copyName) *proposalCopy {
 	byNumber := func(c proposalCopy, number uint64) int { return cmp.Compare(c.number, number) }
 	at, found := slices.BinarySearchFunc(l.copies.kept, name.number, byNumber) // guard: search-copy
-	if !found || l.incarnation != name.incarnation {                           // guard: same-copy
+	if !found || l.incarnation != name.incarnation {                           // guard: same-run
 		return nil
 	}
 	return &l.copies.kept[at]

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"crypto/sha256"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -34,14 +36,38 @@ const (
 type election struct {
 	idle     int64  // ticks since there was last a reason not to campaign
 	jitter   int64  // a random addition to the wait, at the widest spread
-	ledTerm  uint64 // the last term known to have had a leader
 	ledSince int64  // the tick at which this node became leader
 	slack    int64  // ticks added to the wait for a leader, or a leader's for its quorum
 	suspect  uint64 // the leader last given up on, until it is heard from
+	// terms counts those since there was last a leader. Of them, repeats were begun by rivals that had begun one before.
+	terms, repeats int64
+	rivals         keeperSet
+	// yieldedTerm is the last term for which it let another keeper stand first.
+	yieldedTerm uint64
+	// settledTick is when the node last had a leader, or entered a term.
+	settledTick int64
+	// candidateEnd is where the log of the last candidate that it considered ends, by that one's word.
+	// ownEnd is the same for its own last candidacy.
+	candidateEnd, ownEnd point
+	// The last vote that it gave.
+	votedFor leadership
+	votedAt  reading
+	// handover is the last leader's request that it stand, and votes are those for its own candidacy.
+	handover signed
+	votes    []signed
 }
 
-func (e *election) hearLeader(term uint64) {
-	e.idle, e.ledTerm = -e.slack, term
+func (e *election) hearLeader() {
+	e.idle, e.terms, e.repeats, e.rivals = -e.slack, 0, 0, 0
+}
+
+// noteTerm counts a term that another keeper has begun.
+func (e *election) noteTerm(by uint64) {
+	e.terms++
+	if e.rivals&setOf(by) != 0 {
+		e.repeats++
+	}
+	e.rivals |= setOf(by)
 }
 
 // noteSilence learns from a keeper that was slow and not dead. An election
@@ -105,7 +131,11 @@ func (n *Node) quorumLiveBut(leftOut func(*link) bool) bool {
 }
 
 func (n *Node) patience() int64 {
-	failed := int64(min(n.hard.GetTerm()-n.election.ledTerm, linearBackoffs+doubledBackoffs))
+	failed := n.election.terms
+	if !n.standsLast() {
+		failed -= n.election.repeats // or one faulty keeper could make all others wait long
+	}
+	failed = min(failed, linearBackoffs+doubledBackoffs)
 	linear := min(failed, linearBackoffs)
 	backoff := (1 + linear) << (failed - linear)
 	spread := min(backoff, widestSpread)
@@ -155,11 +185,15 @@ func (n *Node) changeRole(role raft.StateType, leader uint64) {
 	switch role {
 	case before:
 	case raft.StateCandidate:
-		n.election.idle = 0
+		n.election.idle, n.election.votes = 0, nil
+		n.election.terms++
+		last, _ := n.chain.at(n.chain.last())
+		n.election.candidateEnd = logEnd(n.chain.last(), last.term)
+		n.election.ownEnd = n.election.candidateEnd
 		n.openPoll()
 	case raft.StateLeader:
-		n.tenure.noteElection(n.hard.GetTerm() - n.election.ledTerm)
-		n.election.hearLeader(n.hard.GetTerm())
+		n.tenure.noteElection(n.election.terms)
+		n.election.hearLeader()
 		n.election.ledSince = n.ticks
 		for _, l := range n.links {
 			l.acked, l.counted, l.rejoinTick = 0, 0, 0
@@ -168,28 +202,50 @@ func (n *Node) changeRole(role raft.StateType, leader uint64) {
 	}
 }
 
+// logEnd is how a vote names the candidate's last entry. So a vote for a garbled request elects nobody.
+func logEnd(index, term uint64) point { return point{index, sha256.Sum256(appendWords(nil, term))} }
+
 func (n *Node) takeVoteRequest(m *pb.Message) {
-	handover := len(m.GetContext()) > 0
-	if n.leader != raft.None && n.election.idle < leaseTicks && !handover {
-		return
-	}
 	// Raft would vote again for the same candidate. But a leader that was
 	// rolled back could then lead one term twice, and write two different
 	// entries under one term and index.
 	if m.GetType() == pb.MsgVote && m.GetTerm() == n.hard.GetTerm() && n.hard.GetVote() != raft.None { // guard: vote-once
 		return
 	}
+	if m.GetType() == pb.MsgPreVote {
+		n.yieldTo(m)
+	}
+	n.election.candidateEnd = logEnd(m.GetIndex(), m.GetLogTerm())
 	n.step(m)
 	n.drain()
 	if m.GetType() == pb.MsgVote && n.hard.GetVote() == m.GetFrom() && n.hard.GetTerm() == m.GetTerm() {
 		n.election.idle = 0
+		n.election.votedFor, n.election.votedAt = leadership{m.GetTerm(), m.GetFrom()}, n.takeReading()
+	}
+}
+
+// yieldTo gives up this node's turn for a keeper whose turn comes first, and that it would vote for. Turns are closer
+// than distant keepers' round trips, so both would stand and split the votes. It yields once a term, as the other may be faulty.
+func (n *Node) yieldTo(m *pb.Message) {
+	e, next := &n.election, n.hard.GetTerm()+1
+	last, _ := n.chain.at(n.chain.last())
+	upToDate := m.GetLogTerm() > last.term || m.GetLogTerm() == last.term && m.GetIndex() >= n.chain.last()
+	if m.GetFrom() < n.cfg.ID && m.GetTerm() == next && upToDate && e.yieldedTerm != next && n.leader == raft.None {
+		e.yieldedTerm, e.idle = next, 0
+		if n.role == raft.StatePreCandidate {
+			n.self.granted = false
+		}
 	}
 }
 
 // takeVote holds votes back from Raft until they make a quorum.
-func (n *Node) takeVote(from *link, as standing, m *pb.Message) {
+func (n *Node) takeVote(from *link, message Message) {
+	m, as := message.raft, message.standing
 	if m.GetReject() {
 		n.step(m)
+		return
+	}
+	if m.GetType() == pb.MsgVoteResp && !n.keepVote(from, message) {
 		return
 	}
 	role, term := raft.StateCandidate, n.hard.GetTerm()
@@ -210,6 +266,21 @@ func (n *Node) takeVote(from *link, as standing, m *pb.Message) {
 			n.drain()
 		}
 	}
+}
+
+// keepVote checks a vote's signature, and keeps it to show. One that comes late still helps a follower that knows other voters.
+func (n *Node) keepVote(from *link, m Message) bool {
+	e := &n.election
+	if (point{m.signed.index, m.signed.hash}) != e.ownEnd { // guard: vote-names-log
+		return false
+	}
+	if m.signed.keeper != from.id || !n.verify(topicVote, leadership{n.hard.GetTerm(), n.cfg.ID}, m.signed) { // guard: vote-is-signed
+		return false
+	}
+	if n.isVoter(from.id) && !hasSigner(e.votes, from.id) {
+		e.votes = append(e.votes, m.signed)
+	}
+	return true
 }
 
 func (l *link) vote() standing {

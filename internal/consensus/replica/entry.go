@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,13 +15,15 @@ import (
 // Entries and snapshots are stored as a format byte, one word and a payload.
 // A new layout takes a new format byte.
 const (
-	formatProposal = 1 // the stamp, then the proposal
-	formatRejoin   = 2 // an incarnation
-	formatSnapshot = 3 // a stamp no earlier than its entries', then the state
-	formatName     = 4 // the stamp, then a copyName; it is only ever sent, never stored
+	formatProposal         = 1 // the stamp, then the proposal
+	formatUnchainedRejoin  = 2 // an incarnation, as logged before there was a chain
+	formatUnsignedSnapshot = 3 // a stamp no earlier than its entries', then the state
+	formatName             = 4 // the stamp, then a copyName; it is only ever sent, never stored
+	formatRejoin           = 5 // an incarnation
+	formatSnapshot         = 6 // the chain's stamp, its hash, a list of signatures, then the state
 
 	prefixSize = 1 + 8
-	nameSize   = 3 * 8
+	nameSize   = 3*8 + sha256.Size
 )
 
 func frame(format byte, w uint64, payload []byte) []byte {
@@ -50,11 +53,18 @@ func setStamp(proposal *pb.Entry, stamp int64) {
 	binary.BigEndian.PutUint64(proposal.Data[1:], uint64(stamp))
 }
 
+// isStamped reports whether an entry is a proposal, or the name of one.
+func isStamped(e *pb.Entry) bool {
+	_, proposal := proposalOf(e)
+	_, named := nameOf(e)
+	return proposal || named
+}
+
 // stampOfEntry takes a proposal, or the name of one.
 func stampOfEntry(e *pb.Entry) int64 { return int64(word(e.GetData()[1:], 0)) }
 
 func frameName(stamp int64, name copyName) []byte {
-	return frame(formatName, uint64(stamp), appendWords(nil, name.keeper, name.incarnation, name.number))
+	return frame(formatName, uint64(stamp), append(appendWords(nil, name.keeper, name.incarnation, name.number), name.hash[:]...))
 }
 
 func nameOf(e *pb.Entry) (copyName, bool) {
@@ -62,7 +72,7 @@ func nameOf(e *pb.Entry) (copyName, bool) {
 	if !ok || len(name) != nameSize || e.GetType() != pb.EntryNormal {
 		return copyName{}, false
 	}
-	return copyName{word(name, 0), word(name, 1), word(name, 2)}, true
+	return copyName{word(name, 0), word(name, 1), word(name, 2), digest(name[3*8:])}, true
 }
 
 func proposalOf(e *pb.Entry) (Entry, bool) {
@@ -79,18 +89,12 @@ func rejoinOf(e *pb.Entry) (incarnation uint64, ok bool) {
 func checkFormat(e *pb.Entry) error {
 	_, proposal := proposalOf(e)
 	_, rejoin := rejoinOf(e)
-	if proposal || rejoin || len(e.GetData()) == 0 || e.GetType() == pb.EntryConfChangeV2 {
+	_, _, oldRejoin := unframe(formatUnchainedRejoin, e.GetData())
+	_, change := memberChangeOf(e)
+	if proposal || rejoin || change || e.GetType() == pb.EntryNormal && (oldRejoin || len(e.GetData()) == 0) {
 		return nil
 	}
 	return fmt.Errorf("entry %d has an unknown format", e.GetIndex())
-}
-
-func decodeSnapshot(data []byte) (stamp int64, state []byte, err error) {
-	w, state, ok := unframe(formatSnapshot, data)
-	if !ok {
-		return 0, nil, errors.New("the snapshot has an unknown format")
-	}
-	return int64(w), state, nil
 }
 
 // Entries yields the proposals from one index to another, inclusive. They

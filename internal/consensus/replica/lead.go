@@ -57,6 +57,9 @@ func (n *Node) followCount(from *link, b beat, monoMs int64) {
 	if better := b.count.term > own.term || b.count.term == own.term && own.term != 0 && from.id == n.leader; !better || !prompt {
 		return
 	}
+	if b.count.term > n.hard.GetTerm() || b.count.ms > own.ms && b.count.ms > n.ceilingMs()+MaxClockErrorMs { // guard: count-is-possible
+		return
+	}
 	l.term, l.advised = b.count.term, b.count.ahead
 	if ms := min(max(own.ms, b.count.ms), b.count.ms+age); ms != own.ms {
 		l.ms, l.monoMs = ms, monoMs

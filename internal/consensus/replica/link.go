@@ -8,9 +8,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
+// maxLinks bounds the keepers that a faulty leader can make a node keep track of.
+const maxLinks = 4 * MaxMembers
+
 // link is what a node knows of one run of one keeper, itself included.
 type link struct {
-	id uint64
+	id         uint64
+	reputation reputation
 	// incarnation is a random name for the run, or zero if none is known.
 	incarnation uint64
 	standing    standing
@@ -25,6 +29,9 @@ type link struct {
 	copies   copies
 	// wantsWhole has the keepers whose copies it asks the leader not to name.
 	wantsWhole keeperSet
+	ceiling    ceiling
+	report     report
+	history    history
 
 	// On a candidate.
 	granted  bool
@@ -48,6 +55,10 @@ func (n *Node) link(id uint64) *link {
 	return n.links[i]
 }
 
+func (n *Node) hasLink(id uint64) bool {
+	return slices.ContainsFunc(n.links, func(l *link) bool { return l.id == id })
+}
+
 func (n *Node) live(l *link) bool {
 	return l.incarnation != 0 && n.ticks-l.heardTick <= liveTicks
 }
@@ -60,7 +71,7 @@ func (n *Node) hear(from *link, m Message) {
 		from.backTick = n.ticks
 	}
 	if from.incarnation != m.sender {
-		*from = link{id: from.id, incarnation: m.sender, backTick: n.ticks, path: newPath(n.ticks)}
+		*from = link{id: from.id, reputation: from.reputation, incarnation: m.sender, backTick: n.ticks, path: newPath(n.ticks)}
 		n.forgetProgress(from.id) // guard: forget-restarted-follower
 		n.filling.forget(from.id)
 		if from.id == n.leader {
@@ -88,24 +99,30 @@ func (n *Node) send(to uint64, m Message) {
 }
 
 func (n *Node) sendRaft(m *pb.Message) {
-	if m.GetTo() == phantom {
+	if m.GetTo() == phantom || m.GetType() == pb.MsgApp && m.GetIndex() < n.chain.base {
 		return
 	}
 	to := n.link(m.GetTo())
 	if m.GetType() == pb.MsgSnap {
 		to.snapshotTick, to.resendTick = n.ticks, n.ticks+snapshotTicks
 	}
+	if m.GetType() == pb.MsgHeartbeat {
+		n.tenure.reads = max(n.tenure.reads, readsIn(m))
+	}
 	if m.GetType() == pb.MsgApp {
 		m.Entries = n.nameCopies(m.GetEntries(), to)
 	}
 	if to.incarnation != 0 {
-		n.send(to.id, Message{kind: kindRaft, raft: m})
+		n.send(to.id, n.withProof(m))
 	}
 }
 
-// peers returns the other members, and any further keepers that are live.
+// peers returns the other members, and any further keepers that are live. An empty disk names no members, so the configuration does.
 func (n *Node) peers() []*link {
-	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return l == n.self || !n.isMember(l.id) && !n.live(l) })
+	named := func(id uint64) bool {
+		return n.isMember(id) || len(n.voters()) == 0 && slices.Contains(n.cfg.Members, id)
+	}
+	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return l == n.self || !named(l.id) && !n.live(l) })
 }
 
 func (n *Node) sendBeats() {
@@ -125,6 +142,7 @@ func (n *Node) sendBeat(to *link) {
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
 		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono), probeTick: to.path.probeTick,
+		ceilingMs: n.ceiling.at(mono), report: n.report(),
 	}})
 }
 
@@ -133,7 +151,9 @@ func (n *Node) takeBeat(from *link, b beat) {
 	first := !from.clock.heard
 	from.clock.take(b, mono)
 	from.path.take(b, n.ticks, mono)
+	n.takeCeiling(from, b.ceilingMs, mono)
 	n.followCount(from, b, mono)
+	n.takeReport(from, b.report)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	from.wantsWhole = b.wantsWhole // guard: wants-whole
 	if first {

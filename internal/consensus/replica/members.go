@@ -55,29 +55,80 @@ func (n *Node) addMembership(index uint64, conf *pb.ConfState) {
 }
 
 func (n *Node) resetMembers(s *pb.Snapshot) {
-	n.members = nil
+	n.members, n.roster = nil, nil
 	n.addMembership(s.GetMetadata().GetIndex(), s.GetMetadata().GetConfState())
 }
 
-// trimMembers forgets memberships before index and returns the one at it.
-func (n *Node) trimMembers(index uint64) *pb.ConfState {
+// membersAt takes an index from the last snapshot onwards.
+func (n *Node) membersAt(index uint64) (conf *pb.ConfState) {
+	for _, m := range n.members {
+		if m.index <= index {
+			conf = m.conf
+		}
+	}
+	return conf
+}
+
+// trimMembers forgets memberships before index.
+func (n *Node) trimMembers(index uint64) {
 	for len(n.members) > 1 && n.members[1].index <= index {
 		n.members = n.members[1:]
 	}
 	n.members[0].index = index
-	return n.members[0].conf
 }
 
-func (n *Node) applyMembers(e *pb.Entry) error {
-	change := &pb.ConfChangeV2{}
-	if err := proto.Unmarshal(e.GetData(), change); err != nil {
-		return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
+// applyMembers takes in the roster as it stands after a batch, and carries out a change of members if that allows it.
+// Every keeper has the same roster at one entry, so all skip the same changes.
+func (n *Node) applyMembers(b Batch) {
+	if b.lastIndex() == 0 || b.lastIndex() < n.members[0].index {
+		return // the disk is empty, or a snapshot has overtaken the batch
 	}
-	n.addMembership(e.GetIndex(), n.raft.ApplyConfChange(change))
+	n.roster = b.wanted.Voters
+	change, ok := memberChangeOf(b.entry)
+	if !ok {
+		return
+	}
+	kind, id := change.GetType(), change.GetNodeId()
+	// Earlier releases carried out every change.
+	if at, _ := n.chain.at(b.lastIndex()); at.isChained() && !n.leadsTowards(*b.wanted, kind, id) { // guard: roster-names-members
+		n.cfg.Logger.Warn("skipped a change of keepers that the roster does not call for", "change", kind, "of", id)
+		return
+	}
+	n.addMembership(b.lastIndex(), n.raft.ApplyConfChange(memberChange(kind, id)))
 	// This commit index must be durable. Without it, a restart would wait for keepers that have been switched off.
 	n.queueWrite(Write{promise: true})
 	n.cfg.Logger.Info("the keepers changed", "members", n.voters(), "joining", n.learners())
-	return nil
+}
+
+// leadsTowards reports whether steer could make a change on its way to the wanted members.
+func (n *Node) leadsTowards(wanted Members, kind pb.ConfChangeType, id uint64) bool {
+	named := slices.Contains(wanted.all(), id)
+	switch kind {
+	case pb.ConfChangeAddLearnerNode:
+		return named && !n.isVoter(id)
+	case pb.ConfChangeAddNode:
+		return slices.Contains(wanted.Voters, id)
+	default:
+		return !named && (!n.isVoter(id) || n.allVote(wanted.Voters))
+	}
+}
+
+func (n *Node) allVote(ids []uint64) bool {
+	return len(ids) > 0 && !slices.ContainsFunc(ids, func(id uint64) bool { return !n.isVoter(id) })
+}
+
+// memberChangeOf reads an entry that memberChange can have made.
+func memberChangeOf(e *pb.Entry) (*pb.ConfChangeSingle, bool) {
+	if e.GetType() != pb.EntryConfChangeV2 {
+		return nil, false
+	}
+	all := &pb.ConfChangeV2{}
+	if err := proto.Unmarshal(e.GetData(), all); err != nil || len(all.GetChanges()) != 1 {
+		return nil, false
+	}
+	change := all.GetChanges()[0]
+	kinds := []pb.ConfChangeType{pb.ConfChangeAddLearnerNode, pb.ConfChangeAddNode, pb.ConfChangeRemoveNode}
+	return change, slices.Contains(kinds, change.GetType()) && checkMembers([]uint64{change.GetNodeId()}) == nil
 }
 
 func memberChange(kind pb.ConfChangeType, id uint64) *pb.ConfChangeV2 {
@@ -121,7 +172,7 @@ func (n *Node) steer(wanted Members) {
 		return
 	}
 	change := n.nextArrival(wanted)
-	if change == nil && !slices.ContainsFunc(wanted.Voters, func(id uint64) bool { return !n.isVoter(id) }) {
+	if change == nil && n.allVote(wanted.Voters) {
 		change = n.nextDeparture(wanted)
 	}
 	if change == nil {

@@ -11,7 +11,7 @@ import (
 func (c *cluster) steer(wanted Members) {
 	for _, id := range c.ids {
 		if k := c.keepers[id]; k.Node != nil {
-			must(k.ChangeMembers(wanted))
+			must(k.ChangeMembers(c.roster.order(wanted)))
 		}
 	}
 }
@@ -29,7 +29,7 @@ func TestAJoiningKeeperIsFilledButGetsNoVote(t *testing.T) {
 	if s := c.keepers[4].Status(); s.Recovering || !slices.Equal(s.Members, wanted.Voters) || !wanted.ReachedIn(s) || !slices.Contains(c.applied(4), "x") {
 		t.Errorf("the new keeper has %+v", s)
 	}
-	c.until("it is dropped again", func() bool { return must(c.keepers[1].ChangeMembers(Members{Voters: idsUpTo(3)})) })
+	c.until("it is dropped again", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: idsUpTo(3)}))) })
 }
 
 func TestALeavingLeaderPassesOverAKeeperWhoseDiskHangs(t *testing.T) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -24,7 +25,10 @@ const (
 const (
 	// headerSize covers the version, kind, standing and both incarnations.
 	headerSize = 3 + 8 + 8
-	beatSize   = 12 * 8
+	beatWords  = 16
+	beatSize   = beatWords*8 + sha256.Size + 2*signedSize
+	// The standing is written in bothNibbles of its byte, so that no flipped bit passes an old disk for a trusted one.
+	bothNibbles = 0x11
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
@@ -42,6 +46,12 @@ type Message struct {
 
 	beat beat
 	raft *pb.Message
+	// With one of Raft's messages go the statement that it makes, and a leader's proofs of its election and its commits.
+	signed      signed
+	votes, acks []signed
+	// payloads has a hash for each entry of an append that has come, or one for a snapshot.
+	payloads []digest
+
 	copy proposalCopy
 	// probeTick is the sender's tick, in a probe.
 	probeTick int64
@@ -63,6 +73,8 @@ type beat struct {
 	pace       pace
 	count      count
 	probeTick  int64 // that of the receiver's latest probe that has come
+	ceilingMs  int64
+	report     report
 }
 
 // age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
@@ -78,15 +90,18 @@ func (b beat) appendTo(data []byte) []byte {
 			bits |= 1 << i
 		}
 	}
-	return appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
-		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term, uint64(b.pace.writeTicks), uint64(b.probeTick))
+	data = appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
+		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term, uint64(b.pace.writeTicks), uint64(b.probeTick),
+		uint64(b.ceilingMs), b.report.follows.term, b.report.follows.leader, b.report.commit.index)
+	data = append(data, b.report.commit.hash[:]...)
+	return b.report.snapshot.appendTo(b.report.head.appendTo(data))
 }
 
 // flags lists what a beat sends as the bits of one word, lowest first.
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
-		&b.count.ahead, &b.pace.storesVote,
+		&b.count.ahead, &b.pace.storesVote, &b.report.complains,
 	}
 }
 
@@ -95,7 +110,12 @@ func decodeBeat(body []byte) beat {
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
 		pace:       pace{applied: word(body, 4), lostMs: int64(word(body, 5)), writeTicks: int64(word(body, 10))},
 		wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
-		count: count{ms: int64(word(body, 8)), term: word(body, 9)}, probeTick: int64(word(body, 11)),
+		count: count{ms: int64(word(body, 8)), term: word(body, 9)}, probeTick: int64(word(body, 11)), ceilingMs: int64(word(body, 12)),
+	}
+	rest := body[beatWords*8:]
+	b.report = report{
+		follows: leadership{word(body, 13), word(body, 14)}, commit: point{word(body, 15), digest(rest)},
+		head: decodeSigned(rest[sha256.Size:]), snapshot: decodeSigned(rest[sha256.Size+signedSize:]),
 	}
 	for i, flag := range b.flags() {
 		*flag = word(body, 3)&(1<<i) != 0
@@ -118,7 +138,7 @@ func (m Message) Encode() ([]byte, error) {
 	case m.kind == kindCopy:
 		return m.encodeCopy(), nil
 	case m.kind == kindRaft:
-		return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(m.header(proto.Size(m.raft)), m.raft)
+		return m.encodeRaft()
 	case m.kind == kindProbe:
 		return append(appendWords(m.header(probeBytes), uint64(m.probeTick)), make([]byte, probeBytes-8)...), nil
 	}
@@ -127,8 +147,15 @@ func (m Message) Encode() ([]byte, error) {
 
 // header leaves room for a body of the given size.
 func (m Message) header(bodySize int) []byte {
-	data := append(make([]byte, 0, headerSize+bodySize), messageVersion, byte(m.kind), byte(m.standing))
+	data := append(make([]byte, 0, headerSize+bodySize), messageVersion, byte(m.kind), byte(m.standing)*bothNibbles)
 	return appendWords(data, m.sender, m.receiver)
+}
+
+func (m Message) encodeRaft() ([]byte, error) {
+	proofSize := 2 + (1+len(m.votes)+len(m.acks))*signedSize
+	data := m.signed.appendTo(m.header(proofSize + proto.Size(m.raft)))
+	data = appendSignedList(appendSignedList(data, m.votes), m.acks)
+	return proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, m.raft)
 }
 
 // encodeCopy lays a copy out as its entry, with its number where the stamp will be.
@@ -138,7 +165,7 @@ func (m Message) encodeCopy() []byte {
 }
 
 // DecodeMessage parses what one keeper sent another. It keeps no reference
-// to data.
+// to data. It also does the hashing, which so runs beside the Node.
 func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 	if len(data) < headerSize {
 		return Message{}, errors.New("the message is cut short")
@@ -147,10 +174,10 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 		return Message{}, fmt.Errorf("the message has version %d, not %d", data[0], messageVersion)
 	}
 	m := Message{
-		From: from, To: to, kind: messageKind(data[1]), standing: standing(data[2]),
+		From: from, To: to, kind: messageKind(data[1]), standing: standing(data[2] / bothNibbles),
 		sender: word(data[3:], 0), receiver: word(data[3:], 1),
 	}
-	if m.standing > current || m.sender == 0 {
+	if m.standing > current || data[2]%bothNibbles != 0 || m.sender == 0 {
 		return Message{}, errors.New("the message has a bad header")
 	}
 	if err := m.decodeBody(data[headerSize:]); err != nil {
@@ -167,37 +194,51 @@ func (m *Message) decodeBody(body []byte) error {
 	case m.kind == kindProbe && len(body) == probeBytes:
 		m.probeTick = int64(word(body, 0))
 		return nil
-	case m.kind == kindCopy && len(body) > prefixSize && body[0] == formatProposal:
-		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body)}
+	case m.kind == kindCopy && len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal:
+		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body), hash: payloadHash(body)}
 		return nil
-	case m.kind == kindRaft:
-		m.raft = &pb.Message{}
-		if err := proto.Unmarshal(body, m.raft); err != nil {
-			return err
-		}
-		return m.checkRaft()
+	case m.kind == kindRaft && len(body) >= signedSize:
+		return m.decodeRaft(body)
 	}
 	return fmt.Errorf("no message of kind %d has %d bytes", m.kind, len(body))
 }
 
-func (m *Message) checkRaft() error {
-	if m.raft.GetFrom() != m.From || m.raft.GetTo() != m.To {
-		return fmt.Errorf("the message is from keeper %d to keeper %d", m.raft.GetFrom(), m.raft.GetTo())
+func (m *Message) decodeRaft(body []byte) (err error) {
+	m.signed = decodeSigned(body)
+	m.votes, body, err = cutSignedList(body[signedSize:])
+	if err != nil {
+		return err
 	}
+	m.acks, body, err = cutSignedList(body)
+	if err != nil {
+		return err
+	}
+	m.raft = &pb.Message{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, m.raft); err != nil {
+		return err
+	}
+	if err := m.checkRaft(); err != nil {
+		return err
+	}
+	return m.hashPayloads()
+}
+
+func (m *Message) hashPayloads() error {
 	switch m.raft.GetType() {
-	case pb.MsgProp:
+	case pb.MsgApp:
 		for _, e := range m.raft.GetEntries() {
-			if _, ok := proposalOf(e); !ok {
-				return errors.New("the message has a malformed proposal")
+			if name, named := nameOf(e); named {
+				m.payloads = append(m.payloads, name.hash)
+			} else {
+				m.payloads = append(m.payloads, payloadHash(e.GetData()))
 			}
 		}
-	case pb.MsgReadIndex, pb.MsgReadIndexResp:
-		if e := m.raft.GetEntries(); len(e) != 1 || len(e[0].GetData()) != 16 {
-			return errors.New("the message has a malformed read")
-		}
 	case pb.MsgSnap:
-		_, _, err := decodeSnapshot(m.raft.GetSnapshot().GetData())
-		return err
+		body, err := decodeSnapshot(m.raft.GetSnapshot().GetData())
+		if err != nil {
+			return err
+		}
+		m.payloads = []digest{snapshotHash(m.raft.GetSnapshot().GetMetadata(), body)}
 	}
 	return nil
 }

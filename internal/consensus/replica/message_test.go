@@ -63,17 +63,18 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func FuzzStoredEntry(f *testing.F) {
-	for _, format := range []byte{formatProposal, formatRejoin, formatSnapshot} {
+	for _, format := range []byte{formatProposal, formatRejoin, formatUnsignedSnapshot} {
 		f.Add(frame(format, 7, []byte("payload")))
 	}
+	f.Add(snapshotBody{stamp: 7, signatures: []signed{{keeper: 1}}, state: []byte("state")}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		e := &pb.Entry{Data: data}
 		entry, proposal := proposalOf(e)
 		if proposal && (checkFormat(e) != nil || string(frame(formatProposal, uint64(entry.Stamp), entry.Data)) != string(data)) {
 			t.Errorf("%x was read as %+v", data, entry)
 		}
-		if stamp, state, err := decodeSnapshot(data); err == nil && string(frame(formatSnapshot, uint64(stamp), state)) != string(data) {
-			t.Errorf("%x was read as %d and %x", data, stamp, state)
+		if body, err := decodeSnapshot(data); err == nil && data[0] == formatSnapshot && string(body.encode()) != string(data) {
+			t.Errorf("%x was read as %+v", data, body)
 		}
 	})
 }

@@ -38,8 +38,9 @@ const (
 type NodeConfig struct {
 	ID uint64
 	// Members are the keepers named outside the data folder. The log decides
-	// who votes; these only tell a lone keeper from one whose disk is old.
+	// who votes; these only serve a keeper whose disk may be old or empty.
 	Members []uint64
+	Keys    Keys
 	Log     *wal.Log
 	Clock   Clock
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
@@ -84,8 +85,19 @@ type Node struct {
 	leader uint64
 
 	members []membership // since the last snapshot, oldest first
+	// roster has the voters that the Machine wants, as far as it has applied.
+	roster  []uint64
 	applied uint64
 	stamp   int64 // no earlier than any stamp in the log
+
+	chain     chain
+	following following
+	ceiling   ceiling
+	// refusingTick is since when the node has refused stamps and taken none, from any leader, or zero.
+	refusingTick int64
+	// unforkedTick is when it last knew of no other history.
+	unforkedTick int64
+	lastSigned   struct{ statement, signature []byte }
 
 	disk   DiskEnd
 	writes writes
@@ -113,15 +125,18 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	for _, id := range cfg.Members {
+		n.link(id)
+	}
 	n.self = n.link(cfg.ID)
 	n.self.incarnation = n.rand.Uint64() | 1
 	if err := n.load(); err != nil {
 		return nil, err
 	}
-	n.election = election{idle: electionTicks - hurryTicks, ledTerm: n.hard.GetTerm()}
+	n.election = election{idle: electionTicks - hurryTicks}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      cfg.ID,
-		Storage: cfg.Log,
+		Storage: chainedLog{cfg.Log, &n.chain},
 		Applied: n.members[0].index, // the log may keep entries from before its snapshot; guard: skip-applied
 		Logger:  raftLogger{},
 		// Raft's clock runs only on a leader, where it sends heartbeats and
@@ -157,10 +172,14 @@ func (n *Node) load() error {
 		return err
 	}
 	n.resetMembers(snapshot)
-	n.out.Batches = append(n.out.Batches, Batch{snapshot: snapshot})
-	n.disk, err = readDiskEnd(log, snapshot)
-	n.stamp = n.disk.Stamp
-	return err
+	n.queueBatch(Batch{snapshot: snapshot})
+	if n.disk, err = readDiskEnd(log, snapshot); err != nil {
+		return err
+	}
+	_, mono := n.cfg.Clock()
+	n.stamp, n.ceiling = n.disk.Stamp, ceiling{n.disk.Stamp + startAllowanceMs, mono}
+	n.startChain(snapshot)
+	return n.chain.readLog(log, n.disk.Index)
 }
 
 // Output returns the work that has gathered since the last call. After an
@@ -182,6 +201,9 @@ func (n *Node) Tick() {
 		}
 		_, n.time.agreed = n.readClocks()
 		n.time.tripMs = n.roundTripMs()
+		if n.leader != raft.None {
+			n.election.settledTick = n.ticks
+		}
 		n.tickReach()
 		n.tickTenure()
 		n.tickProgress()
@@ -200,6 +222,8 @@ func (n *Node) Tick() {
 		} else {
 			n.tickElection()
 		}
+		n.deposeIfAccused()
+		n.haltIfForked()
 		n.fadeSlack()
 		n.tickCopies()
 		n.tickReads()
@@ -227,7 +251,9 @@ func (n *Node) Step(m Message) {
 		case kindProbe:
 			from.path.probeTick = max(from.path.probeTick, m.probeTick)
 		case kindRaft:
-			n.route(from, m.standing, m.raft)
+			if n.admit(from, m) {
+				n.route(from, m)
+			}
 		}
 	})
 }
@@ -280,7 +306,7 @@ func (n *Node) Written(writes []Write) {
 			n.disk.extend(w)
 			if w.install != nil {
 				n.snapshots.installing--
-				n.out.Batches = append(n.out.Batches, Batch{snapshot: w.install})
+				n.queueBatch(Batch{snapshot: w.install})
 			}
 			if w.whole {
 				n.becomeCurrent()
@@ -291,7 +317,7 @@ func (n *Node) Written(writes []Write) {
 		})
 		for _, reply := range w.replies {
 			if reply.To == n.cfg.ID {
-				n.input(func() { n.route(n.self, reply.standing, reply.raft) })
+				n.input(func() { n.route(n.self, reply) })
 			} else {
 				n.out.Messages = append(n.out.Messages, reply)
 			}
@@ -303,11 +329,12 @@ func (n *Node) Written(writes []Write) {
 func (n *Node) Applied(b Batch) {
 	n.input(func() {
 		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
+		n.applyMembers(b)
 		for _, m := range b.local {
 			n.step(m)
 		}
 		n.finishReads()
-		n.compactIfApplied()
+		n.compactIfSigned()
 	})
 }
 
@@ -349,6 +376,13 @@ func (n *Node) drain() {
 			n.hard = ready.HardState
 		}
 		newTerm := n.hard.GetTerm() != before.GetTerm()
+		if newTerm {
+			n.election.settledTick = n.ticks
+		}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			n.acceptSnapshot(ready.Snapshot)
+		}
+		n.chainOwn(ready.Entries)
 		if ready.SoftState != nil {
 			n.changeRole(ready.RaftState, ready.Lead)
 		}
@@ -373,9 +407,6 @@ func (n *Node) drain() {
 
 func (n *Node) queueAppend(m *pb.Message, promise bool) {
 	w := Write{promise: promise, install: m.GetSnapshot(), entries: m.GetEntries()}
-	if w.install != nil {
-		n.acceptSnapshot(w.install)
-	}
 	for _, e := range w.entries {
 		if entry, ok := proposalOf(e); ok {
 			n.stamp = entry.Stamp // it can be earlier than that of an entry which it replaces
@@ -385,7 +416,7 @@ func (n *Node) queueAppend(m *pb.Message, promise bool) {
 		if r.GetType() == pb.MsgStorageAppendResp {
 			w.local = append(w.local, r)
 		} else {
-			w.replies = append(w.replies, n.address(r.GetTo(), Message{kind: kindRaft, raft: r}))
+			w.replies = append(w.replies, n.address(r.GetTo(), n.withProof(r)))
 		}
 	}
 	if promise || len(w.local)+len(w.replies) > 0 {
@@ -404,17 +435,20 @@ func (n *Node) queueWrite(w Write) {
 func (n *Node) queueApply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		n.err = cmp.Or(n.err, checkFormat(e))
-		if e.GetType() == pb.EntryConfChangeV2 {
-			n.err = cmp.Or(n.err, n.applyMembers(e))
-		} else if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation { // guard: own-rejoin
+		if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation { // guard: own-rejoin
 			n.rejoin()
 		}
 	}
 	// One entry a batch, so that keepers which are busy with the same entry report the same progress.
 	for _, e := range m.GetEntries() {
-		n.out.Batches = append(n.out.Batches, Batch{entry: e})
+		n.queueBatch(Batch{entry: e})
 	}
 	n.out.Batches[len(n.out.Batches)-1].local = m.GetResponses()
+}
+
+func (n *Node) queueBatch(b Batch) {
+	b.wanted = new(Members)
+	n.out.Batches = append(n.out.Batches, b)
 }
 
 // raftLogger is silent, as the node logs what matters itself. Its fatal

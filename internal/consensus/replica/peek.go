@@ -21,8 +21,8 @@ func PeekState(log disk.FS) ([]byte, error) {
 	if snapshot == nil {
 		return nil, ErrNotFilled
 	}
-	_, state, err := decodeSnapshot(snapshot.GetData())
-	return state, err
+	body, err := decodeSnapshot(snapshot.GetData())
+	return body.state, err
 }
 
 // Peeked is a log as it was at one moment.
@@ -42,11 +42,11 @@ func Peek(dir disk.FS) (*Peeked, error) {
 	}
 	hard, _, _ := log.InitialState() // neither call can fail
 	snapshot, _ := log.Snapshot()
-	_, state, err := decodeSnapshot(snapshot.GetData())
+	body, err := decodeSnapshot(snapshot.GetData())
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	return &Peeked{State: state, Commit: hard.GetCommit(), log: log}, nil
+	return &Peeked{State: body.state, Commit: hard.GetCommit(), log: log}, nil
 }
 
 // Entries yields the proposals from one index to another, inclusive.

@@ -198,14 +198,14 @@ func (n *Node) workingVoters() (others []*link) {
 	return others
 }
 
-func most(links []*link, holds func(*link) bool) bool {
+func most[T any](keepers []T, holds func(T) bool) bool {
 	count := 0
-	for _, l := range links {
-		if holds(l) {
+	for _, keeper := range keepers {
+		if holds(keeper) {
 			count++
 		}
 	}
-	return 2*count > len(links)
+	return 2*count > len(keepers)
 }
 
 // handOver offers the lead to a keeper that keeps up.

@@ -154,7 +154,7 @@ func TestALeaderWaitsForTheSnapshotThatItsQuorumNeeds(t *testing.T) {
 	c.partition([]uint64{3})
 	c.load(2 * time.Second)
 	c.commit(1)
-	c.keepers[1].Compact(c.keepers[1].journal.snapshot())
+	c.compact(c.keepers[1].journal.snapshot())
 	c.run(time.Second)
 	term := c.keepers[1].Status().Term
 	c.stop(2)

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"encoding/binary"
+
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -70,10 +73,14 @@ func (n *Node) restartReads() {
 func (n *Node) confirmRead(state raft.ReadState) {
 	r := &n.reads
 	round := word(state.RequestCtx, 1)
-	if word(state.RequestCtx, 0) != n.self.incarnation || round <= max(r.answered, r.failed) {
+	if word(state.RequestCtx, 0) != n.self.incarnation || round <= max(r.answered, r.failed) || round > r.asked {
 		return
 	}
 	r.answered, r.waitingTick = round, n.ticks
+	// This answer serves the earlier rounds too, so a false index holds up no later read.
+	for len(r.unapplied) > 0 && r.unapplied[len(r.unapplied)-1].index > state.Index {
+		r.unapplied = r.unapplied[:len(r.unapplied)-1]
+	}
 	r.unapplied = append(r.unapplied, answer{round, state.Index})
 	n.finishReads()
 	if len(r.unapplied) > maxUnappliedRounds {
@@ -81,6 +88,14 @@ func (n *Node) confirmRead(state raft.ReadState) {
 	} else if r.wanted > r.asked {
 		n.askRound()
 	}
+}
+
+// readsIn returns Raft's count of reads from a heartbeat, or from an answer to one.
+func readsIn(m *pb.Message) uint64 {
+	if len(m.GetContext()) == 0 {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(m.GetContext())
 }
 
 // maxUnappliedRounds bounds the answers that wait for a stalled Machine.

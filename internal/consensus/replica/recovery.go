@@ -94,8 +94,8 @@ func (l *link) countsAs(s standing) standing {
 }
 
 // route stands between the network and Raft.
-func (n *Node) route(from *link, as standing, m *pb.Message) {
-	leading := n.role == raft.StateLeader
+func (n *Node) route(from *link, message Message) {
+	m, leading := message.raft, n.role == raft.StateLeader
 	switch m.GetType() {
 	case pb.MsgProp:
 		if leading {
@@ -108,41 +108,55 @@ func (n *Node) route(from *link, as standing, m *pb.Message) {
 	case pb.MsgVote, pb.MsgPreVote:
 		n.takeVoteRequest(m)
 	case pb.MsgVoteResp, pb.MsgPreVoteResp:
-		n.takeVote(from, as, m)
+		n.takeVote(from, message)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if leading && m.GetTerm() == n.hard.GetTerm() {
-			n.takeAnswer(from, as, m)
+			n.takeAnswer(from, message)
 		} else {
 			n.step(m)
 		}
-	case pb.MsgSnap:
-		n.takeSnapshot(m)
-	case pb.MsgApp, pb.MsgHeartbeat:
-		if m.GetTerm() >= n.hard.GetTerm() {
-			n.election.hearLeader(m.GetTerm())
-		}
-		if m.GetType() == pb.MsgApp {
-			n.takeAppend(m)
-		} else {
-			n.step(m)
-		}
-	case pb.MsgTimeoutNow, pb.MsgReadIndexResp:
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		n.takeFromLeader(message)
+	case pb.MsgTimeoutNow:
+		n.election.handover = message.signed
+		n.step(m)
+	case pb.MsgReadIndexResp:
+		n.step(m)
+	}
+}
+
+func (n *Node) takeFromLeader(message Message) {
+	switch m := message.raft; {
+	case m.GetTerm() < n.hard.GetTerm():
+		n.step(m) // Raft only tells it of the later term
+	case m.GetType() == pb.MsgSnap:
+		n.takeSnapshot(message)
+	case m.GetType() == pb.MsgApp:
+		n.election.hearLeader()
+		n.takeAppend(message)
+	default:
+		n.election.hearLeader()
+		m.Commit = n.provenCommit(message)
 		n.step(m)
 	}
 }
 
 // takeAnswer takes a keeper's answer to this leader.
-func (n *Node) takeAnswer(from *link, as standing, m *pb.Message) {
+func (n *Node) takeAnswer(from *link, message Message) {
+	m, as := message.raft, message.standing
 	from.answerTick = n.ticks
 	switch {
 	case m.GetType() == pb.MsgHeartbeatResp:
+		if readsIn(m) > n.tenure.reads {
+			return // Raft would panic if most said so
+		}
 		if as < vouched {
 			m.Context = nil // it confirms no read; guard: skip-untrusted-read
 		}
 		n.step(m)
 	case m.GetReject():
 		n.step(m)
-	default:
+	case n.keepAck(from, message):
 		from.acked = max(from.acked, m.GetIndex())
 		index := m.GetIndex()
 		if as < vouched {

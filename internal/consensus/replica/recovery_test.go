@@ -214,7 +214,7 @@ func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
 	c.keepers[2], c.keepers[3] = &member{}, &member{}
 	c.wipe(2)
 	c.wipe(3)
-	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(Members{Voters: c.ids})) })
+	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: c.ids}))) })
 	c.propose(1, "x")
 	c.partition([]uint64{1})
 	c.rollBack(1)
@@ -225,7 +225,7 @@ func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
 func TestAFailedOrLostTransferIsTriedAgain(t *testing.T) {
 	c := running(t, 3)
 	c.propose(1, "x")
-	c.keepers[1].Compact(c.keepers[1].journal.snapshot())
+	c.compact(c.keepers[1].journal.snapshot())
 	c.wipe(3)
 	c.keepers[3].journal.refuse = errors.New("no room")
 	c.until("two tries", func() bool { return c.keepers[3].journal.prepared == 2 })
@@ -281,7 +281,7 @@ func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
 	c.propose(1, "x")
 	k := c.keepers[1]
 	index, state := k.journal.snapshot()
-	k.Compact(index, state)
+	c.compact(index, state)
 	c.run(time.Millisecond)
 	if first := must(k.cfg.Log.FirstIndex()); first > index {
 		t.Fatalf("the leader kept entries from %d on, and keeper 3 needs %d", first, index)
@@ -294,7 +294,7 @@ func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
 func TestAChangeOfKeepersOutlastsARestartWithoutThoseThatLeft(t *testing.T) {
 	c := running(t, 5)
 	stay := []uint64{1, 2, 3}
-	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(Members{Voters: stay})) })
+	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: stay}))) })
 	c.run(time.Second)
 	c.stop(c.ids...)
 	c.start(stay...)

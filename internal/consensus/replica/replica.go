@@ -6,6 +6,11 @@
 // (progress.go) or cannot reach the others (reach.go), and stops record time while
 // none can serve (pause.go).
 //
+// One keeper may also be faulty in any way, so the others check what it sends: its shape (shape.go),
+// its term (terms.go), a leader's election and commits (follow.go), entries (chain.go, appends.go),
+// stamps (ceiling.go) and snapshots (cosign.go). They depose such a leader (depose.go), and halt
+// if it has had two histories committed (forks.go).
+//
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
 // runs unchanged in a simulation. A [Runner] drives one in a real process.
 package replica
@@ -57,6 +62,9 @@ type Machine interface {
 	// before the snapshot is accepted. It runs beside Apply and may take
 	// minutes. After an error the transfer is tried again.
 	Prepare(ctx context.Context, from uint64, snapshot []byte) error
+	// Members returns who is to keep the record, by the state alone. The log's members
+	// change only towards them. It is called after each entry, from the same goroutine as Apply.
+	Members() Members
 }
 
 // Status is one keeper's view of the record.
@@ -75,6 +83,8 @@ type Status struct {
 	Live []uint64
 	// Working are the live members that have caught up, do not lag and have sound links.
 	Working []uint64
+	// Faulty are the members that this keeper has seen sign two histories since it started.
+	Faulty []uint64
 	// Recovering is true from a start until the keeper has caught up.
 	Recovering bool
 	// Lagging is true while the keeper does not keep up with the others, applies nothing at all,

@@ -30,13 +30,23 @@ type tenure struct {
 	resignedTick int64
 	// hardWon is how often its limit is doubled because its election took long.
 	hardWon int
+	// acks has each follower's last signed acknowledgement that could commit something.
+	acks []signed
+	// reads is the highest count of reads in its heartbeats.
+	reads uint64
+}
+
+// noteFailure has the node let others stand first, and give itself longer when it next leads.
+func (t *tenure) noteFailure(now int64) {
+	t.doublings, t.resignedTick = min(t.doublings+1, maxDoublings), now
 }
 
 // noteElection takes the number of terms that it took to win. Many mean slow
 // disks or links at a majority, and that the next election would be as slow.
-func (t *tenure) noteElection(terms uint64) {
+func (t *tenure) noteElection(terms int64) {
 	const ordinary = 2 // one may end in a split vote
 	t.hardWon = int(min(max(terms, ordinary)-ordinary, maxDoublings))
+	t.acks, t.reads = nil, 0
 }
 
 func (n *Node) tickTenure() {
@@ -92,7 +102,7 @@ func (n *Node) checkLeadership() {
 		return
 	}
 	if fruitless {
-		n.tenure.doublings, n.tenure.resignedTick = min(n.tenure.doublings+1, maxDoublings), n.ticks
+		n.tenure.noteFailure(n.ticks)
 	}
 	n.cfg.Logger.Warn("resigning as leader", "has_quorum", followed, "disk_stalled", stalled, "to_count_late_disks", blocked,
 		"links_unsound", cutOff, "commits_nothing", fruitless)

@@ -32,6 +32,7 @@ type Config struct {
 	ID uint64
 	// Members are the keepers named outside the data folder; see NodeConfig.
 	Members []uint64
+	Keys    Keys
 	// Log is the Runner's to write until Run returns.
 	Log     *wal.Log
 	Machine Machine
@@ -96,7 +97,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
 		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
 	}
-	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
+	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var err error

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -26,6 +28,22 @@ type journal struct {
 	refuse   error // what Prepare returns
 	// readsAhead is set if each entry must come with its index as its Read.
 	readsAhead bool
+	roster     *roster
+}
+
+// roster is the members that all the journals of a test want.
+type roster struct{ atomic.Pointer[Members] }
+
+func (r *roster) order(wanted Members) Members {
+	r.Store(&wanted)
+	return wanted
+}
+
+func (j *journal) Members() Members {
+	if j.roster == nil || j.roster.Load() == nil {
+		return Members{}
+	}
+	return *j.roster.Load()
 }
 
 func (j *journal) Apply(e Entry) error {
@@ -112,6 +130,7 @@ type farm struct {
 	members []uint64
 	delay   time.Duration
 	disks   map[uint64]disk.FS
+	roster  roster
 
 	mu      sync.Mutex
 	running map[uint64]*process
@@ -148,10 +167,11 @@ func (f *farm) start(id uint64) {
 	}
 	lanes := map[lane]*queue[parcel]{}
 	var carriers sync.WaitGroup
-	p := &process{journal: &journal{readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
+	p := &process{journal: &journal{roster: &f.roster, readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
 	log := must(wal.Open(f.disks[id], wal.Options{}))
 	p.Runner = must(NewRunner(Config{
-		ID: id, Members: f.members, Log: log, Machine: p.journal,
+		Keys: replicatest.Keys(id),
+		ID:   id, Members: f.members, Log: log, Machine: p.journal,
 		ReadAhead: func(e Entry) any { return e.Index },
 		Send: func(to uint64, data []byte, urgent bool) {
 			q := lanes[lane{to, urgent}]
@@ -351,9 +371,11 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 		leader := f.awaitHealthy()
 		stays := leader%3 + 1
 		f.commit(leader, "before")
-		if err := f.get(leader).Compact(f.get(leader).journal.snapshot()); err != nil {
-			t.Fatal(err)
+		for _, id := range f.members {
+			f.await("the entry", func() bool { return f.get(id).journal.has("before") })
+			must(0, f.get(id).Compact(f.get(id).journal.snapshot()))
 		}
+		time.Sleep(10 * f.delay) // for a second keeper's signature
 		f.members = append(slices.DeleteFunc(idsUpTo(3), func(id uint64) bool { return id == leader }), 9)
 		f.disks[9] = memory()
 		f.start(9)
@@ -361,7 +383,7 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 		changed := make(chan error, 4)
 		ctx, cancel := context.WithCancel(t.Context())
 		for _, id := range append([]uint64{leader}, f.members...) {
-			go func() { changed <- f.get(id).ChangeMembers(ctx, Members{Voters: f.members}) }()
+			go func() { changed <- f.get(id).ChangeMembers(ctx, f.roster.order(Members{Voters: f.members})) }()
 		}
 		for range f.members {
 			if err := <-changed; err != nil {
@@ -412,7 +434,7 @@ func TestRunnerWhoseNodeHangsSaysThatItLags(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := memdisk.New()
 		bootstrap(t, dir, idsUpTo(1))
-		r := must(NewRunner(Config{ID: 1, Members: idsUpTo(1), Log: must(wal.Open(dir, wal.Options{}))}))
+		r := must(NewRunner(Config{ID: 1, Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(dir, wal.Options{}))}))
 		if r.Status().Lagging {
 			t.Error("it lags from the start")
 		}

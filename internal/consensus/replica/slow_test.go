@@ -35,7 +35,7 @@ func needingASnapshot(t *testing.T, size int) *cluster {
 	c.commit(1)
 	c.run(time.Second)
 	index, state := c.keepers[1].journal.snapshot()
-	c.keepers[1].Compact(index, append(state, make([]byte, size)...))
+	c.compact(index, append(state, make([]byte, size)...))
 	c.run(time.Second)
 	c.wipe(3)
 	return c

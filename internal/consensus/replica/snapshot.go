@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -12,13 +13,19 @@ import (
 // snapshotTicks is how long a leader waits for news of a snapshot it sent.
 const snapshotTicks = 30
 
+var errNoCosigner = errors.New("no second keeper has signed the leader's snapshot")
+
 type snapshots struct {
 	installing int   // received snapshots being prepared or written
 	failure    error // why the last transfer failed
+	// unsigned is a received snapshot that waits for a beat with a second signature.
+	unsigned *Message
 
-	// A compaction that waits for its entry to be reported as applied.
+	// A compaction that waits for its entry to be reported as applied, and then for a second signature.
 	index uint64
 	state []byte
+	// signed is this node's signature of its latest snapshot, stored or not.
+	signed signed
 }
 
 // Transfer is a snapshot that the Machine must prepare for.
@@ -29,11 +36,11 @@ type Transfer struct {
 // Run calls the machine's Prepare. It may run beside the Node.
 func (t *Transfer) Run(ctx context.Context, machine Machine) error {
 	snapshot := t.message.GetSnapshot()
-	_, state, err := decodeSnapshot(snapshot.GetData())
+	body, err := decodeSnapshot(snapshot.GetData())
 	if err != nil {
 		return err
 	}
-	return machine.Prepare(ctx, t.message.GetFrom(), state)
+	return machine.Prepare(ctx, t.message.GetFrom(), body.state)
 }
 
 // Transferred reports the result of a Transfer's Run.
@@ -45,11 +52,18 @@ func (n *Node) Transferred(t *Transfer, err error) {
 			n.cfg.Logger.Warn("could not copy the history behind a snapshot", "from", t.message.GetFrom(), "reason", err)
 			return
 		}
-		n.step(t.message)
+		// Raft keeps a log that has the snapshot's index and term, and commits it.
+		snapshot := t.message.GetSnapshot()
+		ours, held := n.chain.at(snapshot.GetMetadata().GetIndex())
+		if !held || ours.term != snapshot.GetMetadata().GetTerm() || ours.hash == bodyOf(snapshot).hash {
+			n.step(t.message)
+		}
 	})
 }
 
-func (n *Node) takeSnapshot(m *pb.Message) {
+func (n *Node) takeSnapshot(message Message) {
+	m := message.raft
+	n.snapshots.unsigned = nil
 	meta := pb.EnsureSnapshot(m.GetSnapshot()).GetMetadata()
 	// Raft refuses a snapshot from before this keeper joined, and the next is
 	// an epoch away. A learner counts in nothing, so it may be one early.
@@ -57,7 +71,11 @@ func (n *Node) takeSnapshot(m *pb.Message) {
 		conf.Learners = append(conf.Learners, n.cfg.ID)
 	}
 	switch {
-	case m.GetTerm() < n.hard.GetTerm() || meta.GetIndex() <= max(n.hard.GetCommit(), bootstrapIndex):
+	case meta.GetIndex() <= n.hard.GetCommit():
+		n.step(m)
+	case !n.believesSnapshot(m, message.payloads[0]): // guard: snapshot-is-cosigned
+		n.snapshots.unsigned, n.snapshots.failure = &message, errNoCosigner
+	case meta.GetIndex() == bootstrapIndex:
 		n.step(m)
 	case n.snapshots.installing == 0:
 		n.snapshots.installing++
@@ -66,14 +84,34 @@ func (n *Node) takeSnapshot(m *pb.Message) {
 	}
 }
 
+// retakeSnapshot tries a waiting snapshot again, while the run of the keeper that sent it still leads.
+func (n *Node) retakeSnapshot() {
+	m := n.snapshots.unsigned
+	n.snapshots.unsigned = nil
+	if m != nil && m.raft.GetTerm() == n.hard.GetTerm() && m.sender == n.link(m.From).incarnation {
+		n.snapshots.failure = nil
+		n.takeSnapshot(*m)
+	}
+}
+
+func (n *Node) believesSnapshot(m *pb.Message, hash digest) bool {
+	body := bodyOf(m.GetSnapshot())
+	_, cosigned := n.findCosigner(m.GetFrom(), hash, body.signatures)
+	stampIsSigned := body.hash != digest{}
+	return (cosigned || n.isSoleVoter(m.GetFrom())) && (stampIsSigned || n.isBelievable(body.stamp))
+}
+
 func (n *Node) acceptSnapshot(s *pb.Snapshot) {
 	n.snapshots.installing++
 	n.resetMembers(s)
-	n.stamp = max(n.stamp, stampOf(s))
+	n.startChain(s)
+	n.stamp = max(n.stamp, bodyOf(s).stamp)
 }
 
-// stampOf returns the stamp of another keeper's snapshot, whose format DecodeMessage has checked.
-func stampOf(s *pb.Snapshot) int64 { return int64(word(s.GetData()[1:], 0)) }
+func (n *Node) startChain(s *pb.Snapshot) {
+	n.chain = newChain(s.GetMetadata(), bodyOf(s))
+	n.signSnapshot(s.GetMetadata(), bodyOf(s))
+}
 
 // retrySnapshots gives up on snapshots of which there is no news, so that
 // Raft sends them again. One that no later probe has passed is still on its way, however slow the link.
@@ -91,33 +129,45 @@ func (n *Node) retrySnapshots() {
 }
 
 // Compact replaces the entries up to index with the Machine's state after
-// that entry, as soon as the entry has been reported as applied.
+// that entry, as soon as the entry has been reported as applied and another keeper has the same state.
 func (n *Node) Compact(index uint64, state []byte) {
 	n.input(func() {
 		if index > n.snapshots.index {
 			n.snapshots.index, n.snapshots.state = index, state
-			n.compactIfApplied()
+			n.compactIfSigned()
 		}
 	})
 }
 
-func (n *Node) compactIfApplied() {
-	index := n.snapshots.index
+func (n *Node) compactIfSigned() {
+	s := &n.snapshots
+	index := s.index
 	if index == 0 || index > n.applied {
 		return
 	}
-	state := n.snapshots.state
-	n.snapshots.index, n.snapshots.state = 0, nil
 	if index <= n.members[0].index {
-		return // a later snapshot has overtaken it
-	}
-	term, err := n.cfg.Log.Term(index)
-	if err != nil {
-		n.err = err
+		s.index, s.state = 0, nil // a later snapshot has overtaken it
 		return
 	}
-	snapshot := newSnapshot(index, term, n.trimMembers(index), frame(formatSnapshot, uint64(n.stamp), state))
-	n.queueWrite(Write{compact: snapshot, through: n.neededBy(index)})
+	at, _ := n.chain.at(index)
+	snapshot := newSnapshot(index, at.term, n.membersAt(index), nil)
+	body := snapshotBody{stamp: at.stamp, hash: at.hash, state: s.state}
+	if s.signed.index != index {
+		n.signSnapshot(snapshot.GetMetadata(), body)
+		n.sendBeats()
+	}
+	body.signatures = []signed{s.signed}
+	if second, found := n.findCosigner(n.cfg.ID, s.signed.hash, nil); found {
+		body.signatures = append(body.signatures, second)
+	} else if len(n.voters()) > 1 {
+		return
+	}
+	s.index, s.state = 0, nil
+	snapshot.Data = body.encode()
+	through := n.neededBy(index)
+	n.trimMembers(index)
+	n.chain.dropBefore(through)
+	n.queueWrite(Write{compact: snapshot, through: through})
 }
 
 // neededBy lowers a compaction index so that a follower that is just behind

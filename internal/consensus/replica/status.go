@@ -26,6 +26,7 @@ func (n *Node) Status() Status {
 		ID: n.cfg.ID, Leader: n.leader, Term: n.hard.GetTerm(), Commit: n.hard.GetCommit(), Applied: n.applied,
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
+		Faulty:     n.convicted(),
 		Recovering: n.self.standing < current,
 		Lagging:    n.lag() != "",
 		Disk:       n.disk,

@@ -30,7 +30,7 @@ func Bootstrap(log *wal.Log, members []uint64) error {
 	if !log.Empty() {
 		return errors.New("the data folder already holds a record")
 	}
-	first := newSnapshot(bootstrapIndex, 1, &pb.ConfState{Voters: members}, frame(formatSnapshot, 0, nil))
+	first := newSnapshot(bootstrapIndex, 1, &pb.ConfState{Voters: members}, frame(formatUnsignedSnapshot, 0, nil))
 	if err := log.Install(first, &pb.HardState{Term: new(uint64(1))}); err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
 func (end *DiskEnd) extend(w Write) {
 	if w.install != nil {
 		meta := w.install.GetMetadata()
-		*end = DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: stampOf(w.install)}
+		*end = DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: bodyOf(w.install).stamp}
 	}
 	for _, e := range w.entries {
 		end.Index, end.Term = e.GetIndex(), e.GetTerm()
@@ -88,8 +88,8 @@ func latestStamp(log *wal.Log, snapshot *pb.Snapshot, last uint64) (int64, error
 			return entry.Stamp, nil
 		}
 	}
-	stamp, _, err := decodeSnapshot(snapshot.GetData())
-	return stamp, err
+	body, err := decodeSnapshot(snapshot.GetData())
+	return body.stamp, err
 }
 
 // Write is disk work, with the promises that may be made once it is durable.
@@ -150,15 +150,17 @@ type Batch struct {
 	local    []*pb.Message
 	// read waits for the entry's Read. It is nil if the entry is not read ahead.
 	read func() any
+	// wanted is where Run leaves the Machine's members.
+	wanted *Members
 }
 
 // Run gives the batch to the machine. Batches must run in order, and may run
 // beside the Node.
 func (b Batch) Run(machine Machine) error {
 	if index := b.snapshot.GetMetadata().GetIndex(); index > bootstrapIndex {
-		_, state, err := decodeSnapshot(b.snapshot.GetData())
+		body, err := decodeSnapshot(b.snapshot.GetData())
 		if err == nil {
-			err = machine.Restore(index, state)
+			err = machine.Restore(index, body.state)
 		}
 		if err != nil {
 			return fmt.Errorf("restoring the snapshot at entry %d: %w", index, err)
@@ -172,6 +174,7 @@ func (b Batch) Run(machine Machine) error {
 			return fmt.Errorf("applying entry %d: %w", entry.Index, err)
 		}
 	}
+	*b.wanted = machine.Members()
 	return nil
 }
 

@@ -29,7 +29,8 @@ var bugs = map[string][]bt.Mutation{
 	"serve over unsound links":             {bt.Never("unsound-links")},
 	"fill an entry with a later copy": {
 		bt.Rewrite("search-copy", "$at, $found := $search($copies, $number, $order)", "$0; $found = $at < len($copies)"),
-		bt.Rewrite("same-copy", "$missing || $otherRun", "$missing"),
+		bt.Rewrite("same-run", "$missing || $otherRun", "$missing"),
+		bt.Rewrite("same-copy", "$missing || $other", "$missing"),
 	},
 	"leave a copy unstamped":                 {bt.Drop("stamp-copy")},
 	"never ask for whole entries":            {bt.Drop("wants-whole")},

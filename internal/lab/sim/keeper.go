@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -118,7 +119,7 @@ func (p *process) open() error {
 	members := slices.Concat(w.founders, w.operator.members)
 	slices.Sort(members)
 	config := replica.NodeConfig{
-		ID: p.id, Members: slices.Compact(members), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
+		ID: p.id, Members: slices.Compact(members), Keys: replicatest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
 		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -212,7 +213,7 @@ func (p *process) post(command ledger.Verified, done func(ledger.Result)) {
 	}
 }
 
-// Apply, Restore and Prepare make a process the replica's Machine.
+// Apply, Restore, Members and Prepare make a process the replica's Machine.
 
 func (p *process) Apply(e replica.Entry) error {
 	p.w.auditor.applying(p, e)
@@ -224,6 +225,10 @@ func (p *process) Restore(index uint64, snapshot []byte) error {
 	p.w.auditor.restoring(p, index, snapshot)
 	p.applied = index
 	return p.core.Restore(index, snapshot)
+}
+
+func (p *process) Members() replica.Members {
+	return members.Wanted(p.core.View().Roster(), p.core.View().NextRoster())
 }
 
 func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) error {

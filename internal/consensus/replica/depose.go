@@ -1,0 +1,88 @@
+package replica
+
+import "go.etcd.io/raft/v3"
+
+// A leader that goes on sending heartbeats keeps its place in Raft, whatever else it does. Here a follower
+// complains of it in its beats, and the complaints of two depose it, since one of them is sound.
+
+const (
+	// complainTicks is how long a follower bears a fault. They outlast the time in which keepers notice a step of the clocks.
+	complainTicks = 3 * ticksASecond
+	// A deposed leader stands again after banTicks, or when no other keeper gets elected.
+	banTicks = 600 * ticksASecond
+)
+
+// conduct is what a follower holds against its leader.
+type conduct struct {
+	refusal grievance
+	deposed bool
+}
+
+// grievance is a fault that was seen from one tick to another, and has not been made good since.
+type grievance struct {
+	reason              string
+	firstTick, lastTick int64
+}
+
+func (g *grievance) note(reason string, now int64) {
+	if g.reason == "" {
+		g.firstTick = now
+	}
+	g.reason, g.lastTick = reason, now
+}
+
+func (g *grievance) hasLasted() bool { return g.lastTick-g.firstTick >= complainTicks }
+
+// refuse notes why the leader's entries are not taken, and returns false.
+func (n *Node) refuse(reason string) bool {
+	n.following.conduct.refusal.note(reason, n.ticks)
+	if n.refusingTick == 0 {
+		n.refusingTick = n.ticks
+	}
+	return false
+}
+
+// complaint says why this node wants the leader that it follows deposed, if it does.
+func (n *Node) complaint() string {
+	switch f := &n.following; {
+	case f.leader == raft.None:
+	case n.link(f.leader).reputation.signedTwoHistories:
+		return "it has signed two histories"
+	case f.conduct.refusal.hasLasted():
+		return f.conduct.refusal.reason
+	}
+	return ""
+}
+
+// complainants returns the voters that complain of a leader.
+func (n *Node) complainants(of leadership) (ids []uint64) {
+	for _, l := range n.links {
+		theirs := l.report
+		if l == n.self {
+			theirs = n.report()
+		}
+		if theirs.complains && theirs.follows == of && n.isVoter(l.id) && n.live(l) {
+			ids = append(ids, l.id)
+		}
+	}
+	return ids
+}
+
+// deposeIfAccused has a leader resign, and a follower leave it, once two voters complain of it.
+func (n *Node) deposeIfAccused() {
+	accused, f := leadership{n.hard.GetTerm(), n.leader}, &n.following
+	by := n.complainants(accused)
+	if len(by) < 2 { // guard: two-complaints
+		return
+	}
+	n.cfg.Logger.Warn("the leader is deposed", "leader", accused.leader, "by", by, "own_complaint", n.complaint())
+	if n.role == raft.StateLeader {
+		n.tenure.noteFailure(n.ticks)
+		n.resign()
+		return
+	}
+	f.conduct.deposed = true
+	n.link(accused.leader).reputation.candidacies = allowance(n.ticks + banTicks + (candidacyBurst-1)*candidacyTicks)
+	n.sendBeats()
+	n.loseLeader()
+}

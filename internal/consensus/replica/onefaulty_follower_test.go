@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestOneFaultyFollowerCausesNoEndlessElections(t *testing.T) {
+	for kind, mostElections := range map[pb.MessageType]int{
+		pb.MsgVote: 0, pb.MsgTimeoutNow: 0, pb.MsgVoteResp: 0, pb.MsgPreVoteResp: 0, pb.MsgHeartbeatResp: 0, pb.MsgReadIndexResp: 0,
+		pb.MsgAppResp: 4 * unseatBurst, // each of the others may lead, and allows it so many
+	} {
+		for _, step := range []uint64{0, 1, math.MaxUint64} {
+			c := naming(t, 5)
+			faulty, elections := c.keepers[5], len(c.leaders)
+			for range 200 {
+				for to := uint64(1); to <= 4; to++ {
+					term := max(c.keepers[to].hard.GetTerm()+step, step)
+					faulty.election.handover = faulty.sign(topicHandover, leadership{term, 5}, 0, digest{})
+					faulty.election.handover.keeper = c.keepers[to].leader
+					faulty.sendRaft(&pb.Message{
+						Type: &kind, From: new(uint64(5)), To: &to, Term: &term, Reject: new(true), Context: []byte("transfer"),
+						Entries: []*pb.Entry{{Data: make([]byte, readContextSize)}},
+					})
+				}
+				c.run(80 * time.Millisecond)
+				c.propose(2, "x")
+			}
+			if elections = len(c.leaders) - elections; elections > mostElections || len(c.applied(2)) < 200-15*mostElections {
+				t.Errorf("%v, %d terms ahead: %d elections in 20 s, and %d of 200 proposals applied", kind, step, elections, len(c.applied(2)))
+			}
+			c.stop(5)
+			c.campaign(3)
+			c.commit(2)
+		}
+	}
+}
+
+func TestOneFaultyFollowersBadSignaturesHoldNothingUp(t *testing.T) {
+	c := naming(t, 5)
+	c.divert = func(m Message) bool { // it is also the quickest to answer
+		if m.From == 5 {
+			m.signed.signature[20] ^= 1
+			c.flying = append(c.flying, flight{m, c.nowMs})
+		}
+		return m.From == 5 || m.kind == kindBeat && m.From != 2 && m.To != 2
+	}
+	c.delayMs = 2
+	c.campaign(2)
+	term := c.keepers[2].hard.GetTerm()
+	for id := uint64(1); id <= 4; id++ {
+		c.commit(id)
+	}
+	if !c.leads(2) || c.keepers[2].hard.GetTerm() != term || hasSigner(c.keepers[2].election.votes, 5) {
+		t.Errorf("keeper 2 has %+v, and shows the votes %v", c.keepers[2].Status(), c.keepers[2].election.votes)
+	}
+}
+
+func TestOneFaultyKeeperCannotSetTheTimeOfOneThatStarts(t *testing.T) {
+	const aheadMs = 1 << 35
+	c := naming(t, 5)
+	c.divert = func(m Message) bool {
+		if m.From == 1 && m.kind == kindBeat {
+			m.beat.wallMs, m.beat.recordMs = m.beat.wallMs+aheadMs, m.beat.recordMs+aheadMs
+			c.flying = append(c.flying, flight{m, c.nowMs})
+			return true
+		}
+		return m.To == 5 && m.From > 2
+	}
+	c.start(5)
+	if c.run(2 * time.Second); c.keepers[5].ceilingMs() > epochMs+c.nowMs+MaxClockErrorMs {
+		t.Errorf("keeper 5 would take stamps that are %d ms ahead", c.keepers[5].ceilingMs()-epochMs-c.nowMs)
+	}
+}

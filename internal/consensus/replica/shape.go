@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft trusts its peers, and panics on much that only a faulty one would send. These checks
+// refuse what is wrong in any state. What depends on the node's own log is in appends.go and follow.go.
+
+const (
+	// readContextSize covers an incarnation and a round.
+	readContextSize = 16
+	// heartbeatContextSize covers Raft's count of reads.
+	heartbeatContextSize = 8
+	// maxIndex leaves room to add to an index.
+	maxIndex = 1 << 62
+)
+
+func (m *Message) checkRaft() error {
+	r := m.raft
+	if r.GetFrom() != m.From || r.GetTo() != m.To {
+		return fmt.Errorf("the message is from keeper %d to keeper %d", r.GetFrom(), r.GetTo())
+	}
+	// Raft takes a message with no term for its own, and skips its checks.
+	if forwarded := r.GetType() == pb.MsgProp || r.GetType() == pb.MsgReadIndex; forwarded != (r.GetTerm() == 0) { // guard: has-term
+		return fmt.Errorf("%v cannot have term %d", r.GetType(), r.GetTerm())
+	}
+	switch r.GetType() {
+	case pb.MsgProp:
+		return checkProposals(r.GetEntries())
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		if e := r.GetEntries(); len(e) != 1 || len(e[0].GetData()) != readContextSize {
+			return errors.New("the message has a malformed read")
+		}
+		if m.signed.index != r.GetIndex() {
+			return errors.New("the message gives two indexes for a read")
+		}
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
+		if size := len(r.GetContext()); size != 0 && size != heartbeatContextSize { // guard: heartbeat-context
+			return errors.New("the message has a malformed count of reads")
+		}
+	case pb.MsgApp:
+		return m.checkAppend()
+	case pb.MsgSnap:
+		return checkSnapshot(r)
+	case pb.MsgAppResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgTimeoutNow:
+	default:
+		return fmt.Errorf("keepers send each other no %v", r.GetType())
+	}
+	return nil
+}
+
+func checkProposals(entries []*pb.Entry) error {
+	for _, e := range entries {
+		if p, ok := proposalOf(e); !ok || len(p.Data) > MaxProposal {
+			return errors.New("the message has a malformed proposal")
+		}
+	}
+	return nil
+}
+
+func (m *Message) checkAppend() error {
+	index, term := m.raft.GetIndex(), m.raft.GetLogTerm()
+	if index < bootstrapIndex || index > maxIndex || term == 0 {
+		return fmt.Errorf("no append follows entry %d of term %d", index, term)
+	}
+	for _, e := range m.raft.GetEntries() {
+		if e.GetIndex() != index+1 || e.GetTerm() < term || e.GetTerm() > m.raft.GetTerm() { // guard: entries-in-order
+			return fmt.Errorf("entry %d of term %d cannot follow entry %d of term %d", e.GetIndex(), e.GetTerm(), index, term)
+		}
+		if len(e.GetData()) > prefixSize+MaxProposal {
+			return ErrTooLarge
+		}
+		_, named := nameOf(e)
+		if err := checkFormat(e); err != nil && !named { // guard: entry-format
+			return err
+		}
+		index, term = e.GetIndex(), e.GetTerm()
+	}
+	if m.signed.keeper != m.From || m.signed.index != index {
+		return errors.New("the append is not signed at its end")
+	}
+	return nil
+}
+
+func checkSnapshot(m *pb.Message) error {
+	meta := m.GetSnapshot().GetMetadata()
+	if meta.GetIndex() < bootstrapIndex || meta.GetIndex() > maxIndex || meta.GetTerm() == 0 || meta.GetTerm() > m.GetTerm() {
+		return fmt.Errorf("no snapshot is at entry %d of term %d", meta.GetIndex(), meta.GetTerm())
+	}
+	conf := meta.GetConfState()
+	if len(conf.GetVotersOutgoing())+len(conf.GetLearnersNext()) > 0 || conf.GetAutoLeave() {
+		return errors.New("the snapshot is in the middle of a change of several keepers")
+	}
+	members := Members{Voters: slices.Sorted(slices.Values(conf.GetVoters())), Joining: conf.GetLearners()}
+	return cmp.Or(checkMembers(members.Voters), checkMembers(members.all()))
+}

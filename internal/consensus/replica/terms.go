@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// In Raft any message of a later term ends the present one. A sound keeper needs that, as when it
+// comes back from an election that nobody else heard of, and it can show no proof. So each keeper
+// has an allowance of terms that it may end on its own word.
+
+const (
+	// A keeper may stand candidacyBurst times at once, and then once each candidacyTicks.
+	candidacyBurst, candidacyTicks = 3, 120 * ticksASecond
+	// It may unseat a working leader unseatBurst times at once, and then once each unseatTicks.
+	unseatBurst, unseatTicks = 2, 60 * ticksASecond
+	// openTicks beyond two waits for an election, any keeper may stand, since it may be the only one that can win.
+	openTicks = 2 * ticksASecond
+)
+
+// allowance is a token bucket, kept as the tick at which it is full again.
+type allowance int64
+
+func (a allowance) has(now, burst, costTicks int64) bool { return int64(a)-now <= (burst-1)*costTicks }
+
+func (a *allowance) spend(now, costTicks int64) { *a = allowance(max(int64(*a), now) + costTicks) }
+
+// reputation is what a node remembers of another keeper, whichever run of it.
+type reputation struct {
+	candidacies, unseatings allowance
+	// signedTwoHistories is set once this node has seen the proof.
+	signedTwoHistories bool
+}
+
+// admit reports whether one of Raft's messages may be acted on, going by its term and its sender.
+func (n *Node) admit(from *link, m Message) bool {
+	term, ours := m.raft.GetTerm(), n.hard.GetTerm()
+	switch m.raft.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
+		return term < ours || n.follow(from, m)
+	case pb.MsgTimeoutNow, pb.MsgReadIndexResp:
+		return term == ours && n.following.leadership == leadership{term, from.id} // guard: only-from-leader
+	case pb.MsgPreVote:
+		return !n.inLease() && n.mayStand(from)
+	case pb.MsgPreVoteResp:
+		if !m.raft.GetReject() {
+			return true // it names a term that has not begun
+		}
+	case pb.MsgVote:
+		if n.isHandover(m) {
+			return true
+		}
+	}
+	return term <= ours || n.grantTerm(from, m.raft)
+}
+
+// inLease reports whether the node leads, or has heard from its leader so lately that it helps nobody depose it.
+func (n *Node) inLease() bool { return n.leader != raft.None && n.election.idle < leaseTicks }
+
+// isHandover reports whether the present leader has asked a candidate to stand.
+func (n *Node) isHandover(m Message) bool {
+	heir := leadership{n.hard.GetTerm() + 1, m.From}
+	return len(m.raft.GetContext()) > 0 && m.raft.GetTerm() == heir.term &&
+		m.signed.keeper == n.leader && n.verify(topicHandover, heir, m.signed) // guard: handover-is-signed
+}
+
+func (n *Node) mayStand(l *link) bool {
+	open := n.ticks-n.election.settledTick >= 2*n.patience()+openTicks
+	return open || l.reputation.candidacies.has(n.ticks, candidacyBurst, candidacyTicks)
+}
+
+// grantTerm reports whether a message of a later term may end this one, and charges its sender for that.
+func (n *Node) grantTerm(from *link, m *pb.Message) bool {
+	theirs := &from.reputation
+	// Nothing else tells a keeper with no leader of a term that it needs.
+	concernsElection := m.GetType() == pb.MsgVote || n.role != raft.StateFollower && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp)
+	switch {
+	// There has been under one election a millisecond since 1970. That bound is the same for all keepers, and keeps terms from overflowing.
+	case m.GetTerm() > uint64(n.ceilingMs()): // guard: term-is-possible
+		return false
+	case n.role == raft.StateLeader && m.GetType() == pb.MsgAppResp: // that is how Raft says that it cannot follow
+		if !theirs.unseatings.has(n.ticks, unseatBurst, unseatTicks) { // guard: ration-unseating
+			return false
+		}
+		theirs.unseatings.spend(n.ticks, unseatTicks)
+		n.cfg.Logger.Warn("giving up the lead, as a keeper says that it is in a later term", "by", from.id, "term", m.GetTerm())
+	case !concernsElection || n.inLease() || !n.mayStand(from):
+		return false
+	case theirs.candidacies.has(n.ticks, candidacyBurst, candidacyTicks):
+		theirs.candidacies.spend(n.ticks, candidacyTicks)
+	}
+	n.election.noteTerm(from.id)
+	return true
+}
