@@ -116,8 +116,7 @@ export class Books {
     );
     this.roster = roster;
     this.nextRoster = next;
-    this.addSigners(roster);
-    if (next) this.addSigners(next);
+    this.resetSigners();
     this.backups = new Map(start.backups.map((backup) => [backup.id, backup]));
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
@@ -167,6 +166,13 @@ export class Books {
 
   isKeeper(id: bigint): boolean {
     return this.roster.keepers.some((keeper) => keeper.id === id);
+  }
+
+  /** Leaves only the keepers of the roster and the next one as signers. */
+  resetSigners(): void {
+    this.signers.clear();
+    this.addSigners(this.roster);
+    if (this.nextRoster) this.addSigners(this.nextRoster);
   }
 
   addSigners({ keepers }: pb.Roster): void {

@@ -67,7 +67,11 @@ export class Court {
   advance(): void {
     const { midpoint, deadline, abandonment } = this.sealed.deadlines.advance();
     if (midpoint && this.sealed.books.rules === 4 && this.isCongested) this.sealed.stamped?.noteCongestion();
-    if (midpoint || deadline || abandonment) for (const trial of this.trials) this.review(trial);
+    if (midpoint || deadline || abandonment) this.reviewAll();
+  }
+
+  reviewAll(): void {
+    for (const trial of this.trials) this.review(trial);
   }
 
   hasten(): void {

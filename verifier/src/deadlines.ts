@@ -15,6 +15,8 @@ export abstract class Deadlines {
   abstract readonly allowSettlement: boolean;
   /** Only under rules 4, once a keeper's word has counted. */
   backloggedAt = 0n;
+  /** 0 unless the upgrade to rules 5 has ended its windows. */
+  closedOutAt = 0n;
   passed: Passed = { midpoint: false, deadline: false, secondDeadline: false, abandonment: false };
 
   constructor(

@@ -64,14 +64,14 @@ export function checkOrderRows(version: number, order: Order): void {
   demand([0, 32].includes(listHash.length), "its list_hash is malformed");
   demand(!setsParams || (!!order.params && order.replacesParams.length > 0), "its sets_params stands alone");
   demand(version < 5 || !recall, "it has a recall");
-  if (recall) checkRecall(recall);
+  demand(!recall || isRecall(recall), "its recall is malformed");
 }
 
-export function checkRecall(recall: Recall): void {
+export function isRecall(recall: Recall): boolean {
   const sized = recall.earnings.length + recall.orders.length <= 10_000;
   const keyed = recall.earnings.every(({ host }) => host.length === 32);
   const named = recall.orders.every(({ id, contentHash }) => id !== "" && isName(id) && contentHash.length === 32);
-  demand(sized && keyed && named, "its recall is malformed");
+  return sized && keyed && named;
 }
 
 /** The empty name is that of an unnamed account. */

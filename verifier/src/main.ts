@@ -36,7 +36,7 @@ interface Report {
 function describe({ epoch, hosts, after }: Verified) {
   return {
     epoch: Number(epoch.number),
-    rules: after.version,
+    rules: epoch.version || epoch.rules || 1,
     claims: epoch.counts?.claims ?? 0,
     outcomes: Object.fromEntries(OUTCOMES.map((outcome) => [outcome, epoch.counts?.[outcome] ?? 0])),
     payouts: hosts.length,

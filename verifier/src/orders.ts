@@ -78,7 +78,8 @@ function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
   return true;
 }
 
-function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex: bigint): void {
+/** Puts back earnings, less the uncovered fees of entries after `seenIndex`, and orders' IDs. */
+export function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex: bigint): void {
   for (const { host, amount } of earnings) {
     const owner = books.accounts.get(hex(host))?.owner;
     const account = books.accounts.get(hex(owner?.length ? owner : host));

@@ -16,17 +16,18 @@ import * as hashes from "./hashes.js";
 import { checkSuccessions, mayPost, operatorKey, signingKey } from "./keys.js";
 import { checkOrder, checkOrderKeys, checkOrderRows, checkVersion } from "./limits.js";
 import { checkProof, isWide } from "./openings.js";
-import { carryOut } from "./orders.js";
+import { carryOut, recall } from "./orders.js";
 import { Owners, checkOwnerOrder } from "./owners.js";
 import { isProposal, join } from "./rosters.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
+import { CloseOut } from "./rules4/closeout.js";
 import { checkRuling } from "./rulings.js";
 import { Sealed } from "./sealed.js";
 import type { Span } from "./service.js";
 import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
-import { inheritVotes, payBack, raiseFee } from "./upgrade.js";
+import { inheritVotes, openAgain, payBack, raiseFee } from "./upgrade.js";
 
 /** The last version that changed what hosts must do. */
 const HOST_RULES = 3;
@@ -51,11 +52,13 @@ export class Replay {
   /** Set by the entry that settles the epoch. */
   result?: Recount;
   stage: Stage = { phase: "waiting" };
+  /** Set while the upgrade to rules 5 has the epoch stopped. */
+  closeOut?: CloseOut;
   readonly summary: pb.Epoch;
   private readonly table: Table;
   private readonly pool: Pool;
   private readonly shares: Shares;
-  private readonly owners: Owners;
+  private owners: Owners;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
   /** The version of the batch being applied, which its commands' forms and signatures follow. */
@@ -95,13 +98,14 @@ export class Replay {
     const since = books.now;
     books.index = index;
     books.now = stamp;
-    if (books.rules < 5) this.chargeAnyOutage(since);
-    this.advance(since);
+    if (this.version >= 5 && books.rules === 4) this.closeOut ??= this.stop();
+    else this.advance(since);
     const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
     for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
     const court = this.stage.phase === "court" ? this.stage.court : undefined;
     if (court instanceof Court) court.endEntry();
+    if (this.closeOut) return this.upgradeToRules5(this.closeOut);
     if (books.rules >= 5) this.hear(batch);
     if (court?.canSettle) this.finish(court);
   }
@@ -109,10 +113,11 @@ export class Replay {
   private checkBatch(batch: pb.Batch): void {
     const { rules, networkId, signers, roster } = this.books;
     if (this.version < SIGNED_BATCHES) {
-      demand(rules < SIGNED_BATCHES, `its batch has version ${this.version}`);
+      demand(rules < SIGNED_BATCHES && !this.closeOut, `its batch has version ${this.version}`);
       demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
       return;
     }
+    if (rules < SIGNED_BATCHES) this.books.resetSigners();
     checkOrigin(networkId, signers, batch);
     checkWords(networkId, signers, roster.keepers.length, batch);
   }
@@ -126,6 +131,7 @@ export class Replay {
     for (const run of clock.servedRuns()) {
       if (clock.open.length === 0) return;
       if (run.since > clock.servedUntil) this.noteOutage({ since: clock.servedUntil, until: run.since });
+      if (this.stage.phase === "challenge") return;
       clock.servedUntil = run.until;
       if (this.stage.phase !== "work") continue;
       this.summary.sealAt = clock.seal.due;
@@ -141,9 +147,9 @@ export class Replay {
     else clock.makeUpFor(outage);
   }
 
-  /** Whether the batch's commands are refused, because the rules have moved past its version. */
+  /** Whether the batch's commands are refused, because the epoch is stopped or the rules have moved past its version. */
   private get outdated(): boolean {
-    return this.books.rules >= 3 && this.version < 3;
+    return this.closeOut !== undefined || (this.books.rules >= 3 && this.version < 3);
   }
 
   private upgradeToRules2(stamp: bigint): void {
@@ -178,6 +184,30 @@ export class Replay {
     this.summary.upgradedAt = stamp;
   }
 
+  private stop(): CloseOut {
+    const { books, stage } = this;
+    return new CloseOut(books, stage.phase === "court" && stage.court instanceof Court ? stage.court : undefined);
+  }
+
+  /** Ends a stopped epoch, once a majority's closings agree. */
+  private upgradeToRules5(closeOut: CloseOut): void {
+    const { books, summary } = this;
+    const { agreed, court } = closeOut;
+    if (!agreed) return;
+    for (const part of agreed) recall(books, part, books.index);
+    closeOut.giveUpTheRest();
+    if (court) return this.finish(court);
+
+    if (this.stage.phase !== "waiting") this.restartWork();
+    this.closeOut = undefined;
+    this.owners = new Owners(books, this.pool);
+    summary.upgradedAt = books.now;
+    summary.dutiesExcused = false;
+    openAgain(books);
+    this.enter({ phase: "waiting" });
+    this.beginIfDue();
+  }
+
   private chargeAnyOutage(lastStamp: bigint): void {
     const { stage, books } = this;
     const { now, timetable } = books;
@@ -195,6 +225,7 @@ export class Replay {
 
   private advance(lastStamp: bigint): void {
     const { stage, books } = this;
+    if (books.rules < 5) this.chargeAnyOutage(lastStamp);
     if (stage.phase === "waiting") this.beginIfDue(lastStamp && greatest(lastStamp, books.timetable.dueAt));
     if (this.stage.phase !== "waiting") books.clock.servedUntil ||= books.now;
     if (stage.phase === "court") stage.court.advance();
@@ -264,9 +295,10 @@ export class Replay {
         return demand(0n <= kind.value.since && kind.value.since < kind.value.until, "its span is malformed");
       case "backup":
         demand(this.version >= 5, `version ${this.version} has no backup`);
-        return noteBackup(this.books, kind.value);
+        return this.outdated ? undefined : noteBackup(this.books, kind.value);
       case "closing":
-        return demand(this.version >= 5, `version ${this.version} has no closing`);
+        demand(this.version >= 5, `version ${this.version} has no closing`);
+        return this.closeOut?.close(kind.value);
       case "share":
         return this.share(kind.value);
       case "order":
@@ -314,7 +346,7 @@ export class Replay {
   private ruling(ruling: pb.Ruling): void {
     if (this.version < 3) demand(ruling.clean.length === 0, "it has a field of a later version");
     else checkRuling(ruling);
-    this.courtOf(ruling.epoch)?.rule(ruling);
+    (this.closeOut ?? this.courtOf(ruling.epoch))?.rule(ruling);
   }
 
   private call(call: pb.Call): void {
@@ -383,7 +415,7 @@ export class Replay {
   private join(command: pb.Join): void {
     demand(this.version >= 4, `version ${this.version} has no join`);
     const { generation } = this.books.roster;
-    join(this.books, command);
+    if (!this.outdated) join(this.books, command);
     this.noteKeepersSince(generation);
   }
 
@@ -398,7 +430,7 @@ export class Replay {
     demand(this.version >= 3, `version ${this.version} has no owner's order`);
     demand(this.version >= 4 || order.seenIndex === 0n, "it has a field of version 4");
     checkOwnerOrder(this.books, order);
-    this.owners.carryOut(order, this.stage.phase === "work");
+    if (!this.outdated) this.owners.carryOut(order, this.stage.phase === "work");
   }
 
   private applyAtOnce(params: pb.Params): void {
@@ -468,14 +500,14 @@ export class Replay {
   private finish(court: AnyCourt): void {
     const { books, summary } = this;
     const { seal, deadlines } = court.sealed;
-    const { seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt } = deadlines;
+    const { seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt, closedOutAt } = deadlines;
     // Under rules 1 `seal_at` never moves, so every pace is the score.
     const settlement = court.settle(summary.sealAt - summary.workAt, summary.wideOpenings);
     const { hosts } = settlement;
     books.origin = settlement.origin;
     const epoch: pb.Epoch = {
       ...summary,
-      ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt },
+      ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt, closedOutAt },
       ...settlement.summary,
       phase: pb.Phase.SETTLED,
       revision: books.index,
@@ -487,6 +519,7 @@ export class Replay {
       ...(books.rules > HOST_RULES && { version: books.rules }),
       ...(books.rules >= 5 && { servedUntil: books.clock.servedUntil, outageMs: books.clock.outageMs }),
     };
+    if (this.closeOut) books.rules = 5;
     this.result = { epoch, facts: books.facts, hosts, after: books.close() };
   }
 

@@ -46,6 +46,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
     if (trial?.opened && !tooLateToCheck) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, trial.claim.score);
+    if (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse) payout.fee = 0n;
     return {
       ...member,
       trial,
@@ -56,7 +57,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     };
   });
 
-  const table = weigh(books, parties);
+  const table = weigh(books, parties, deadlines.closedOutAt > 0n);
   for (const party of parties) {
     const { account, payout } = party;
     settleStake(books, party);

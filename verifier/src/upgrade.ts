@@ -1,4 +1,4 @@
-// What the upgrades to rules 2 and 3 do to the books and to votes already cast.
+// What the upgrades of the rules do to the books and to votes already cast.
 import type { Books } from "./books.js";
 import { Court } from "./court.js";
 import { at, greatest, least } from "./frame.js";
@@ -39,4 +39,13 @@ export function inheritVotes(old: OldCourt): Court {
     trial.first.invalid = first.invalid;
   }
   return court;
+}
+
+/** Forgets what a checkpoint would not hold, so that the open epoch can begin again under rules 5. */
+export function openAgain(books: Books): void {
+  books.rules = 5;
+  books.backPay.clear();
+  books.uncoveredFees.length = 0;
+  books.timetable.adopt(books.params);
+  books.timetable.graceEnd = 0n;
 }

@@ -24,7 +24,7 @@ export interface Standing {
 }
 
 /** Fills in `weight` and `nextWeight` of every payout. */
-export function weigh(books: Books, all: readonly Standing[]): Omit<Settlement, "hosts"> {
+export function weigh(books: Books, all: readonly Standing[], closedOut: boolean): Omit<Settlement, "hosts"> {
   const { params, origin, start, rules } = books;
   const scoredUnderRules1 = rules >= 4 && start.version === 1 && (start.totals?.rewarded ?? 0n) > 0n;
   const totalPace = sum(all, ({ payout }) => payout.pace);
@@ -38,7 +38,7 @@ export function weigh(books: Books, all: readonly Standing[]): Omit<Settlement, 
   for (const { tableWeight, stays, spoiltPace, payout } of all) {
     payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
     const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
-    const pace = greatest(payout.pace, least(spoiltPace, payout.weight));
+    const pace = greatest(payout.pace, least(spoiltPace, payout.weight)) || (closedOut ? kept : 0n);
     const counted = pacesCapped ? least(pace, payout.weight + payout.weight / 10n) : pace;
     if (stays) payout.nextWeight = blends ? blend(dust, nextWeight(kept, counted), pace) : kept;
   }

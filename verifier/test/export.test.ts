@@ -1,14 +1,18 @@
 // A real network's fresh exports, as they are and with planted changes.
 import assert from "node:assert/strict";
+import { createPrivateKey, sign } from "node:crypto";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { before, test } from "node:test";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { batchHash } from "../src/batches.js";
 import { BadInput, Discrepancy } from "../src/errors.js";
 import { Reader, readItems, type Item } from "../src/export.js";
-import { at, hex, sha256, u64 } from "../src/frame.js";
+import { EMPTY, at, hex, sha256, u64 } from "../src/frame.js";
+import { networkId } from "../src/hashes.js";
 import { decodeSamples, encodeSamples } from "../src/samples.js";
 import { verifyExport } from "../src/verify.js";
+import { witnessOf } from "./invent/batches.js";
 import { assay, scratch, verifier, writeExport } from "./project.js";
 
 const folder = scratch();
@@ -49,6 +53,27 @@ const payout = (items: Item[]) => first(only(items, "host")).payout ?? assert.fa
 function drop(items: Item[], wanted: (kind: pb.Command["kind"]) => boolean): void {
   for (const { batch } of only(items, "entry"))
     if (batch) batch.commands = batch.commands.filter((c) => !wanted(c.kind));
+}
+
+/** Signs every batch and witness again, as a forger that holds the keepers' keys would. */
+function signAgain(items: Item[]): void {
+  const network = first(only(items, "network"));
+  const secretOf = (id: bigint) => createPrivateKey(readFileSync(join(folder, `run/keeper-${id}/keys/signing.key`)));
+  const secrets = new Map(network.keepers.map(({ id }) => [id, secretOf(id)]));
+  const signer = (id: bigint) => ({
+    key: EMPTY,
+    sign: (hash: Uint8Array) => sign(null, hash, secrets.get(id) ?? assert.fail()),
+  });
+  for (const batch of only(items, "entry").flatMap((entry) => entry.batch ?? [])) {
+    const openings = only(
+      batch.commands.map(({ kind }) => kind),
+      "opening",
+    );
+    batch.witnesses = batch.witnesses.map(({ keeper }) =>
+      witnessOf(networkId(network), keeper, signer(keeper), openings),
+    );
+    batch.signature = signer(batch.keeper).sign(batchHash(networkId(network), batch));
+  }
 }
 
 test("the recount has the outcomes that clients saw, of every kind", () => {
@@ -102,7 +127,7 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
       (start.params ?? assert.fail()).maxClaims = 0;
     },
   ],
-  ["a wrong version", /version 1, but settles under rules 4/, (x) => (first(only(x, "network")).version = 1)],
+  ["a wrong version", /version 1, but settles under rules 5/, (x) => (first(only(x, "network")).version = 1)],
   ["a wrong seed", /^the summary: in seal.seed/, (x) => flip(first(only(x, "epoch")).seal?.seed ?? assert.fail())],
   ["a forged vote", /\(ballot\): it is not signed/, (x) => flip(first(logged(x, "ballot")).votes.subarray(-1))],
   ["a forged claim", /\(claim\): it is not signed/, (x) => first(logged(x, "claim")).score++],
@@ -158,6 +183,7 @@ for (const [name, named, plant] of planted) {
   test(`it catches ${name}`, async () => {
     const items = await load(1);
     plant(items);
+    signAgain(items);
     await assert.rejects(verifyExport(new Reader(items.values()), {}), (error) => {
       assert.ok(error instanceof Discrepancy, String(error));
       assert.match(error.message, named);
@@ -165,6 +191,13 @@ for (const [name, named, plant] of planted) {
     });
   });
 }
+
+test("it catches a batch whose origin is changed", async () => {
+  const items = await load(1);
+  const batch = first(only(items, "entry")).batch ?? assert.fail();
+  batch.keeper = (batch.keeper % 3n) + 1n;
+  await assert.rejects(verifyExport(new Reader(items.values()), {}), /its batch is not signed by keeper/);
+});
 
 test("a broken link between epochs exits 1 and is named", async () => {
   const [forged, second] = [join(folder, "forged"), await load(2)];

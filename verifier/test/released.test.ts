@@ -12,6 +12,7 @@ const FIXTURES = new Map<number, readonly string[]>([
   [1, PHASES],
   [2, [...PHASES, "voting", "undecided"]],
   [3, [...PHASES, "voting", "undecided"]],
+  [4, [...PHASES, "voting", "undecided"]],
 ]);
 
 function recount(exports: string, network: string, ...flags: string[]) {
@@ -54,7 +55,7 @@ test("released networks verify across an upgrade in each phase, after a short st
       const whole = recount(join(networks, name, "exports"), network);
       assert.deepEqual(
         whole.map(({ rules }) => rules),
-        [format, format, 4, 4],
+        [format, format, /^(waiting|challenge|work|sealed)-/.test(name) ? 5 : 4, 5],
         name,
       );
       assert.deepEqual(recount(join(networks, name, "pruned"), network, "--without-openings"), whole, name);

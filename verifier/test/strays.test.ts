@@ -10,6 +10,7 @@ import * as hashes from "../src/hashes.js";
 import { VOTE_BYTES } from "../src/round.js";
 import { Court as OldCourt } from "../src/rules2/court.js";
 import { encodeSamples } from "../src/samples.js";
+import { batchSigner } from "./invent/batches.js";
 import { newSigner } from "./invent/cast.js";
 import { Invention } from "./invent/invention.js";
 import { signOrder } from "./invent/operator.js";
@@ -77,8 +78,8 @@ function opening(change: (opening: pb.Opening) => Partial<pb.Opening>): Maker {
 }
 
 function ruling(fields: Partial<pb.Ruling>): Maker {
-  return onClosedClaim(({ books: { epoch } }, _, __, claim) => {
-    const value = create(pb.RulingSchema, { epoch, claim, keeper: 1n, clean: encodeSamples([0]) });
+  return onClosedClaim(({ books: { epoch }, keeper }, _, __, claim) => {
+    const value = create(pb.RulingSchema, { epoch, claim, keeper, clean: encodeSamples([0]) });
     return { case: "ruling", value: { ...value, ...fields } };
   });
 }
@@ -114,6 +115,11 @@ function shares(keepers: "one" | "all", change: (share: pb.Share) => Partial<pb.
     });
   };
 }
+
+const closing: Maker = ({ books: { epoch }, keeper }) => ({
+  case: "closing",
+  value: create(pb.ClosingSchema, { epoch, keeper, parts: 1, recall: {} }),
+});
 
 const PASSED_OVER = 0;
 const NAMED = 1;
@@ -200,21 +206,45 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [3, "a call by no keeper", PASSED_OVER, call({ keeper: 999n })],
   [3, "a call for a later epoch", PASSED_OVER, call({ epoch: 9999n })],
   [3, "a call before the seed", PASSED_OVER, callBeforeTheSeed],
+  [5, "a ruling on an accepted claim", PASSED_OVER, ruling({})],
+  [5, "a ruling in another keeper's name", NAMED, ruling({ keeper: 99n })],
+  [5, "a false ruling on an accepted claim", NAMED, ruling({ clean: encodeSamples([]), wrong: true, sample: 3 })],
+  [5, "a ballot on a false brief", NAMED, ballot(() => ({ briefsHash: IDENTITY }))],
+  [5, "an opening again", PASSED_OVER, opening(() => ({}))],
+  [5, "an opening with another proof", NAMED, opening(({ root }) => ({ proof: root }))],
+  [
+    5,
+    "an opening that its host did not sign",
+    NAMED,
+    opening(({ signature }) => ({ signature: signature.map(() => 1) })),
+  ],
+  [5, "an order with a recall", NAMED, order(() => ({ recall: {} }))],
+  [4, "an order that forgets a backup", NAMED, order(() => ({ forgetBackup: 1n, replacesParams: IDENTITY }))],
+  [4, "a heartbeat", NAMED, () => ({ case: "heartbeat", value: create(pb.HeartbeatSchema, { until: 1n }) })],
+  [4, "a backup", NAMED, ({ keeper }) => ({ case: "backup", value: create(pb.BackupSchema, { keeper }) })],
+  [4, "a closing", NAMED, closing],
+  [5, "a closing", PASSED_OVER, closing],
 ];
 
 for (const [i, [version, name, exitCode, make]] of strays.entries()) {
   test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
     const invention = new Invention({ seed: 1, version });
-    let stray: { index: bigint; kinds: Kind[] } | undefined;
+    let stray: { index: bigint; kinds: Kind[]; sign?: (batch: pb.Batch) => void } | undefined;
     const items = invention.nextExport((entry) => {
       const made = stray ? undefined : make(invention.scene);
-      if (made) stray = { index: entry.index, kinds: [made].flat() };
+      if (made)
+        stray = {
+          index: entry.index,
+          kinds: [made].flat(),
+          sign: version >= 5 ? batchSigner(invention.scene) : undefined,
+        };
     });
     const entry = items
       .flatMap((item) => (item.case === "entry" ? item.value : []))
       .find((e) => e.index === stray?.index);
     assert.ok(stray && entry?.batch);
     entry.batch.commands.unshift(...stray.kinds.map((kind) => create(pb.CommandSchema, { kind })));
+    stray.sign?.(entry.batch);
     const file = join(folder, String(i));
     writeExport(file, items);
     for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {

@@ -84,6 +84,17 @@ export class StampedDeadlines extends Deadlines {
     }
   }
 
+  /** Ends every window now, as the upgrade to rules 5 does. */
+  endAll(): void {
+    const { now } = this.books;
+    this.closedOutAt = now;
+    this.dutiesExcused = true;
+    this.midpoint = least(this.midpoint, now);
+    this.deadline = least(this.deadline, now);
+    this.secondDeadline = least(this.secondDeadline || now, now);
+    this.passed = { midpoint: true, deadline: true, secondDeadline: true, abandonment: true };
+  }
+
   protected passedByNow(): Passed {
     const { now, timetable } = this.books;
     const was = this.passed;

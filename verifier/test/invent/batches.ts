@@ -4,6 +4,7 @@ import * as pb from "../../gen/assay/v1/record_pb.js";
 import { batchHash, wholeOpeningHash, witnessHash } from "../../src/batches.js";
 import { greatest } from "../../src/frame.js";
 import type { Signer } from "./cast.js";
+import { recall } from "./operator.js";
 import type { Kind, Scene } from "./scene.js";
 
 /** Mostly a keeper of the roster in force, but also one that is joining or has left. */
@@ -43,4 +44,23 @@ export function backup({ dice, books, keeper }: Scene): Kind {
     case: "backup",
     value: create(pb.BackupSchema, { id, keeper, index, stamp: books.now, epoch: books.epoch }),
   };
+}
+
+const recalls = new WeakMap<Scene, pb.Recall[]>();
+
+/** Mostly a part of the recall that all keepers find. */
+export function closing(scene: Scene): Kind {
+  const { dice, books, keeper } = scene;
+  const found = recalls.get(scene) ?? Array.from({ length: 1 + dice.below(3) }, () => recall(scene));
+  recalls.set(scene, found);
+  const part = dice.below(found.length);
+  const value = create(pb.ClosingSchema, {
+    epoch: books.epoch,
+    keeper,
+    part,
+    parts: found.length,
+    recall: found[part],
+  });
+  const flaws = [{ epoch: books.epoch + 1n }, { parts: found.length + 1 }, { recall: recall(scene) }];
+  return { case: "closing", value: dice.oneIn(8) ? { ...value, ...dice.pick(flaws) } : value };
 }

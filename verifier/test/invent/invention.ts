@@ -10,7 +10,7 @@ import { snapshotHash } from "../../src/hashes.js";
 import type { AnyCourt } from "../../src/replay.js";
 import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
-import { backup, batchSigner, heartbeat, someSigner } from "./batches.js";
+import { backup, batchSigner, closing, heartbeat, someSigner } from "./batches.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
@@ -108,6 +108,7 @@ export class Invention {
     const { books, dice } = scene;
     const version = (scene.version = this.nextVersion());
     const signed = version >= SIGNED_BATCHES;
+    if (signed && books.rules < SIGNED_BATCHES) books.resetSigners();
     if (signed) scene.keeper = someSigner(scene);
     const commands = this.commands();
     // An order with no time before it meets the phase that it was made in.
@@ -127,6 +128,7 @@ export class Invention {
   private nextVersion(): number {
     const { dice, books, replay } = this.scene;
     const { upgrade } = this.plan;
+    if (replay.closeOut || books.rules >= SIGNED_BATCHES) return SIGNED_BATCHES;
     // Batches of keepers that are not upgraded yet may follow the upgrade.
     if (books.rules > books.start.version) return dice.oneIn(8) ? books.start.version : books.rules;
     const phase = phaseOf(replay);
@@ -190,6 +192,7 @@ export class Invention {
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
     if (scene.version >= 4) fresh.push(rosterInBreach(scene));
+    if (scene.replay.closeOut && dice.oneIn(2)) fresh.push(closing(scene));
     if (scene.version >= 5 && dice.oneIn(odds.backup)) fresh.push(backup(scene));
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
     if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));
