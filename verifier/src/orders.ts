@@ -20,7 +20,7 @@ export function carryOut(books: Books, order: pb.Order): boolean {
   for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
   if (done && order.setsParams) cutOff(books, "some params");
   const plainDebit = !order.earnings && !order.deposit && order.transfers.some(({ debit }) => debit > 0n);
-  if (done && plainDebit) cutOff(books, "debit");
+  if (done && plainDebit && books.rules === 4) cutOff(books, "debit");
   return done;
 }
 

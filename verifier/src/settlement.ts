@@ -65,7 +65,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
     payout.reward = books.reward(account, due);
     const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
-    if (gained < 0n) cutOff(books, "loss");
+    if (gained < 0n && books.rules === 4) cutOff(books, "loss");
     if (books.rules < 4) account.earnings = least(greatest(gained, 0n), account.balance);
     // A machine's may be below 0 until its sweep, which passes them on.
     else account.earnings = account.owner.length > 0 ? gained : inRange(gained);
@@ -76,7 +76,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     if (payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n)) account.weightedEpoch = books.epoch + 1n;
   }
   sweepAll(books);
-  if (books.uncoveredFees.length > 0) cutOff(books, "loss");
+  if (books.uncoveredFees.length > 0 && books.rules === 4) cutOff(books, "loss");
   const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }

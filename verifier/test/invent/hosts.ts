@@ -12,6 +12,8 @@ import type { Kind, Scene } from "./scene.js";
 import { compactWork, wideWork } from "./work.js";
 
 const MS_PER_UNIT = 25;
+/** Under rules 5 a work phase can last minutes, and scores to match would take long to make. */
+const LONGEST_WORK_MS = 4000;
 /** Two ballots of this many refused votes pass the limit on them. */
 export const FLOOD_VOTES = 2100;
 
@@ -20,7 +22,8 @@ export function claim({ dice, books, replay, works, odds }: Scene, host: Signer,
   const { epoch, params, networkId } = books;
   const { challenge, workAt } = replay.summary;
   const job = jobOf(networkId, epoch, challenge, host.key);
-  const score = 1 + luck + Math.floor(Number(books.now - workAt) / MS_PER_UNIT / params.cost);
+  const workedMs = Math.min(Number(books.now - workAt), books.rules < 5 ? Infinity : LONGEST_WORK_MS);
+  const score = 1 + luck + Math.floor(workedMs / MS_PER_UNIT / params.cost);
   const wrongOdds = dice.oneIn(odds.padding) ? dice.pick([2, 25]) : 0;
   const outputs = Array.from({ length: score }, (_, unit) => {
     const right = unitOutput(params, job, unit);
