@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
@@ -13,6 +15,18 @@ func TestEveryBugFitsTheCode(t *testing.T) {
 	for name, bug := range bugs {
 		if _, err := buildtest.Overlay(t.TempDir(), bug...); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestEveryBugHasAPlanThatShowsIt(t *testing.T) {
+	script, err := os.ReadFile("../catch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range bugs {
+		if name != "slow-samples" && !strings.Contains(string(script), "["+name+"]=") {
+			t.Errorf("the script catch does not list %s", name)
 		}
 	}
 }
