@@ -2,6 +2,7 @@ package promise
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -17,7 +18,7 @@ func (h *highWater) add(at int64, value uint64) { *h = append(*h, sighting{at, v
 
 // before returns a function that gives the most that was seen before a time.
 func (h *highWater) before() func(int64) uint64 {
-	seen := append(highWater{{}}, *h...)
+	seen := append(highWater{{at: math.MinInt64}}, *h...)
 	slices.SortFunc(seen, func(a, b sighting) int { return cmp.Compare(a.at, b.at) })
 	for i := 1; i < len(seen); i++ {
 		seen[i].value = max(seen[i].value, seen[i-1].value)

@@ -124,10 +124,12 @@ type ailment struct {
 	doctor     func(patient)
 }
 
-func expect(t *testing.T, name string, ailments []ailment) {
+func expect(t *testing.T, name string, ailments []ailment) { expectOf(t, newPatient, name, ailments) }
+
+func expectOf(t *testing.T, sound func(*testing.T) patient, name string, ailments []ailment) {
 	for _, a := range ailments {
 		t.Run(a.name, func(t *testing.T) {
-			p := newPatient(t)
+			p := sound(t)
 			a.doctor(p)
 			results := promise.Check(p.History)
 			found := results[slices.IndexFunc(results, func(r promise.Result) bool { return r.Promise == name })]

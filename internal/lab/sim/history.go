@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,19 +38,20 @@ func (w *world) history() history.File {
 	return history.File{Name: "sim", Events: append(events, w.recorded...)}
 }
 
-// judge returns the first promise that a history does not show to be kept.
+// judge returns a violation for each promise that a history does not show to be kept.
 func (w *world) judge(file history.File) error {
 	h, err := history.Merge([]history.File{file})
 	if err != nil {
 		return err
 	}
+	var violations []error
 	for _, result := range promise.Check(h) {
 		w.counts["judged under "+result.Promise] += result.Checked
 		if result.Violations > 0 {
-			return &Violation{result.Promise, w.now, result.Details[0]}
+			violations = append(violations, &Violation{result.Promise, w.now, result.Details[0]})
 		}
 	}
-	return nil
+	return errors.Join(violations...)
 }
 
 func (w *world) recordCall(keeper uint64, request, response proto.Message) {

@@ -26,7 +26,7 @@ var bugs = map[string][]bt.Mutation{
 	"ignores-outages": {bt.Drop("note-outage")},
 	"small-quorum":    {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},
 	// An epoch settles at its deadline, though the claim of a host that has vanished is still open.
-	"settles-open-claims": {bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase && $due")},
+	"settles-open-claims": {bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase")},
 	// An answer to GetBriefs carries its first claim's outputs in field 15, which no client knows.
 	"leaks-outputs": {bt.Rewrite("serve-briefs", "return $view.$briefs($request)", `answer, err := $view.$briefs($request)
 		if err == nil && len(answer.GetBriefs()) > 0 && $view.Cover($request.GetClaims()[0], 0).OpenedAt != 0 {
