@@ -811,7 +811,7 @@ func (x *Call) GetResponse() *anypb.Any {
 	return nil
 }
 
-// Something that the rig did to the network.
+// Something that the rig did to the network. The simulation also notes the steps of its run so.
 type Fault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	What  string                 `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`

@@ -1,6 +1,8 @@
 package promise
 
 import (
+	"cmp"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -61,12 +63,7 @@ func checkHoldings(r *run, rec *record, due map[cause]int64, result *Result) {
 		}
 	}
 	excess := map[string]int64{}
-	add := func(key string, amount int64) {
-		if owner, owned := purses[key]; owned {
-			key = owner
-		}
-		excess[key] += amount
-	}
+	add := func(key string, amount int64) { excess[cmp.Or(purses[key], key)] += amount }
 	before, _ := holdings(rec.log.Before)
 	after, sum := holdings(rec.log.After)
 	for key, amount := range before {
@@ -76,6 +73,9 @@ func checkHoldings(r *run, rec *record, due map[cause]int64, result *Result) {
 		add(c.host, -amount)
 	}
 	for key, amount := range after {
+		if _, known := excess[cmp.Or(purses[key], key)]; !known {
+			result.broken(rec.Number, "the account of %s came from nowhere", r.label([]byte(key)))
+		}
 		add(key, int64(amount))
 	}
 	for key, amount := range excess {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -29,7 +30,7 @@ func honestBondsStay(r *run, result *Result) {
 		}
 		for _, key := range slices.Sorted(maps.Keys(rec.hosts)) {
 			role, h := r.roles[key], rec.hosts[key]
-			if role != nil && !role.Cheats(rec.Number) {
+			if role != nil && !risksBond(role, rec.Number) {
 				checkPayout(rec, role, h, due[key], result)
 			}
 			if _, followed := due[key]; followed {
@@ -40,6 +41,11 @@ func honestBondsStay(r *run, result *Result) {
 	if epochs == uint64(len(r.records)) {
 		checkAccounts(r, due, result)
 	}
+}
+
+// risksBond is false for a lazy host: a guessed tag is never valid, and so backs no false claim.
+func risksBond(role *history.Role, epoch uint64) bool {
+	return role.Cheats(epoch) && role.BehaviourIn(epoch) != scenario.Lazy
 }
 
 // checkPayout judges the settlement of an honest host that held at least before.
@@ -67,7 +73,7 @@ func checkAccounts(r *run, due map[string]uint64, result *Result) {
 		for _, a := range o.Accounts {
 			key := string(a.GetKey())
 			delete(unread, key)
-			if _, followed := due[key]; !followed || r.roles[key].Cheats(last.Number) {
+			if _, followed := due[key]; !followed || risksBond(r.roles[key], last.Number) {
 				continue
 			}
 			result.Checked++

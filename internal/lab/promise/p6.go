@@ -40,7 +40,7 @@ func checkWorkStaysOver(r *run, result *Result) {
 		request, _ := c.Request.(*pb.GetCommitteeRequest)
 		return request.GetEpoch()
 	}, func(_ history.Exchange, read *pb.Epoch, lastSealed uint64) {
-		if read.GetPhase() <= pb.Phase_PHASE_WORK && read.GetNumber() <= lastSealed {
+		if read.GetPhase() <= pb.Phase_PHASE_WORK && (read.GetNumber() <= lastSealed || read.GetSeal() != nil) {
 			result.broken(read.GetNumber(), "it had committees in %v", read.GetPhase())
 		}
 	})

@@ -22,6 +22,11 @@ const (
 
 // checkNextTable works out the weight that each host is owed.
 func checkNextTable(r *run, rec *record, result *Result) {
+	for key, h := range rec.hosts {
+		if b := r.roles[key].BehaviourIn(rec.Number); h.GetPayout().GetLeft() && b != scenario.Leave && b != history.MayLeave {
+			result.broken(rec.Number, "%s was punished: it is said to have left, and did not", r.label(h.GetKey()))
+		}
+	}
 	if rec.stands() {
 		checkTableStands(r, rec, result)
 		return
@@ -36,8 +41,8 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "the table was made by %v, from weights measured on %q", rec.summary.GetTableRule(), was.GetPuzzle())
 		}
 	}
-	for key, h := range rec.hosts {
-		name, payout, behaviour := r.label(h.GetKey()), h.GetPayout(), r.roles[key].BehaviourIn(rec.Number)
+	for _, h := range rec.hosts {
+		name, payout := r.label(h.GetKey()), h.GetPayout()
 		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
 		if spoilt(h.GetClaim()) {
 			pace = min(rec.paceOf(h.GetClaim()), weight)
@@ -46,8 +51,6 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			pace = weight
 		}
 		switch due := rec.nextWeight(weight, pace); {
-		case payout.GetLeft() && behaviour != scenario.Leave && behaviour != history.MayLeave:
-			result.broken(rec.Number, "%s was punished: it is said to have left, and did not", name)
 		case payout.GetLeft() && next > 0:
 			result.broken(rec.Number, "%s left, and still has weight %d", name, next)
 		case convert != nil && weight != convert(h.GetSeat().GetWeight()):
