@@ -7,50 +7,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// checkNothingWithheld requires that an answer about a claim lacks none of its facts that come before one which the reader had seen.
-func checkNothingWithheld(r *run, result *Result) {
-	seen := make([]highWater, len(r.Processes))
-	for _, rec := range r.records {
-		for _, o := range rec.Observers {
-			noteFactsSeen(o, &seen[o.Process])
-		}
-	}
-	for rec := range r.settled(new(Result)) {
-		for _, o := range rec.Observers {
-			seenBefore := seen[o.Process].before()
-			for _, e := range o.VerdictReads {
-				if e.OK() || e.Absent() {
-					checkAnswerWhole(r, rec, e, seenBefore(e.GetAtUs()), result)
-				}
-			}
-		}
-	}
-}
-
-// noteFactsSeen notes how many facts there must have been whenever an observer was shown one.
-func noteFactsSeen(o *history.Observed, seen *highWater) {
-	for fact, at := range o.Facts() {
-		seen.add(at, fact.GetSeq()+1)
-	}
-	for _, e := range o.VerdictReads {
-		for _, k := range kinds {
-			if fact := k.of(e.GetVerdictRead()); fact != nil {
-				seen.add(e.EndUs(), fact.GetSeq()+1)
-			}
-		}
-	}
-}
-
-func checkAnswerWhole(r *run, rec *record, e *history.Event, known uint64, result *Result) {
-	read := e.GetVerdictRead()
-	for _, k := range kinds {
-		if final := k.of(rec.hosts[string(read.GetClaimant())].GetClaim()); final != nil && final.GetSeq() < known && k.of(read) == nil {
-			result.broken(rec.Number, "keeper %d withheld fact %d, the %s on %s, when %d facts had been seen",
-				e.GetKeeper(), final.GetSeq(), k, r.label(read.GetClaimant()), known)
-		}
-	}
-}
-
 // checkFactsStreamed requires that every fact which any stream gave came at its cursor, and is in the exported log.
 func checkFactsStreamed(r *run, result *Result) {
 	for _, c := range r.Calls {

@@ -1,30 +1,15 @@
 package promise
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
-	"time"
 
-	"github.com/anishathalye/porcupine"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-const linearizeTimeout = time.Minute
-
-// writeOnce is a register that an unseen writer sets at most once. Every
-// operation is a read, whose output is a fact or nil.
-var writeOnce = porcupine.Model{
-	Init: func() any { return (*pb.Fact)(nil) },
-	Step: func(state, _, output any) (bool, any) {
-		held := state.(*pb.Fact)
-		return held == nil || proto.Equal(held, output.(*pb.Fact)), output
-	},
-	Equal: func(a, b any) bool { return proto.Equal(a.(*pb.Fact), b.(*pb.Fact)) },
-}
 
 // kind is one of the three places that a claim has for a fact.
 type kind string
@@ -58,35 +43,20 @@ func (k kind) of(c protocol.ClaimFacts) *pb.Fact {
 	return c.GetResolution()
 }
 
-// register names one claim's acceptance, verdict or resolution.
-type register struct {
-	claimant string
-	kind     kind
-}
-
-// verdictsStay checks P4: what each observer read of each acceptance, verdict and
-// resolution, from any keeper or the stream, is linearizable as a write-once
-// register, and whatever anyone saw is on the final record.
+// verdictsStay checks P4: every fact and line that anyone saw, from any keeper or the stream,
+// is on the final record, and no answer lacks one that is older than what its reader had seen.
 func verdictsStay(r *run, result *Result) {
 	linesStay(r, result)
-	checkNothingWithheld(r, result)
 	checkFactsStreamed(r, result)
 	checkPhasesGoOn(r, result)
 	for rec := range r.withLogs() {
 		checkFactsExported(rec, result)
 	}
-	claims, seen := 0, 0
+	seenBefore := r.factsSeen()
+	claims, verdicts := 0, 0
 	for _, rec := range r.records {
 		for _, o := range rec.Observers {
-			for name, reads := range registers(o) {
-				result.Checked += len(reads)
-				checkRegister(r, rec, name, reads, result)
-			}
-			for _, e := range o.VerdictReads {
-				if e.GetVerdictRead().GetVerdict() != nil {
-					seen++
-				}
-			}
+			verdicts += checkAnswers(r, rec, o, seenBefore[o.Process], result)
 			for _, e := range o.Readbacks {
 				if e.Absent() {
 					result.broken(rec.Number, "after its settlement, keeper %d answered %v", e.GetKeeper(), e.GetRefusal())
@@ -97,72 +67,76 @@ func verdictsStay(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		claims += len(rec.claims)
 	}
-	if claims > 0 && seen == 0 && !r.Terms.GetSimulated() {
+	if claims > 0 && verdicts == 0 && !r.Terms.GetSimulated() {
 		result.unproven("no reader was given a verdict")
 	}
 }
 
-func registers(o *history.Observed) map[register][]porcupine.Operation {
-	reads := map[register][]porcupine.Operation{}
-	add := func(name register, fact *pb.Fact, from, to int64, keeper uint64) {
-		reads[name] = append(reads[name], porcupine.Operation{Input: keeper, Call: from, Output: fact, Return: to})
-	}
-	for fact, at := range o.Facts() {
-		if fact.GetOutcome() != pb.Outcome_OUTCOME_SETTLED {
-			add(register{string(fact.GetHost()), kindOf(fact)}, fact, at, at, 0)
+// eachFactShown calls do for each fact that an observer got, from the stream or in an answer.
+func eachFactShown(o *history.Observed, do func(*history.Event, place, *pb.Fact)) {
+	for _, e := range o.Streamed {
+		for _, fact := range e.GetStreamed().GetFacts() {
+			do(e, place{string(fact.GetHost()), kindOf(fact)}, fact)
 		}
 	}
 	for _, e := range o.VerdictReads {
-		if read := e.GetVerdictRead(); e.OK() || e.Absent() {
-			for _, k := range kinds {
-				add(register{string(read.GetClaimant()), k}, k.of(read), e.GetAtUs(), e.EndUs(), e.GetKeeper())
+		for _, k := range kinds {
+			if read := e.GetVerdictRead(); k.of(read) != nil {
+				do(e, place{string(read.GetClaimant()), k}, k.of(read))
 			}
 		}
 	}
-	return reads
 }
 
-func checkRegister(r *run, rec *record, name register, reads []porcupine.Operation, result *Result) {
-	final := name.kind.of(rec.hosts[name.claimant].GetClaim())
-	what := string(name.kind) + " on " + r.label([]byte(name.claimant))
-	if len(reads) > 1 {
-		switch porcupine.CheckOperationsTimeout(writeOnce, reads, linearizeTimeout) {
-		case porcupine.Illegal:
-			result.broken(rec.Number, "the %s changed or disappeared: %s", what, firstChange(reads))
-			return
-		case porcupine.Unknown:
-			result.unproven("reads of the %s could not be ordered in %v", what, linearizeTimeout)
-		case porcupine.Ok:
+// factsSeen returns, for each process, how many facts it knew there to be before a time.
+func (r *run) factsSeen() []func(int64) uint64 {
+	seen := make([]highWater, len(r.Processes))
+	for _, rec := range r.records {
+		for _, o := range rec.Observers {
+			eachFactShown(o, func(e *history.Event, _ place, fact *pb.Fact) { seen[o.Process].add(e.EndUs(), fact.GetSeq()+1) })
 		}
 	}
-	for _, read := range reads {
-		if fact := read.Output.(*pb.Fact); fact != nil && rec.unusable == nil && !proto.Equal(fact, final) {
-			result.broken(rec.Number, "the %s was seen as %s, and the final record has %s", what, describe(fact), describe(final))
-			return
-		}
+	before := make([]func(int64) uint64, len(seen))
+	for i := range seen {
+		before[i] = seen[i].before()
 	}
+	return before
 }
 
-// firstChange names two reads that cannot both be right.
-func firstChange(reads []porcupine.Operation) string {
-	first := slices.MinFunc(slices.DeleteFunc(slices.Clone(reads), func(read porcupine.Operation) bool {
-		return read.Output.(*pb.Fact) == nil
-	}), func(a, b porcupine.Operation) int { return int(a.Return - b.Return) })
-	seen := first.Output.(*pb.Fact)
-	for _, read := range reads {
-		if fact := read.Output.(*pb.Fact); !proto.Equal(fact, seen) && (fact != nil || read.Call > first.Return) {
-			return fmt.Sprintf("%s gave %s, and %v later %s gave %s", source(first), describe(seen),
-				time.Duration(read.Call-first.Return)*time.Microsecond, source(read), describe(fact))
-		}
-	}
-	return "no order fits the reads"
+// place names one claim's acceptance, verdict or resolution.
+type place struct {
+	claimant string
+	kind     kind
 }
 
-func source(read porcupine.Operation) string {
-	if read.Input == uint64(0) {
-		return "the stream"
+// checkAnswers returns how many verdicts were read. If the epoch has no final record, the first fact shown in a place stands for that.
+func checkAnswers(r *run, rec *record, o *history.Observed, seenBefore func(int64) uint64, result *Result) (verdicts int) {
+	first := map[place]*pb.Fact{}
+	final := func(p place) *pb.Fact { return cmp.Or(first[p], p.kind.of(rec.hosts[p.claimant].GetClaim())) }
+	eachFactShown(o, func(e *history.Event, p place, fact *pb.Fact) {
+		if rec.unusable != nil {
+			first[p] = cmp.Or(first[p], fact)
+		}
+		result.Checked++
+		if fact.GetOutcome() != pb.Outcome_OUTCOME_SETTLED && !proto.Equal(fact, final(p)) {
+			result.broken(rec.Number, "keeper %d gave %s as the %s on %s, and the final record has %s",
+				e.GetKeeper(), describe(fact), p.kind, r.label([]byte(p.claimant)), describe(final(p)))
+		}
+	})
+	for _, e := range o.VerdictReads {
+		read, known := e.GetVerdictRead(), seenBefore(e.GetAtUs())
+		if read.GetVerdict() != nil {
+			verdicts++
+		}
+		for _, k := range kinds {
+			due := final(place{string(read.GetClaimant()), k})
+			if (e.OK() || e.Absent()) && k.of(read) == nil && due != nil && due.GetSeq() < known {
+				result.broken(rec.Number, "keeper %d gave none as the %s on %s: it withheld fact %d when %d had been seen",
+					e.GetKeeper(), k, r.label(read.GetClaimant()), due.GetSeq(), known)
+			}
+		}
 	}
-	return fmt.Sprint("keeper ", read.Input)
+	return verdicts
 }
 
 func describe(fact *pb.Fact) string {
