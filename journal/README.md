@@ -169,6 +169,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
 | [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |
 | [The fourth fault check](fault-check-4.md) | Statements, payouts, owners, replaced keys and modules. It found that a replaced operator's key could still vouch. |
+| [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
 | [Cases that no longer pass](replaced-cases.md) | Why 7 of the finders' 154 cases fail, and the tests that count in their place. |
 
 ## Bugs
