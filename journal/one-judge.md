@@ -88,3 +88,10 @@ From the simulation:
 - A field of `Fault` that names the faulty keeper, and a row of `checkers`.
 - P4 to P8 must then leave out that keeper's answers, read-backs and rulings. P11 judges what they did instead: bonds, fakes, funds and halts.
 - The recount already follows the roster and knows who ruled on each sample. It does not check batches' signatures: `assay audit` and the verifier do.
+
+## What the first runs found
+
+- The merged judge failed its first fault check, wrongly: a test networks' check took an owner's fees for a claim's. The other rigs passed at once.
+- **The planted bug `drops-modules` was not caught.** It forgets every other module, and the old check looked only at each epoch's last order, so it was caught by luck.
+  Now every read of the settings is held against the orders. The same history then had 12 violations.
+- Every fault check failed `keys`, because rules 5 answer the repeat of an order whoever signs it. The checker now allows that answer alone.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -50,8 +52,10 @@ func replacedKeysAreRefused(r *run, result *Result) {
 			key = signerOf(r.GetGoodbye(), r.GetGoodbye().GetHost())
 		}
 		if at, replaced := replacedAt[key]; replaced && c.GetAtUs() > at {
-			result.expect(c.Response == nil, "keeper %d took a %T from a key that was replaced %d ms before",
-				c.GetKeeper(), c.Request, (c.GetAtUs()-at)/1000)
+			// An operator's order that was carried out before is answered as a repeat, whoever signs it. checkOrders sees that it was.
+			answer, _ := c.Response.(*pb.PostOrderResponse)
+			result.expect(c.Response == nil || answer.GetRepeated(), "keeper %d took a %s from a key that was replaced %d ms before",
+				c.GetKeeper(), proto.MessageName(c.Request).Name(), (c.GetAtUs()-at)/1000)
 		}
 	}
 }

@@ -53,6 +53,10 @@ func TestKeysOwnersAndModulesAreJudged(t *testing.T) {
 	replace := &pb.PostOrderRequest{OwnerOrder: &pb.OwnerOrder{Nonce: 1, Machine: historytest.Key(1), NewSigner: historytest.Key(2)}}
 	expectOf(t, newLoggedPatient, "keys", []ailment{
 		{"a thief's order", "should happen 0 times", func(p patient) { p.carryOut(&pb.Order{Id: history.Stolen + "1"}) }},
+		{"a replaced key's new order", "was replaced", func(p patient) {
+			p.call(&pb.Succession{Key: historytest.Key(2)}, new(pb.Succession))
+			p.carryOut(&pb.Order{Id: "x"})
+		}},
 		{"a replaced key's claim", "was replaced", func(p patient) {
 			p.call(replace, new(pb.PostOrderResponse))
 			p.call(&pb.PostClaimRequest{Claim: &pb.Claim{Host: historytest.Key(1)}}, new(pb.PostClaimResponse))
@@ -68,6 +72,10 @@ func TestKeysOwnersAndModulesAreJudged(t *testing.T) {
 	})
 	expectOf(t, newLoggedPatient, "modules", []ailment{
 		{"forgotten", "does not end with", func(p patient) { p.carryOut(&pb.Order{Id: "x", Params: p.summary.GetParams(), Module: []byte{1}}) }},
+		{"forgotten for a while", "other settings than were last ordered", func(p patient) {
+			p.carryOut(&pb.Order{Id: "x", Params: p.summary.GetParams()})
+			p.call(new(pb.GetSettingsRequest), new(pb.GetSettingsResponse))
+		}},
 		{"not run", "did not run on", func(p patient) { p.Log().Before.Module = []byte{1} }},
 		{"a failed sample passes", "has a failed sample", func(p patient) {
 			p.Log().Before.Module = []byte{1}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,6 +17,7 @@ import (
 // ordered before it, and that a unit on which a module fails passes no claim and burns no honest bond.
 func modulesStayAndHarmNobody(r *run, result *Result) {
 	checkOrders(r, result)
+	checkSettingsRead(r, result)
 	for rec := range r.withLogs() {
 		checkLastOrderHolds(r, rec, result)
 		module := rec.log.Before.GetModule()
@@ -48,5 +51,30 @@ func checkLastOrderHolds(r *run, rec *record, result *Result) {
 			last.GetModule() == nil && last.GetParams().GetPuzzle() == fmt.Sprintf("wasm:%x", sha256.Sum256(after.GetModule()))
 		result.expect(proto.Equal(after.GetParams(), last.GetParams()) && sameModule,
 			"epoch %d does not end with the settings and module of order %s", rec.Number, last.GetId())
+	}
+}
+
+// checkSettingsRead requires that the next settings are never shown as they were before an order of others was confirmed.
+// The checkpoints show only each epoch's last such order.
+func checkSettingsRead(r *run, result *Result) {
+	changes := slices.DeleteFunc(slices.Collect(maps.Values(r.orders)), func(o *order) bool { return o.GetParams() == nil })
+	for _, c := range r.Calls {
+		answer, ok := c.Response.(*pb.GetSettingsResponse)
+		if !ok {
+			continue
+		}
+		// An order has been overtaken if it was confirmed before this.
+		var lastSent int64
+		for _, o := range changes {
+			if o.confirmed < c.GetAtUs() {
+				lastSent = max(lastSent, o.sent)
+			}
+		}
+		mayHold := func(o *order) bool {
+			return o.confirmed >= lastSent && o.sent <= c.EndUs() && proto.Equal(o.GetParams(), answer.GetNextParams())
+		}
+		if lastSent != 0 {
+			result.expect(slices.ContainsFunc(changes, mayHold), "at %d keeper %d showed other settings than were last ordered", c.GetAtUs(), c.GetKeeper())
+		}
 	}
 }
