@@ -9,6 +9,9 @@ import (
 type delivery struct {
 	from uint64
 	message
+	// Its check sets rejected, or else this keeper's signature for any openings.
+	rejected  bool
+	signature []byte
 }
 
 // answer tells Step that a request of its own is done.
@@ -16,6 +19,8 @@ type answer struct {
 	from  uint64
 	kind  kind
 	nonce uint64
+	// signature is the body of a kindDone.
+	signature []byte
 }
 
 // Deliver takes a message from another keeper's Send, and owns it. It never
@@ -28,10 +33,14 @@ func (s *Store) Deliver(from uint64, data []byte) {
 	switch m.kind {
 	case kindKeep, kindFound:
 		if allIntact(m.body) {
-			s.writes.push(delivery{from, m}, len(data))
+			s.writes.push(delivery{from: from, message: m}, len(data))
+		}
+	case kindWitness:
+		if allIntact(m.body) && m.splitOpenings() {
+			s.writes.push(delivery{from: from, message: m}, len(data))
 		}
 	case kindDone:
-		s.tellStep(from, m)
+		s.tellStep(answer{from: from, kind: m.kind, nonce: m.nonce, signature: m.body})
 	case kindFetch, kindSeek:
 		if m.kind == kindSeek {
 			s.fetcher.refillIfKnown(m.epoch)
@@ -42,7 +51,7 @@ func (s *Store) Deliver(from uint64, data []byte) {
 				s.sendFound(from, m)
 				return nil
 			}, len(data))
-			s.sendDone(from, m)
+			s.sendDone(from, m, nil)
 		}
 	}
 }
@@ -56,30 +65,34 @@ func (s *Store) send(to uint64, data []byte, urgent bool) bool {
 	return true
 }
 
-func (s *Store) sendDone(to uint64, request message) {
-	s.send(to, newMessage(kindDone, request.nonce, request.epoch, 0), true)
+func (s *Store) sendDone(to uint64, request message, signature []byte) {
+	s.send(to, append(newMessage(kindDone, request.nonce, request.epoch, len(signature)), signature...), true)
 }
 
-func (s *Store) tellStep(from uint64, m message) {
-	s.answers.push(answer{from, m.kind, m.nonce}, 0)
+func (s *Store) tellStep(a answer) {
+	s.answers.push(a, 0)
 	s.config.Wake()
 }
 
-// Write makes all delivered proofs durable, and only then acknowledges them. After an error the keeper must halt.
+// Write checks all delivered proofs, makes them durable, and only then acknowledges them. After an error the keeper must halt.
 func (s *Store) Write() error {
 	deliveries := s.writes.take()
+	s.checkDeliveries(deliveries)
 	if err := s.files.write(deliveries); err != nil {
 		return fmt.Errorf("store proofs: %w", err)
 	}
 	for _, d := range deliveries {
 		if d.kind == kindFound {
-			s.tellStep(d.from, d.message)
+			s.tellStep(answer{from: d.from, kind: d.kind, nonce: d.nonce})
+			continue
+		}
+		if d.kind == kindKeep && d.rejected {
 			continue
 		}
 		if len(d.body) > 0 {
 			s.fetcher.sawSave.Store(true)
 		}
-		s.sendDone(d.from, d.message)
+		s.sendDone(d.from, d.message, d.signature)
 	}
 	return nil
 }

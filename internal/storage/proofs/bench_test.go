@@ -2,6 +2,7 @@ package proofs
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
 	"net"
@@ -93,16 +94,15 @@ func startStores(tb testing.TB, size int, bytesASecond rate.Limit) (stores []*St
 // saveAll saves proofs at all stores, with at most so many under way at each.
 func saveAll(tb testing.TB, stores []*Store, count, size, underWay int) {
 	var saving sync.WaitGroup
-	proof := make([]byte, size)
 	for _, store := range stores {
 		saving.Go(func() {
 			window := make(chan struct{}, underWay)
 			for range count / len(stores) {
-				var digest Digest
-				binary.BigEndian.PutUint64(digest[:], rand.Uint64())
+				proof := make([]byte, size)
+				binary.BigEndian.PutUint64(proof, rand.Uint64())
 				window <- struct{}{}
 				saving.Add(1)
-				store.Save(epoch, digest, proof, func(err error) {
+				store.Save(epoch, sha256.Sum256(proof), proof, func(err error) {
 					if err != nil {
 						tb.Error(err)
 					}

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func must[T any](value T, err error) T {
@@ -66,6 +67,7 @@ func newCluster(t *testing.T, size int) *cluster {
 func (c *cluster) add() *machine {
 	m := &machine{id: uint64(len(c.machines) + 1), disk: memdisk.New()}
 	c.machines = append(c.machines, m)
+	c.keepers.Listings = append(c.keepers.Listings, &pb.Keeper{Id: m.id, Key: signerOf(m.id).Public()})
 	c.start(m)
 	return m
 }
@@ -74,6 +76,7 @@ func (c *cluster) start(m *machine) {
 	m.archive, m.inbox = must(archive.Open(must(m.disk.Sub("archive")))), nil
 	m.store = must(Open(Config{
 		ID: m.id, Dir: must(m.disk.Sub("openings")), Archive: m.archive, Wake: func() {}, FirstNonce: c.rand.Uint64(),
+		Signer: signerOf(m.id), VerifyOpenings: verifyOpenings,
 		Send: func(id uint64, data []byte, _ bool) bool {
 			to := c.machines[id-1]
 			if to.store != nil && c.rand.Float64() >= c.loss && !slices.Contains(m.unreached, id) {

@@ -33,7 +33,7 @@ type kind byte
 const (
 	// kindKeep holds records to make durable. One with none is a probe.
 	kindKeep kind = iota + 1
-	// kindDone answers a kindKeep once it is durable, and a kindFetch as soon as it arrives.
+	// kindDone answers a kindKeep or kindWitness once it is durable, and a kindFetch as soon as it arrives.
 	kindDone
 	// kindFetch holds the digests of proofs that the sender lacks.
 	kindFetch
@@ -41,12 +41,31 @@ const (
 	kindFound
 	// kindSeek is a kindFetch for proofs that may be on a keeper which the sender cannot reach. The receiver fetches what it lacks too.
 	kindSeek
+	// kindWitness is a kindKeep whose records are followed by as many more, which hold the proofs' openings.
+	// The body of its answer is the receiver's signature for them, or empty if it has found one false and kept none.
+	kindWitness
 )
 
 type message struct {
 	kind         kind
 	nonce, epoch uint64
 	body         []byte
+	// openings holds the second half of the records of a kindWitness, once splitOpenings has taken them from its body.
+	openings []byte
+}
+
+// splitOpenings reports whether a body of intact records has two equal halves.
+func (m *message) splitOpenings() bool {
+	var offsets []int
+	for offset := range records(m.body) {
+		offsets = append(offsets, offset)
+	}
+	if len(offsets) == 0 || len(offsets)%2 != 0 {
+		return false
+	}
+	half := offsets[len(offsets)/2]
+	m.body, m.openings = m.body[:half], m.body[half:]
+	return true
 }
 
 // newMessage returns the head of a message, with room for its body.
@@ -59,7 +78,7 @@ func parseMessage(data []byte) (m message, ok bool) {
 	if len(data) < messageHeadBytes {
 		return m, false
 	}
-	return message{kind(data[0]), binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint64(data[1+8:]), data[messageHeadBytes:]}, true
+	return message{kind: kind(data[0]), nonce: binary.BigEndian.Uint64(data[1:]), epoch: binary.BigEndian.Uint64(data[1+8:]), body: data[messageHeadBytes:]}, true
 }
 
 // record is one encoded proof.
@@ -75,6 +94,8 @@ func appendRecord(data []byte, digest Digest, proof []byte) []byte {
 }
 
 func (r record) digest() Digest { return Digest(r[digestOffset:]) }
+
+func (r record) content() []byte { return r[recordHeadBytes:] }
 
 func (r record) intact() bool { return binary.BigEndian.Uint32(r) == disk.Checksum(r[checksumBytes:]) }
 

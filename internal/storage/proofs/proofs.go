@@ -1,11 +1,12 @@
 // Package proofs keeps openings' proofs beside the log, which holds only their digests.
 //
-// A proof is saved on a majority of the roster before its opening is proposed.
+// A proof is saved on a majority of the roster before its opening is proposed,
+// and those others check the opening and sign for it.
 // A keeper that may have lost its copies fetches every proof that it lacks. Once
 // an epoch is settled, every keeper does that, and moves the proofs to its archive.
 // journal/proof-placement.md has the reasons.
 //
-// Only Run starts goroutines and nothing reads a clock, so the simulation can
+// Only Run leaves goroutines running and nothing reads a clock, so the simulation can
 // drive a Store in virtual time.
 package proofs
 
@@ -20,6 +21,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Digest is the SHA-256 of a proof.
@@ -28,6 +31,9 @@ type Digest = [sha256.Size]byte
 // Config is what a Store needs.
 type Config struct {
 	ID uint64
+	// Signer signs for other keepers' openings, once VerifyOpenings has passed their signatures and proofs.
+	Signer         protocol.Signer
+	VerifyOpenings func([]*pb.Opening) error
 	// Dir holds the proofs that are not in the archive yet.
 	Dir     disk.FS
 	Archive *archive.Archive
@@ -46,6 +52,8 @@ type Keepers struct {
 	Roster []uint64
 	// Leaving holds those that are out of the roster, but can still be asked for proofs.
 	Leaving []uint64
+	// Listings has the keys of those in Roster.
+	Listings []*pb.Keeper
 }
 
 // Store is one keeper's end. Step, Write, Read and Archive each belong to one
@@ -79,7 +87,7 @@ func Open(config Config) (*Store, error) {
 		archived: archivedProofs{archive: config.Archive},
 	}
 	s.links = links{send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
-	s.saver.self, s.saver.links = config.ID, &s.links
+	s.saver.self, s.saver.network, s.saver.links = config.ID, config.Signer.Network, &s.links
 	s.fetcher.self, s.fetcher.links, s.fetcher.files = config.ID, &s.links, s.files
 	s.reads.push(func() error { return s.files.load(names) }, 0)
 	return s, nil
@@ -100,7 +108,7 @@ func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
 			continue
 		}
 		s.links.answered(a.from, a.nonce, now)
-		s.saver.answered(a.from, a.nonce)
+		s.saver.answered(a, keepers.Listings)
 	}
 	s.links.watch(now, keepers)
 	s.links.probeIdle(now, keepers.Roster)

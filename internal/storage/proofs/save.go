@@ -33,16 +33,19 @@ var (
 // once, from Save or Step, and must not block: with nil when the proof is
 // durable on a majority of the roster, and otherwise with a refusal.
 func (s *Store) Save(epoch uint64, digest Digest, proof []byte, done func(error)) {
-	if len(proof) > MaxProofBytes {
-		done(errTooLong)
+	s.save(unsaved{epoch: epoch, digest: digest, proof: proof, done: func(_ *pb.Witness, err error) { done(err) }})
+}
+
+func (s *Store) save(u unsaved) {
+	if len(u.proof) > MaxProofBytes {
+		u.done(nil, errTooLong)
 		return
 	}
-	u := unsaved{epoch, digest, proof, done}
 	size := int64(u.recordBytes())
 	total := s.saver.unsavedBytes.Add(size)
 	if total > maxUnsavedBytes {
 		s.saver.unsavedBytes.Add(-size)
-		done(errFull)
+		u.done(nil, errFull)
 		return
 	}
 	s.saver.waiting.push(u, 0)
@@ -54,10 +57,25 @@ type unsaved struct {
 	epoch  uint64
 	digest Digest
 	proof  []byte
-	done   func(error)
+	// opening is nil unless the proof needs a witness.
+	opening        *pb.Opening
+	encodedOpening []byte
+	done           func(*pb.Witness, error)
 }
 
-func (u unsaved) recordBytes() int { return recordHeadBytes + len(u.proof) }
+func (u unsaved) kind() kind {
+	if u.opening != nil {
+		return kindWitness
+	}
+	return kindKeep
+}
+
+func (u unsaved) recordBytes() int {
+	if u.opening != nil {
+		return 2*recordHeadBytes + len(u.proof) + len(u.encodedOpening)
+	}
+	return recordHeadBytes + len(u.proof)
+}
 
 func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
 	size := 0
@@ -68,6 +86,11 @@ func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
 	for _, u := range proofs {
 		data = appendRecord(data, u.digest, u.proof)
 	}
+	if k == kindWitness {
+		for _, u := range proofs {
+			data = appendRecord(data, u.digest, u.encodedOpening)
+		}
+	}
 	return data
 }
 
@@ -75,15 +98,19 @@ func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
 type batch struct {
 	nonce   uint64
 	message []byte
-	done    []func(error)
+	done    []func(*pb.Witness, error)
 	expires time.Duration
-	// holders are the keepers that have acknowledged it.
-	holders []uint64
+	// holders are the keepers that have acknowledged it, and refusers those that would not sign for its openings.
+	holders, refusers []uint64
+	// openings is empty unless it needs a witness, which is the first holder but this keeper.
+	openings []*pb.Opening
+	witness  *pb.Witness
 }
 
 // saver gathers proofs into batches, and has a majority store each.
 type saver struct {
 	self         uint64
+	network      []byte
 	links        *links
 	waiting      queue[unsaved]
 	unsavedBytes atomic.Int64
@@ -93,10 +120,14 @@ type saver struct {
 	nextRound time.Duration
 }
 
-func (s *saver) answered(keeper, nonce uint64) {
+func (s *saver) answered(a answer, listings []*pb.Keeper) {
 	for _, b := range s.batches {
-		if b.nonce == nonce {
-			b.holders = append(b.holders, keeper)
+		switch {
+		case b.nonce != a.nonce, slices.Contains(b.refusers, a.from):
+		case len(b.openings) == 0 || a.from == s.self || b.signedFor(s.network, protocol.FindKeeper(listings, a.from), a.signature):
+			b.holders = append(b.holders, a.from)
+		default:
+			b.refusers = append(b.refusers, a.from)
 		}
 	}
 }
@@ -116,18 +147,21 @@ func (s *saver) step(now time.Duration, roster []uint64) (pause time.Duration) {
 	return idlePause
 }
 
-// newBatch takes as many of the first proofs as fit, and are of one epoch.
+// newBatch takes as many of the first proofs as fit, and are of one epoch and kind.
 func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 	b := &batch{nonce: s.links.newNonce(), expires: now + saveLife}
-	epoch, size := proofs[0].epoch, 0
+	epoch, kind, size := proofs[0].epoch, proofs[0].kind(), 0
 	for _, u := range proofs {
-		if u.epoch != epoch || size >= batchBytes {
+		if u.epoch != epoch || u.kind() != kind || size >= batchBytes {
 			break
+		}
+		if kind == kindWitness {
+			b.openings = append(b.openings, u.opening)
 		}
 		b.done = append(b.done, u.done)
 		size += u.recordBytes()
 	}
-	b.message = encode(kindKeep, b.nonce, epoch, proofs[:len(b.done)])
+	b.message = encode(kind, b.nonce, epoch, proofs[:len(b.done)])
 	return b
 }
 
@@ -156,7 +190,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 func (s *saver) end(b *batch, err error) {
 	s.unsavedBytes.Add(-int64(len(b.message) - messageHeadBytes))
 	for _, done := range b.done {
-		done(err)
+		done(b.witness, err)
 	}
 }
 
@@ -168,7 +202,7 @@ func (s *saver) place(b *batch, now time.Duration, roster []uint64) {
 		switch l := s.links.to(keeper); {
 		case slices.Contains(b.holders, keeper) || l.position(b.nonce) >= 0:
 			needed--
-		case !l.suspect() && l.openBytes < windowBytes:
+		case !l.suspect() && l.openBytes < windowBytes && !slices.Contains(b.refusers, keeper):
 			candidates = append(candidates, keeper)
 		}
 	}
