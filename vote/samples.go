@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -24,13 +25,21 @@ func Only(sample int) Samples { return Samples{low: 1}.rotate(sample) }
 func Spot() Samples { return run(0, spotSamples) }
 
 // Stripe returns the samples of a claim that one keeper's word covers. place counts the roster's keepers from 0, in order of ID.
-func Stripe(claim uint32, place, keepers int) (own Samples) {
+func Stripe(claim uint32, place, keepers int) Samples {
 	first := (place + keepers - int(claim%uint32(keepers))) % keepers
-	for sample := first; sample < puzzle.Samples; sample += keepers {
-		own = own.Union(Only(sample))
-	}
-	return own
+	return stripes[keepers][first]
 }
+
+// stripes is by number of keepers, and then by first sample. Keepers ask for each claim's many times.
+var stripes = func() (table [protocol.MaxKeepers + 1][protocol.MaxKeepers]Samples) {
+	for keepers := 1; keepers <= protocol.MaxKeepers; keepers++ {
+		for sample := range puzzle.Samples {
+			stripe := &table[keepers][sample%keepers]
+			*stripe = stripe.Union(Only(sample))
+		}
+	}
+	return table
+}()
 
 // run returns count samples, fewer than 64, from first on round the ring.
 func run(first, count int) Samples { return Samples{low: 1<<count - 1}.rotate(first) }

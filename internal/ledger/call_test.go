@@ -15,7 +15,7 @@ func calledTrial(t *testing.T, afterMs int64, wrong ...int) *trial {
 	t.Helper()
 	tr := sealedTrial(t, score).openWith(wrong...)
 	tr.Stalled = true
-	tr.rule(1, vote.Only(60).Complement())
+	tr.cover(vote.Only(60).Complement())
 	callAt := tr.Now + afterMs
 	tr.RunTo(callAt - 2000)
 	tr.Now = callAt - 1
@@ -59,11 +59,12 @@ func (tr *trial) secondSlots() (sum [2]uint64) {
 func TestACallListsTheUncoveredSamplesForGood(t *testing.T) {
 	tr := sealedTrial(t, score).openWith()
 	tr.cast(tr.validators[:100], first, tr.right())
-	tr.rule(1, span(120, 127), 110)
+	tr.cover(span(120, 127))
+	tr.rule(1, vote.Samples{}, 110)
 	tr.Call(0, 0, 1)
 	want := span(2, 5).Union(span(102, 119)).Without(vote.Only(110))
 	equal(t, "listed", vote.ParseSamples(tr.claim().GetListed()), want)
-	tr.rule(1, span(2, 5))
+	tr.cover(span(2, 5))
 	equal(t, "a second call counts", tr.Call(0).Changes, false)
 	equal(t, "listed in the brief", tr.Open().Brief(0, second).Listed, want)
 	equal(t, "called", tr.epoch().Summary().GetCounts().GetCalled(), 1)
@@ -75,7 +76,7 @@ func TestACallThatCannotHelpChangesNothing(t *testing.T) {
 		"opened at the time": func(tr *trial) { tr.Now++; tr.openWith(); tr.Now-- },
 		"accepted":           func(tr *trial) { tr.openWith().Rule() },
 		"false":              func(tr *trial) { tr.openWith(0).RuleOn(vote.Spot()) },
-		"only the first two": func(tr *trial) { tr.openWith().rule(1, vote.Spot().Complement()) },
+		"only the first two": func(tr *trial) { tr.openWith().cover(vote.Spot().Complement()) },
 		"past the second deadline": func(tr *trial) {
 			tr.openWith().Stalled = true
 			tr.pastDeadline()

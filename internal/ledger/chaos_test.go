@@ -217,7 +217,7 @@ func (c *chaos) keeperStep() {
 }
 
 // mistake is any error that the rules claim to survive. A clean ruling on a wrong
-// sample that is not disputed is not one: that is taken on one keeper's word.
+// sample of its own stripe is not one: that is taken on its word.
 func (c *chaos) mistake(claim uint32, cover ledger.Cover) *pb.Command {
 	r := &pb.Ruling{Epoch: c.Open().Number(), Claim: claim, Keeper: faultyKeeper, Clean: cover.Awaited.Append(nil)}
 	if cover.Awaited.Empty() {

@@ -150,6 +150,13 @@ func (tr *trial) rule(keeper uint64, clean vote.Samples, wrong ...uint32) bool {
 	return result.Changes
 }
 
+// cover has two keepers find some samples right, whatever the truth.
+func (tr *trial) cover(samples vote.Samples) {
+	tr.t.Helper()
+	tr.rule(1, samples)
+	tr.rule(2, samples)
+}
+
 func (tr *trial) uncovered() vote.Samples { return tr.Open().Cover(0, 1).Uncovered }
 
 // span returns the samples from one to another, both included.

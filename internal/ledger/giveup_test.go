@@ -30,6 +30,7 @@ func TestAClaimThatIsGivenUpEndsWithNoPayAndNoBurn(t *testing.T) {
 			equal(t, "it is final on an early word, or a stranger's", tr.Open().Cover(0, 1).Final, false)
 
 			tr.Log(givingUp(1, vote.Samples{}))
+			tr.Log(givingUp(2, vote.Samples{}))
 			equal(t, "the open epoch", tr.Open().Number(), 2)
 			tr.wantFacts(undecided, abandoned)
 			equal(t, "basis", tr.claim().GetResolution().GetBasis(), pb.Basis_BASIS_RULING)
@@ -39,6 +40,29 @@ func TestAClaimThatIsGivenUpEndsWithNoPayAndNoBurn(t *testing.T) {
 			equal(t, "reward, burn and fee", [3]uint64{paid.GetReward(), paid.GetBurnt(), paid.GetFee()}, [3]uint64{0, 0, tr.epoch().Summary().GetParams().GetFee()})
 		})
 	}
+}
+
+func TestOneFaultyKeeperGivesUpNoClaim(t *testing.T) {
+	for want, wrong := range map[pb.Outcome][]int{upheld: nil, rejected: {30}} {
+		tr := trialWithKeepers(t, 5, wrong...)
+		tr.Stalled = true
+		tr.RunWhile(func() bool { return !tr.Open().Cover(0, 1).Overdue })
+		equal(t, "its word counts", tr.Log(givingUp(5, vote.Samples{}))[0].Changes, true)
+		equal(t, "it counts twice", tr.Log(givingUp(5, vote.Samples{}))[0].Changes, false)
+		tr.Rule()
+		tr.wantFacts(undecided, want)
+	}
+}
+
+func TestAKeeperThatIsLeftAloneGivesUpAlone(t *testing.T) {
+	tr := trialWithKeepers(t, 2)
+	tr.Stalled = true
+	tr.RunWhile(func() bool { return !tr.Open().Cover(0, 1).Overdue })
+	tr.Log(givingUp(1, vote.Samples{}))
+	accept(t, changeRoster(tr.Net, func(k *pb.Keeper) bool { return k.GetId() == 1 }))
+	equal(t, "it has no more to say", tr.Open().Cover(0, 1).GaveUp, false)
+	tr.Log(givingUp(1, vote.Samples{}))
+	tr.wantFacts(undecided, abandoned)
 }
 
 func TestARulingThatGivesUpNamesNoSample(t *testing.T) {

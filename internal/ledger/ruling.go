@@ -7,7 +7,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// confirmations is how many keepers must agree to end a dispute.
+// confirmations is how many keepers must agree to end a dispute, or to give a claim up.
 const confirmations = 2
 
 // evidence is what keepers have found out about a claim by running samples.
@@ -17,11 +17,42 @@ type evidence struct {
 	// found wrong, which nothing covers until two have found them right.
 	byKeepers, disputed vote.Samples
 	disputes            []dispute
+	// unseconded holds what keepers have found right outside their stripes, when no other keeper had.
+	unseconded []vouching
 	// ruledFalse is set once two keepers have found wrongSample wrong.
 	ruledFalse  bool
 	wrongSample uint8
-	// givenUp is set once a keeper has said that it cannot decide the claim. It is then never accepted, nor false.
-	givenUp bool
+	// givenUp is set once two keepers have said that they cannot decide the claim. It is then never accepted, nor false.
+	givenUp   bool
+	givenUpBy []uint64
+}
+
+// vouching is some samples that a keeper has found right.
+type vouching struct {
+	keeper  uint64
+	samples vote.Samples
+}
+
+// vouched returns the unseconded samples of one keeper, and those of all others.
+func (e *evidence) vouched(keeper uint64) (own, others vote.Samples) {
+	for _, v := range e.unseconded {
+		if v.keeper == keeper {
+			own = own.Union(v.samples)
+		} else {
+			others = others.Union(v.samples)
+		}
+	}
+	return own, others
+}
+
+// stripe returns the samples of a claim that a keeper's word covers alone. Any other takes two keepers.
+func (s *state) stripe(claim uint32, keeper uint64) vote.Samples {
+	keepers := s.roster.GetKeepers()
+	place := slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return k.GetId() == keeper })
+	if place < 0 {
+		return vote.Samples{}
+	}
+	return vote.Stripe(claim, place, len(keepers)) // guard: own-stripe
 }
 
 // dispute is a sample that a keeper has found wrong. It stays listed after it has ended.
@@ -64,14 +95,20 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	}
 	known, clean, sample := s.voting.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
 	awaited := known.awaited(r.GetKeeper())
-	covers, confirms := clean.Without(known.disputed).Without(known.byKeepers), clean.Within(awaited)
+	open, confirms := clean.Without(known.disputed).Without(known.byKeepers), clean.Within(awaited)
+	byItself, byOthers := known.vouched(r.GetKeeper())
+	covers := open.Within(s.stripe(r.GetClaim(), r.GetKeeper()).Union(byOthers))
+	vouches := open.Without(covers).Without(byItself)
 	accuses := r.GetWrong() && (awaited.Has(sample) || known.findDispute(sample) < 0)
-	if covers.Empty() && confirms.Empty() && !accuses {
+	if covers.Empty() && vouches.Empty() && confirms.Empty() && !accuses {
 		return nil, nil
 	}
 	return func(l *Ledger) {
 		l.voting.change(r.GetClaim(), func(to *status) {
 			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers) // guard: ruling-covers
+			if !vouches.Empty() {
+				to.unseconded = append(slices.Clip(to.unseconded), vouching{r.GetKeeper(), vouches})
+			}
 			for right := range confirms.Each() {
 				to.weigh(right, r.GetKeeper(), false, len(l.roster.GetKeepers()))
 			}
@@ -92,8 +129,20 @@ func (s *state) planGivingUp(r *pb.Ruling) change {
 	if !s.clock.pastAbandon {
 		return nil
 	}
+	keepers := s.voting.status(r.GetClaim()).givenUpBy
+	repeats := slices.Contains(keepers, r.GetKeeper())
+	if !repeats {
+		keepers = append(slices.Clip(keepers), r.GetKeeper())
+	}
+	enough := len(keepers) >= min(confirmations, len(s.roster.GetKeepers())) // guard: two-give-up
+	if repeats && !enough {
+		return nil
+	}
 	return func(l *Ledger) {
-		l.voting.change(r.GetClaim(), func(to *status) { to.rulings, to.givenUp = append(slices.Clip(to.rulings), r), true })
+		l.voting.change(r.GetClaim(), func(to *status) {
+			to.rulings = append(slices.Clip(to.rulings), r)
+			to.givenUpBy, to.givenUp = keepers, enough
+		})
 		l.touch(r.GetClaim())
 	}
 }

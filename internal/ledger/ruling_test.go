@@ -26,11 +26,42 @@ func TestOneKeepersMistakePunishesNobody(t *testing.T) {
 	}
 }
 
+func TestOneFaultyKeeperCoversOnlyItsStripe(t *testing.T) {
+	for _, keepers := range []int{2, 3, 5} {
+		for place := range keepers {
+			tr, keeper := trialWithKeepers(t, keepers, 0, 1), uint64(place+1)
+			tr.rule(keeper, vote.All())
+			equal(t, "it seconds itself", tr.rule(keeper, vote.All()), false)
+			equal(t, "covered", tr.uncovered().Complement(), vote.Stripe(0, place, keepers))
+			tr.cast(tr.validators, first, tr.opened())
+			tr.Settle()
+			tr.wantFacts(undecided, rejected)
+		}
+	}
+}
+
+func TestAnyTwoKeepersCoverAnothersStripe(t *testing.T) {
+	tr := trialWithKeepers(t, 5)
+	tr.rule(4, span(0, 1))
+	tr.rule(5, span(1, 2))
+	equal(t, "covered", tr.uncovered().Complement(), vote.Only(1))
+	equal(t, "wanted of keeper 4", tr.Open().Cover(0, 4).Wanted, span(2, 127))
+}
+
+func TestAKeeperThatIsLeftAloneCoversWhatItHadFoundRightBefore(t *testing.T) {
+	tr := trialWithKeepers(t, 2)
+	tr.rule(1, vote.All())
+	accept(t, changeRoster(tr.Net, func(k *pb.Keeper) bool { return k.GetId() == 1 }))
+	tr.rule(1, tr.Open().Cover(0, 1).Wanted)
+	tr.wantFacts(accepted)
+}
+
 func TestOnlyTwoCleanRulingsCoverADisputedSample(t *testing.T) {
 	tr := trialWithKeepers(t, 5)
 	disputed := vote.Only(30)
-	tr.rule(2, disputed.Union(vote.Only(0)))
-	tr.rule(1, vote.Only(1), 30)
+	tr.rule(2, disputed.Union(vote.Only(1)))
+	tr.rule(3, disputed)
+	tr.rule(1, vote.Only(0), 30)
 	tr.cast(tr.validators, first, tr.right())
 	equal(t, "uncovered, with every vote valid", tr.uncovered(), disputed)
 	equal(t, "its accuser can take it back", tr.rule(1, disputed), false)

@@ -51,6 +51,7 @@ type twinClaim struct {
 	panels             [2]twinPanel
 
 	byKeepers, disputed, everDisputed [puzzle.Samples]bool
+	cleanBy                           [puzzle.Samples][]uint64
 	// words holds, by sample and keeper, whether that keeper says that it is wrong.
 	words       [puzzle.Samples]map[uint64]bool
 	isFalse     bool
@@ -223,7 +224,12 @@ func (w *twin) rule(r *pb.Ruling) (counts bool) {
 		if c.disputed[sample] {
 			counts = w.giveWord(c, sample, r.GetKeeper(), false) || counts
 		} else if !c.byKeepers[sample] {
-			c.byKeepers[sample], counts = true, true
+			keepers, repeats := w.roster.GetKeepers(), slices.Contains(c.cleanBy[sample], r.GetKeeper())
+			if !repeats {
+				c.cleanBy[sample] = append(c.cleanBy[sample], r.GetKeeper())
+			}
+			c.byKeepers[sample] = len(c.cleanBy[sample]) == 2 || keepers[(int(c.index)+sample)%len(keepers)].GetId() == r.GetKeeper()
+			counts = counts || !repeats || c.byKeepers[sample]
 		}
 	}
 	sample := int(r.GetSample())

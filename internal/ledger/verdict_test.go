@@ -87,9 +87,9 @@ func TestAQuorumPassesNoClaimWithAnUncoveredSample(t *testing.T) {
 	tr := openTrial(t, score)
 	tr.cast(slices.Concat(tr.validators[:50], tr.validators[53:]), first, tr.right())
 	equal(t, "uncovered", tr.uncovered(), span(52, 58))
-	tr.rule(1, span(52, 57))
+	tr.cover(span(52, 57))
 	tr.wantFacts()
-	tr.rule(1, vote.Only(58))
+	tr.cover(vote.Only(58))
 	tr.wantFacts(passed)
 }
 

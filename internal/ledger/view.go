@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -131,14 +132,16 @@ type Cover struct {
 	OpenedAt int64
 	// Uncovered includes Disputed. Awaited holds the disputed samples on which the keeper has not ruled.
 	Uncovered, Disputed, Awaited vote.Samples
+	// Wanted holds the other uncovered samples on which the keeper's word would count.
+	Wanted vote.Samples
 	// Valid and Invalid count its first committee's votes, and ToCome those that may still come.
 	Valid, Invalid, ToCome int
 	// Called is set once it is before its second committee, and Callable while it can be put there.
 	Called, Callable bool
 	// Contested is set if keepers have contradicted each other on a disputed sample.
 	Contested bool
-	// Overdue is set once the time of abandonment has passed, so that a keeper may give it up.
-	Overdue bool
+	// Overdue is set once the time of abandonment has passed, so that keepers may give it up. GaveUp is set once this one has.
+	Overdue, GaveUp bool
 }
 
 // Cover returns the cover of a sealed claim, as one keeper needs it. The seed must exist.
@@ -151,9 +154,17 @@ func (v *View) Cover(claim uint32, keeper uint64) Cover {
 	if !v.hasCommittee(claim) {
 		t.toCome = 0
 	}
+	uncovered := v.uncovered(claim, known)
+	wanted := uncovered.Without(known.disputed)
+	if vouched, _ := known.vouched(keeper); !vouched.Empty() {
+		// A change of keepers may have moved some into its stripe.
+		wanted = wanted.Without(vouched.Without(v.stripe(claim, keeper)))
+	}
 	return Cover{
-		OpenedAt: openedAt, Uncovered: v.uncovered(claim, known), Disputed: known.disputed, Awaited: known.awaited(keeper),
-		Valid: t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
+		OpenedAt: openedAt, Uncovered: uncovered, Disputed: known.disputed, Awaited: known.awaited(keeper), Wanted: wanted,
+		// A keeper that is left alone must say it again.
+		GaveUp: slices.Contains(known.givenUpBy, keeper) && len(v.roster.GetKeepers()) > 1,
+		Valid:  t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
 		Callable:  known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
 		Contested: known.contested(), Overdue: v.clock.pastAbandon,
 	}

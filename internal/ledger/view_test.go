@@ -162,7 +162,9 @@ func TestWhenEachKindOfClaimIsBriefed(t *testing.T) {
 		accept(t, n.Hosts[host].Open())
 	}
 	want("once opened", votes, early, wait, wait, wait)
-	n.Log(n.Ruling(index(newcomer), 1, vote.Spot()), n.Ruling(index(fake), 1, vote.Spot()), n.Ruling(index(fake), 2, vote.Spot()))
+	for keeper := uint64(1); keeper <= 2; keeper++ {
+		n.Log(n.Ruling(index(newcomer), keeper, vote.Spot()), n.Ruling(index(fake), keeper, vote.Spot()))
+	}
 	want("once keepers have run its first samples", votes, early, votes, wait, zero)
 	n.RunTo(n.Now + window/16)
 	want("if keepers are slow", votes, early, votes, votes, zero)

@@ -41,7 +41,9 @@ func (t *timedJobs) usualSampleTime() time.Duration {
 	return (t.all.took - t.slowest.took) / time.Duration(max(t.all.samples-t.slowest.samples, 1))
 }
 
-// callSecondCommittees hands this keeper's costliest claims to second committees, so that those
+func (e *epoch) usualSampleTime() time.Duration { return min(e.sampleTime, e.timed.usualSampleTime()) }
+
+// callSecondCommittees hands the costliest claims to second committees, so that those
 // and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
 // so it does that only if the keeper alone would take longer than the first round did.
 func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
@@ -54,8 +56,8 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 		return
 	}
 	firstRound := float64(e.lastVotes) / float64(e.voted)
-	// These are the times that one sample adds. Every other keeper calls about as much as this one.
-	keeperCost := float64(min(e.sampleTime, e.timed.usualSampleTime())) / float64(p.config.Workers)
+	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
+	keeperCost := float64(e.usualSampleTime()) / float64(p.config.Workers)
 	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(e.voted) * committee.Slots * vote.Window)
 	keeperTime, committeeTime := 0.0, float64(callDelay)
 	for _, t := range e.queue {

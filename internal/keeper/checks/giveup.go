@@ -27,7 +27,7 @@ func (c *claim) worthRunning(samples vote.Samples, cover ledger.Cover, now time.
 		// Each of the others could take as long to give none, and only a wrong one would end the claim.
 		samples = samples.Within(cover.Awaited)
 	}
-	return samples.Without(c.noResult).Without(c.reran)
+	return samples.Within(cover.Wanted.Union(cover.Awaited)).Without(c.noResult).Without(c.reran)
 }
 
 func (c *claim) lacksResult(cover ledger.Cover) bool {
@@ -35,14 +35,14 @@ func (c *claim) lacksResult(cover ledger.Cover) bool {
 }
 
 // giveUpIfStuck ends a claim that would keep the epoch open for good: this keeper has
-// no result for one of its samples, or keepers contradict each other and no third decides.
+// no result for one of its samples, or it is among a majority that can do no more. It takes two keepers.
 func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover ledger.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	if !c.stuck {
 		c.stuckSince = e.listened
 	}
-	c.stuck = c.lacksResult(cover) || cover.Contested
-	if !c.stuck || !cover.Overdue || c.givingUp || e.listened-max(e.lastProgress, c.stuckSince) < patience {
+	c.stuck = c.lacksResult(cover) || canDoNoMore(view, cover) && majorityCanDoNoMore(view, index)
+	if !c.stuck || !cover.Overdue || cover.GaveUp || c.givingUp || e.listened-max(e.lastProgress, c.stuckSince) < patience {
 		return
 	}
 	c.givingUp = true
@@ -52,6 +52,25 @@ func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover ledger.Co
 		defer p.mu.Unlock()
 		c.givingUp = false
 	})
+}
+
+// canDoNoMore reports whether the keeper that has this cover has said all that it can on the claim.
+func canDoNoMore(view *ledger.View, cover ledger.Cover) bool {
+	if cover.Disputed.Empty() {
+		return cover.GaveUp || cover.Wanted.Empty()
+	}
+	// Two keepers that disagree have no third, and are asked again in turn.
+	return cover.GaveUp || cover.Awaited.Empty() || cover.Contested && len(view.Roster().GetKeepers()) == 2
+}
+
+func majorityCanDoNoMore(view *ledger.View, index uint32) bool {
+	keepers, count := view.Roster().GetKeepers(), 0
+	for _, k := range keepers {
+		if canDoNoMore(view, view.Cover(index, k.GetId())) {
+			count++
+		}
+	}
+	return count >= protocol.Majority(len(keepers))
 }
 
 // unloadable stands for a module that this keeper cannot load. No unit of it has a result.

@@ -98,7 +98,9 @@ func TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther(t *testing.T) {
 		"a unit never ends":              {3, 3, fake, neverEnds, []pb.Outcome{upheld, upheld, abandoned}},
 		"one of two has no result":       {2, 1, fake, noResult, []pb.Outcome{upheld, upheld, abandoned}},
 		"one of three has none, on fake": {3, 1, fake, noResult, []pb.Outcome{upheld, upheld, rejected}},
-		"two of three have none":         {3, 2, honest, noResult, []pb.Outcome{upheld, upheld, rejected}},
+		"one of three has none":          {3, 1, honest, noResult, []pb.Outcome{upheld, upheld, rejected}},
+		"three of five have none":        {5, 3, honest, noResult, []pb.Outcome{upheld, upheld, rejected}},
+		"only one keeper has a result":   {3, 2, honest, noResult, []pb.Outcome{abandoned, upheld, rejected}},
 		"one of three is wrong":          {3, 1, honest, wrongOutput, []pb.Outcome{upheld, upheld, rejected}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -114,11 +116,7 @@ func TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther(t *testing.T) {
 
 func TestTwoKeepersThatKeepDisagreeingGiveTheClaimUp(t *testing.T) {
 	w := newWorld(t, 2, equalWeights(1), 0)
-	first := w.keepers[0]
-	if first.rank(w.Open(), []uint64{1, 2}, 0, w.Open().Cover(0, 1)) > 0 {
-		first = w.keepers[1]
-	}
-	w.spoil(w.Hosts[0], []*keeper{first}, wrongOutput)
+	w.spoil(w.Hosts[0], w.keepers[:1], wrongOutput)
 	w.open(w.Hosts)
 	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 10*ms)
 	w.wantEnding(abandoned)

@@ -39,12 +39,12 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
-		// While its own rulings are slow to land, so are those of the keeper whose claim this is.
+		// While its own rulings are slow to land, so are those of the keeper whose samples these are.
 		if head.kind == takenOver && e.underWay >= p.config.Workers {
 			break
 		}
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
-		head.samples = c.worthRunning(head.samples.Within(cover.Uncovered), cover, now)
+		head.samples = c.worthRunning(head.samples, cover, now)
 		taken := *head
 		taken.samples = lowest(head.samples, room)
 		head.samples = head.samples.Without(taken.samples)
@@ -55,7 +55,6 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 			if cover.Contested {
 				c.reran = c.reran.Union(taken.samples)
 			}
-			e.spent += taken.samples.Without(vote.Spot()).Len()
 			c.running, room, tasks = c.running.Union(taken.samples), room-taken.samples.Len(), append(tasks, taken)
 		}
 	}

@@ -1,5 +1,5 @@
 // Package checks decides which samples a keeper runs, when it calls second committees,
-// and when it gives a claim up. None of this is a rule of the record: any clean ruling counts.
+// and when it gives a claim up. None of this is a rule of the record.
 // It has no clock or goroutine. journal/keeper-checks.md has the reasons.
 package checks
 
@@ -20,9 +20,7 @@ const (
 	// The claims that are not final are looked at again after leastSurveyGap, and a little more for each of them.
 	// A look misses the processor's caches. These keep it to a tenth of one core, or a hundredth if there is slack.
 	leastSurveyGap                = 2 * time.Millisecond
-	leastGapAClaim, mostGapAClaim = time.Microsecond, 10 * time.Microsecond
-	// Only one survey in this many takes in the claims for which another keeper is ranked first.
-	surveysARound = 8
+	leastGapAClaim, mostGapAClaim = 2 * time.Microsecond, 20 * time.Microsecond
 	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
 )
@@ -67,8 +65,10 @@ type epoch struct {
 	checker *vote.Checker
 	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
 	seedSeen, lastAsked time.Duration
-	// listened is a clock that stands still while the keeper is behind. Silences are measured by it.
-	listened time.Duration
+	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
+	listened, busyUntil time.Duration
+	// counted is the epoch's counts when the planner was last asked.
+	counted *pb.Counts
 	// lastProgress is what that clock showed when some claim's cover last changed.
 	lastProgress time.Duration
 	claims       []claim
@@ -78,9 +78,6 @@ type epoch struct {
 	queue []task
 
 	nextSurvey time.Duration
-	surveys    int
-	// live is the keepers that were live at the last survey.
-	live []uint64
 	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
 	idleAt uint64
 	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
@@ -89,8 +86,8 @@ type epoch struct {
 	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
 	voted, votes int
 	lastVotes    time.Duration
-	// spent counts the samples taken on beyond the first two of each claim, and allowance is how many each open claim may still have early.
-	spent, allowance int
+	// allowance is how many samples keepers may still run early for each open claim.
+	allowance int
 	// underWay counts the rulings that are being worked out or logged.
 	underWay int
 	calling  bool
@@ -98,17 +95,16 @@ type epoch struct {
 
 // claim is what a planner has seen of one claim.
 type claim struct {
-	// othersFirst is set if another keeper was ranked first for it when it was last looked at.
-	othersFirst bool
-	opened      bool
-	votes       uint8
-	openedSeen  time.Duration
+	opened bool
+	votes  uint8
+	// openedSeen is the epoch's listened time at its opening.
+	openedSeen time.Duration
 	// lastVote is the time from the seed to its latest vote.
 	lastVote time.Duration
 	// silentSince is the epoch's listened time at its opening or its last vote.
 	silentSince time.Duration
-	// dueSince is when it came to need a keeper. It counts only while due is set.
-	due      bool
+	// due holds the samples that it needs of keepers, and dueSince is when one was last added.
+	due      vote.Samples
 	dueSince time.Duration
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
@@ -142,12 +138,7 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		p.epoch = p.newEpoch(view, now.Now)
 	}
 	e := p.epoch
-	if now.Behind {
-		e.seedSeen = min(e.seedSeen, seedTime(view, now.Now))
-	} else {
-		e.listened += now.Now - e.lastAsked
-	}
-	e.lastAsked = now.Now
+	p.listen(view, now)
 	if e.idleAt == view.Index() {
 		return nil, 0
 	}

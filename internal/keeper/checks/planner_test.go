@@ -161,7 +161,7 @@ func TestASlowLogMakesNoKeeperTakeOver(t *testing.T) {
 	w.wantNoSampleTwice()
 }
 
-func TestKeepersShareTheClaimsAndTakeOverThoseOfOneThatFails(t *testing.T) {
+func TestKeepersShareTheSamplesAndTakeOverThoseOfOneThatFails(t *testing.T) {
 	const hosts = 100
 	for name, c := range map[string]struct {
 		fail             func(*keeper)
@@ -191,7 +191,7 @@ func TestKeepersShareTheClaimsAndTakeOverThoseOfOneThatFails(t *testing.T) {
 	}
 }
 
-func TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers(t *testing.T) {
+func TestAClaimWithNoWorkCostsTwoKeepersOneSampleEach(t *testing.T) {
 	const fakes = 50
 	for dead, openedAt := range []time.Duration{0, 30_001 * ms, 0} {
 		w := newWorld(t, 5, append(equalWeights(1), make([]uint64, fakes)...), fakes)
@@ -202,7 +202,7 @@ func TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers(t *testing.T) {
 		w.open(w.Hosts[1:])
 		w.wantFinalBy(openedAt + takeover/10)
 		w.runTo(openedAt + 3*takeover)
-		if w.samplesRun() != 3*fakes || w.counts().GetAccepted() > 0 {
+		if w.samplesRun() != 2*fakes || w.counts().GetAccepted() > 0 {
 			t.Errorf("keepers ran %d samples: {%v}", w.samplesRun(), w.counts())
 		}
 	}
@@ -213,7 +213,7 @@ func TestOtherKeepersSettleTheDisputeThatOnesMistakeOpens(t *testing.T) {
 		w := newWorld(t, keepers, equalWeights(1), 0)
 		w.edit = func(cmd *pb.Command) bool {
 			r := cmd.GetRuling()
-			r.Clean, r.Wrong, r.Sample, w.edit = vote.Only(0).Append(nil), true, 1, nil
+			r.Clean, r.Wrong, r.Sample, w.edit = vote.Samples{}.Append(nil), true, 0, nil
 			return true
 		}
 		w.open(w.Hosts)

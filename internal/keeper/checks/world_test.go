@@ -195,14 +195,22 @@ func (w *world) samplesRun() (samples int) {
 	return samples
 }
 
+// wantNoSampleTwice makes one exception: two keepers stand in for one that has failed.
 func (w *world) wantNoSampleTwice() {
 	w.t.Helper()
-	seen := map[uint32]vote.Samples{}
+	once, twice := map[uint32]vote.Samples{}, map[uint32]vote.Samples{}
 	for _, r := range w.ran {
-		if !r.samples.Within(seen[r.claim]).Empty() {
+		var orphaned vote.Samples
+		for place, k := range w.keepers {
+			if k.dead || k.hung {
+				orphaned = orphaned.Union(vote.Stripe(r.claim, place, len(w.keepers)))
+			}
+		}
+		repeats := r.samples.Within(once[r.claim])
+		if !repeats.Without(orphaned.Without(twice[r.claim])).Empty() {
 			w.t.Fatalf("%+v repeats a sample", r)
 		}
-		seen[r.claim] = seen[r.claim].Union(r.samples)
+		once[r.claim], twice[r.claim] = once[r.claim].Union(r.samples), twice[r.claim].Union(repeats)
 	}
 }
 

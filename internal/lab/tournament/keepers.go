@@ -29,9 +29,10 @@ type keepers struct {
 	spare time.Duration
 }
 
-// task is some samples of a claim, and the keeper that is to run them.
+// task is some samples of a claim. Each keeper runs its stripe of them, unless they are disputed.
 type task struct {
-	claim   uint32
+	claim uint32
+	// keeper is the one whose word a dispute waits for, or 0.
 	keeper  uint64
 	samples vote.Samples
 }
@@ -70,9 +71,9 @@ func (m *match) tasks() (urgent, rest []task) {
 		case !cover.Disputed.Empty():
 			urgent = append(urgent, task{claim, keeper, cover.Awaited})
 		case !spot.Empty():
-			urgent = append(urgent, task{claim, keeper, spot})
+			urgent = append(urgent, task{claim, 0, spot})
 		case !cover.Uncovered.Empty() && (len(m.ballots) == 0 || m.Now-cover.OpenedAt >= longestWait):
-			rest = append(rest, task{claim, keeper, cover.Uncovered})
+			rest = append(rest, task{claim, 0, cover.Uncovered})
 		}
 		return cover.Uncovered.Empty()
 	})
@@ -98,9 +99,22 @@ func (m *match) run(tasks []task) {
 	for ; len(tasks) > 0 && m.keepers.spare > 0; tasks = tasks[1:] {
 		t := tasks[0]
 		m.keepers.spare -= time.Duration(t.samples.Len()) * m.keepers.sampleTime
-		rulings = append(rulings, m.Ruling(t.claim, t.keeper, t.samples))
+		rulings = append(rulings, m.rulingsOn(t)...)
 	}
 	m.post(rulings...)
+}
+
+func (m *match) rulingsOn(t task) (rulings []*pb.Command) {
+	if t.keeper != 0 {
+		return []*pb.Command{m.Ruling(t.claim, t.keeper, t.samples)}
+	}
+	roster := m.Open().Roster().GetKeepers()
+	for place, k := range roster {
+		if own := t.samples.Within(vote.Stripe(t.claim, place, len(roster))); !own.Empty() {
+			rulings = append(rulings, m.Ruling(t.claim, k.GetId(), own))
+		}
+	}
+	return rulings
 }
 
 // call puts the tasks' claims before second committees, and reports whether any could be.

@@ -22,6 +22,8 @@ type Adversary struct {
 	PassesValid bool
 	// Second has every claim that it has not yet covered put before a second committee.
 	Second bool
+	// Liar has one of the five keepers find every sample right.
+	Liar bool
 }
 
 // Lottery measures how often the ledger accepts an adversary's claims. Keepers run
@@ -41,6 +43,9 @@ func NewLottery(tb testing.TB, adversary Adversary, claims int) *Lottery {
 	const validators, pairWeight = 2 * committee.SecondSlots, 1000
 	weights := append(slices.Repeat([]uint64{1}, validators), make([]uint64, claims)...)
 	l := &Lottery{Net: ledgertest.New(tb, ledgertest.Config{Weights: weights}), adversary: adversary}
+	if adversary.Liar {
+		l.OnRuling = lie
+	}
 	byKey := func(a, b *ledgertest.Host) int { return bytes.Compare(a.Public(), b.Public()) }
 	for pair := range slices.Chunk(slices.SortedFunc(slices.Values(l.Hosts[:validators]), byKey), 2) {
 		l.cartel, l.honest = append(l.cartel, &player{Host: pair[0]}), append(l.honest, &player{Host: pair[1]})
@@ -56,6 +61,13 @@ func NewLottery(tb testing.TB, adversary Adversary, claims int) *Lottery {
 		l.claimants = append(l.claimants, &player{Host: h, turn: claim})
 	}
 	return l
+}
+
+func lie(r *pb.Ruling) {
+	const liar = 1
+	if r.GetKeeper() == liar {
+		r.Clean, r.Wrong, r.Sample = vote.All().Append(nil), false, 0
+	}
 }
 
 // Play runs the first epoch of a network whose name decides the seed, and returns how many claims were paid.

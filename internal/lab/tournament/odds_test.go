@@ -51,6 +51,14 @@ func TestPaddedClaimsAreAcceptedAtTheStatedOdds(t *testing.T) {
 	}
 }
 
+func TestOneFaultyKeeperPassesPaddingAtTheStatedOdds(t *testing.T) {
+	t.Parallel()
+	const claims, keepers, padding = 1500, 5, 2
+	a := tournament.Adversary{Share: half, PadPercent: padding, Liar: true}
+	paid := tournament.NewLottery(t, a, claims).Play("a liar")
+	wantCount(t, "claims accepted", paid, claims*odds.AcceptedWithLiar(100.0/(100+padding), half, keepers))
+}
+
 func TestHonestVotesHelpNoPaddedClaim(t *testing.T) {
 	t.Parallel()
 	const claims = 1000

@@ -169,34 +169,32 @@ func (n *Net) Rule() { n.RuleOn(vote.All()) }
 // RuleOn is Rule for some of the samples of each claim, such as vote.Spot.
 func (n *Net) RuleOn(samples vote.Samples) {
 	n.tb.Helper()
-	for e := n.Open(); e.Phase() >= pb.Phase_PHASE_VALIDATION; e = n.Open() {
-		var rulings []*pb.Command
-		for claim := range e.Summary().GetSeal().GetClaims() {
-			if ruling := n.nextRuling(e, claim, samples); ruling != nil {
-				rulings = append(rulings, ruling)
+	for ruled := true; ruled; {
+		ruled = false
+		for place := range n.Open().Roster().GetKeepers() {
+			if rulings := n.rulingsOf(place, samples); len(rulings) > 0 {
+				n.Log(rulings...)
+				ruled = true
 			}
 		}
-		if len(rulings) == 0 {
-			return
-		}
-		n.Log(rulings...)
 	}
 }
 
-func (n *Net) nextRuling(e *ledger.View, claim uint32, samples vote.Samples) *pb.Command {
+// rulingsOf returns what the keeper at a place in the roster has to say on disputes, and on some samples of its stripes.
+func (n *Net) rulingsOf(place int, samples vote.Samples) (rulings []*pb.Command) {
+	e := n.Open()
 	keepers := e.Roster().GetKeepers()
-	for i := range keepers {
-		keeper := keepers[(int(claim)+i)%len(keepers)].GetId()
-		cover := e.Cover(claim, keeper)
+	for claim := range e.Summary().GetSeal().GetClaims() {
+		cover := e.Cover(claim, keepers[place].GetId())
 		wanted := cover.Awaited
 		if cover.Disputed.Empty() {
-			wanted = cover.Uncovered.Within(samples)
+			wanted = cover.Uncovered.Within(samples).Within(vote.Stripe(claim, place, len(keepers)))
 		}
 		if !wanted.Empty() {
-			return n.Ruling(claim, keeper, wanted)
+			rulings = append(rulings, n.Ruling(claim, keepers[place].GetId(), wanted))
 		}
 	}
-	return nil
+	return rulings
 }
 
 // Call has a keeper put claims before their second committees, a moment after the last entry.

@@ -75,7 +75,7 @@ func TestEachRoleIsToldWhatHappenedAndWhy(t *testing.T) {
 	}
 	wantSaid(t, n.Open(), honest, "keepers ran 0, and the first committee's votes cover 0 more", "until there is cover for samples 0 to 127")
 	n.Rule()
-	wantSaid(t, n.Open(), honest, "ran samples 0 to 127", "Acceptance, 0s after the seed: accepted.", "no verdict yet")
+	wantSaid(t, n.Open(), honest, "keepers ran 128", "Acceptance, 0s after the seed: accepted.", "no verdict yet")
 	fake := faker.In(n.Open()).GetClaim().GetIndex()
 	n.Vote([]*ledgertest.Host{backer}, protocol.FirstRound, n.Colluding)
 	n.Vote([]*ledgertest.Host{honest}, protocol.FirstRound, n.Honest)

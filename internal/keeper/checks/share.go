@@ -1,0 +1,67 @@
+package checks
+
+import (
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/vote"
+)
+
+// takeover is how long samples are left to each keeper that is ranked ahead for them.
+const takeover = time.Second
+
+// share returns the samples of a claim that are this keeper's to run at once, and those that others have left for too long.
+// Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
+func (p *Planner) share(view *ledger.View, live []uint64, index uint32, cover ledger.Cover, waited time.Duration) (own, overdue vote.Samples) {
+	take := func(samples vote.Samples, rank int) {
+		if rank == 0 {
+			own = own.Union(samples)
+		} else if waited >= time.Duration(rank)*takeover {
+			overdue = overdue.Union(samples)
+		}
+	}
+	if !cover.Disputed.Empty() {
+		take(cover.Awaited, p.rank(view, live, index, 0, func(other uint64) bool { return !view.Cover(index, other).Awaited.Empty() }))
+		return own, overdue
+	}
+	keepers := view.Roster().GetKeepers()
+	for place, k := range keepers {
+		stripe, owner := vote.Stripe(index, place, len(keepers)), k.GetId()
+		// The first two stand in for the owner together.
+		standIn := func() int {
+			return max(p.rank(view, live, index, owner, func(other uint64) bool { return other != owner })-1, 0)
+		}
+		switch {
+		case owner == p.config.Keeper:
+			take(stripe, 0)
+		case !slices.Contains(live, owner):
+			take(stripe, standIn())
+		case waited >= takeover:
+			take(stripe, 1+standIn())
+		}
+	}
+	return own, overdue
+}
+
+// rank returns how many live keepers that are able come before this one, for an owner's stripe of a claim
+// or, with owner 0, for its dispute. Every keeper ranks them alike.
+func (p *Planner) rank(view *ledger.View, live []uint64, index uint32, owner uint64, able func(keeper uint64) bool) (rank int) {
+	own := affinity(view.Number(), index, owner, p.config.Keeper)
+	for _, k := range view.Roster().GetKeepers() {
+		if other := k.GetId(); affinity(view.Number(), index, owner, other) > own && slices.Contains(live, other) && able(other) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// affinity is a rendezvous hash. For one stripe, no two keepers' values are equal.
+func affinity(epoch uint64, claim uint32, owner, keeper uint64) uint64 {
+	var h uint64
+	for _, part := range [...]uint64{epoch, uint64(claim), owner, keeper, 0} {
+		h = (h ^ part) * 0x9e3779b97f4a7c15
+		h ^= h >> 32
+	}
+	return h
+}
