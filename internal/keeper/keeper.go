@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
@@ -121,6 +122,8 @@ type Keeper struct {
 	server  *serve.Server
 
 	toPropose, toArchive wake.Nudge
+	// skipWarnings keeps a faulty keeper from filling the others' logs.
+	skipWarnings rate.Sometimes
 	// stopped is closed when the keeper stops.
 	stopped <-chan struct{}
 }
@@ -142,7 +145,7 @@ func Open(config Config) (*Keeper, error) {
 		config: config, identity: identity, listing: listing, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
 		startID: []byte(rand.Text()), metrics: metrics.New(),
-		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
+		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1), skipWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
@@ -205,6 +208,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
+		Signer: k.signer, Skipped: k.reportSkipped,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {

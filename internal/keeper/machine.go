@@ -3,10 +3,12 @@ package keeper
 import (
 	"context"
 	"errors"
+	"strconv"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -33,6 +35,18 @@ func (m machine) Apply(entry replica.Entry) error {
 			return nil
 		}
 	}
+}
+
+// reportSkipped tells the operator of an entry that the rules skipped, and of any keeper that it proves faulty.
+func (k *Keeper) reportSkipped(entry *pb.Entry, skip ledger.Skip) {
+	faulty := "unknown"
+	if skip.Faulty != 0 {
+		faulty = strconv.FormatUint(skip.Faulty, 10)
+	}
+	k.metrics.SkippedEntries.WithLabelValues(faulty).Inc()
+	k.skipWarnings.Do(func() {
+		k.log.Warn("skipped an unsound entry", "index", entry.GetIndex(), "faulty_keeper", faulty, "reason", skip.Err)
+	})
 }
 
 func (m machine) Restore(index uint64, snapshot []byte) error {

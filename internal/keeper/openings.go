@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -25,6 +26,7 @@ func (k *Keeper) openProofs() error {
 	}
 	k.proofs, err = proofs.Open(proofs.Config{
 		ID: k.ID(), Dir: dir, Archive: k.archive, FirstNonce: rand.Uint64(), Wake: k.toPropose.Send,
+		Signer: k.signer, VerifyOpenings: ledger.NewVerifier(k.config.Network).VerifyOpenings,
 		Send: func(to uint64, message []byte, urgent bool) bool { return k.peers.SendProofs(to, message, urgent) },
 	})
 	return err

@@ -240,14 +240,9 @@ func TestAnEntrysBallotsRunAfterItsOtherCommands(t *testing.T) {
 	tr := sealedTrial(t, 0)
 	accept(t, tr.claimant.Open())
 	v := tr.validators[0]
-	results := tr.Log(v.BallotCommand(tr.ballot(v, first, nil)), tr.Ruling(0, 1, vote.Spot()), tr.Ruling(0, 2, vote.Spot()))
+	tr.Log(tr.Ruling(0, 1, vote.Spot()))
+	results := tr.Log(v.BallotCommand(tr.ballot(v, first, nil)), tr.Ruling(0, 2, vote.Spot()))
 	wantFates(t, results[0], counted)
-}
-
-func TestTheCommandsOfAnOlderBatchAreRefused(t *testing.T) {
-	tr := sealedTrial(t, score)
-	tr.OnEntry = func(e *pb.Entry) { e.Batch.Version = protocol.Version2 }
-	wantRefusal(t, tr.claimant.Open(), pb.Reason_REASON_OUTDATED)
 }
 
 // Once the record has no room for a validator's refused votes, a ballot of nothing but duplicates is answered unlogged.

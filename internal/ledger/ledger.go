@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -59,6 +60,8 @@ func (r Result) NeedsEntry() bool { return r.Changes || r.Voids }
 type Applied struct {
 	// Results has one item for each command.
 	Results []Result
+	// Skipped is set if the entry changed nothing, and is no part of the record. Each result then has its error.
+	Skipped *Skip
 	// Settled is the epoch that this entry settled, if any. It never changes again.
 	Settled Record
 	// bookedFor gives an account's lines in that epoch, if it ran under earlier rules.
@@ -94,30 +97,31 @@ func (l *Ledger) start(from *pb.Checkpoint) error {
 func (l *Ledger) View() *View { return l.published.Load() }
 
 func (l *Ledger) publish() {
+	var v *View
 	if l.old != nil {
-		l.published.Store(l.oldView())
-		return
+		v = l.oldView()
+	} else {
+		v = &View{l.state}
+		v.summary = proto.CloneOf(l.summary)
 	}
-	v := &View{l.state}
-	v.summary = proto.CloneOf(l.summary)
+	v.signers = l.signers.after(&v.state)
+	l.signers = v.signers
 	l.published.Store(v)
 }
 
 // Apply runs one entry: first what
 // its stamp brings about, then its commands with the ballots last, then the review of the claims
-// that they touched, then the settlement if one is due. The commands must have passed Verify,
-// which is done again only for orders and goodbyes.
-// After an error the ledger must not be used.
+// that they touched, then the settlement if one is due. An unsound entry is skipped.
+// No one keeper's batch can cause an error. After one the ledger must not be used.
 func (l *Ledger) Apply(entry *pb.Entry) (Applied, error) { return l.ApplyRead(l.View().Read(entry)) }
 
 // ApplyRead is Apply for an entry that a View has read.
 func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
-	version := entry.GetBatch().GetVersion()
-	if err := protocol.CheckVersion("its batch", version); err != nil {
-		return Applied{}, fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+	if entry.GetIndex() <= l.index {
+		return Applied{}, fmt.Errorf("entry %d cannot follow entry %d", entry.GetIndex(), l.index)
 	}
-	if entry.GetIndex() <= l.index || entry.GetStamp() < l.now {
-		return Applied{}, fmt.Errorf("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)
+	if skip := l.checkEntry(entry); skip != nil {
+		return Applied{Skipped: skip, Results: slices.Repeat([]Result{{Err: skip.Err}}, len(entry.GetBatch().GetCommands()))}, nil
 	}
 	l.index = entry.GetIndex()
 	if l.old != nil {
@@ -129,6 +133,17 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 		l.publish()
 	}
 	return applied, err
+}
+
+// checkEntry returns nil if the next entry is sound.
+func (l *Ledger) checkEntry(entry *Reading) *Skip {
+	switch last := l.View(); {
+	case entry.GetStamp() < l.now: // guard: falling-stamp
+		return &Skip{Err: malformed("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)}
+	case entry.signers != nil && entry.signers != last.signers:
+		return last.checkBatch(entry.GetBatch())
+	}
+	return entry.skip
 }
 
 func (l *Ledger) apply(entry *Reading) (Applied, error) {
@@ -144,15 +159,8 @@ func (l *Ledger) apply(entry *Reading) (Applied, error) {
 
 // run carries out an entry's commands, and reviews the claims that they change.
 func (l *Ledger) run(entry *Reading) []Result {
-	batch := entry.GetBatch()
-	commands := batch.GetCommands()
+	commands := entry.GetBatch().GetCommands()
 	results := make([]Result, len(commands))
-	if batch.GetVersion() < protocol.Version {
-		for i := range results {
-			results[i].Err = protocol.ErrOutdatedHost
-		}
-		commands = nil
-	}
 	if l.voting != nil && l.voting == entry.voting {
 		l.voting.fetchFound(entry.found)
 	}
@@ -160,10 +168,6 @@ func (l *Ledger) run(entry *Reading) []Result {
 	for i, cmd := range commands {
 		if cmd.GetBallot() != nil {
 			ballots = append(ballots, i)
-			continue
-		}
-		if err := entry.forged[i]; err != nil {
-			results[i].Err = err
 			continue
 		}
 		change, err := l.plan(cmd, l.foundIn(entry, i))

@@ -10,16 +10,17 @@ import (
 // commandsAWorker is how many commands make a piece of reading worth handing to another core.
 const commandsAWorker = 64
 
-// Reading is an entry with the work done that needs only the seal and the openings, which never
-// change. That is most of an entry's cost, and many entries can be read at once. It can be applied once.
+// Reading is an entry with the work done that needs only the keepers' keys, the seal and the
+// openings. That is most of an entry's cost, and many entries can be read at once. It can be applied once.
 type Reading struct {
 	*pb.Entry
 	// voting stands for the seal under which it was read. Under any other, found is of no use.
 	voting *voting
 	// found has an item for each command, unless voting is nil.
 	found []found
-	// forged holds, by place, why an order or a goodbye fails Verify.
-	forged map[int]error
+	// skip is set if the batch is unsound under signers. Those are nil if it is taken on trust.
+	skip    *Skip
+	signers *signers
 }
 
 // found is what reading has shown of a command. It is empty if the command was refused, or is of another kind.
@@ -33,8 +34,17 @@ var markerPool = sync.Pool{New: func() any { return new(marker) }}
 
 // Read prepares an entry for ApplyRead. Which View reads it has no effect on the outcome, but a later one leaves less to do.
 func (v *View) Read(entry *pb.Entry) *Reading {
+	if skip := v.checkBatch(entry.GetBatch()); skip != nil {
+		return &Reading{Entry: entry, skip: skip, signers: v.signers}
+	}
+	r := v.ReadUnchecked(entry)
+	r.signers = v.signers
+	return r
+}
+
+// ReadUnchecked is Read for an entry that is taken to be sound, signed or not. It is for games, in which no keeper forges.
+func (v *View) ReadUnchecked(entry *pb.Entry) *Reading {
 	r, commands := &Reading{Entry: entry, voting: v.voting}, entry.GetBatch().GetCommands()
-	r.forged = v.findForged(entry.GetBatch())
 	if v.voting == nil {
 		return r
 	}
@@ -48,22 +58,6 @@ func (v *View) Read(entry *pb.Entry) *Reading {
 		markerPool.Put(m)
 	})
 	return r
-}
-
-// findForged checks again the commands that move funds at once or change who may, so that no one keeper can make them up.
-func (v *View) findForged(batch *pb.Batch) (forged map[int]error) {
-	for i, cmd := range batch.GetCommands() {
-		if cmd.GetOrder() == nil && cmd.GetOwnerOrder() == nil && cmd.GetGoodbye() == nil {
-			continue
-		}
-		if _, err := v.verifier.Verify(cmd); err != nil {
-			if forged == nil {
-				forged = map[int]error{}
-			}
-			forged[i] = err
-		}
-	}
-	return forged
 }
 
 // readCommand drops refusals, because only the state in which the entry is applied can give the right one.

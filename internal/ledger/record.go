@@ -157,6 +157,9 @@ func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
 		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
 		Finding: v.finding(index, known), // guard: claim-record
 	}
+	if lacking := known.lacksSecond(); !lacking.Empty() {
+		record.Unseconded = lacking.Append(nil)
+	}
 	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
 		record.FirstVotes = first.recorded(v.voting.rounds[0])
 	}

@@ -45,6 +45,14 @@ func (e *evidence) vouched(keeper uint64) (own, others vote.Samples) {
 	return own, others
 }
 
+// lacksSecond returns the samples that a keeper has found right, and that keepers neither cover nor dispute.
+func (e *evidence) lacksSecond() (samples vote.Samples) {
+	for _, v := range e.unseconded {
+		samples = samples.Union(v.samples)
+	}
+	return samples.Without(e.byKeepers).Without(e.disputed)
+}
+
 // stripe returns the samples of a claim that a keeper's word covers alone. Any other takes two keepers.
 func (s *state) stripe(claim uint32, keeper uint64) vote.Samples {
 	keepers := s.roster.GetKeepers()

@@ -46,6 +46,7 @@ func TestAnyTwoKeepersCoverAnothersStripe(t *testing.T) {
 	tr.rule(5, span(1, 2))
 	equal(t, "covered", tr.uncovered().Complement(), vote.Only(1))
 	equal(t, "wanted of keeper 4", tr.Open().Cover(0, 4).Wanted, span(2, 127))
+	equal(t, "unseconded", vote.ParseSamples(tr.claim().GetUnseconded()), vote.Only(0).Union(vote.Only(2)))
 }
 
 func TestAKeeperThatIsLeftAloneCoversWhatItHadFoundRightBefore(t *testing.T) {

@@ -25,6 +25,8 @@ type state struct {
 
 	roster     *pb.Roster
 	nextRoster *pb.Roster
+	// signers is set as the state is published.
+	signers    *signers
 	nextParams *pb.Params
 	totals     totals
 	bank       *bank

@@ -22,8 +22,8 @@ func (v Verified) Command() *pb.Command { return v.cmd }
 // Proof returns an opening's proof, which the log does not hold. It may be empty.
 func (v Verified) Proof() []byte { return v.proof }
 
-// Verifier does the costly checks on commands, which need no state. Rulings, calls
-// and shares come only from keepers, so they carry no signature of their own.
+// Verifier does the costly checks on commands, which need no state. A keeper's
+// own commands carry no signature but their batch's.
 type Verifier struct {
 	network *pb.Network
 	id      []byte
@@ -68,6 +68,42 @@ func (v Verifier) VerifyAllSigned(commands []*pb.Command) []error {
 		errs[signers[n]] = err
 	}
 	return errs
+}
+
+// VerifyOpenings is a witness's check of openings with their proofs. It returns the first error.
+func (v Verifier) VerifyOpenings(openings []*pb.Opening) error {
+	commands := make([]*pb.Command, len(openings))
+	for i, o := range openings {
+		commands[i] = &pb.Command{Kind: &pb.Command_Opening{Opening: o}}
+	}
+	return v.verifyTogether(commands)
+}
+
+// verifyLogged is every keeper's check of a batch's commands. Of an opening it checks only the form, since two keepers have checked the rest.
+func (v Verifier) verifyLogged(commands []*pb.Command) error {
+	// Larger groups of signatures cost hardly less for each.
+	const signaturesAWorker = 128
+	var others []*pb.Command
+	for _, cmd := range commands {
+		if cmd.GetOpening() == nil {
+			others = append(others, cmd)
+		} else if err := checkShape(cmd); err != nil {
+			return err
+		}
+	}
+	errs := make([]error, len(others)/signaturesAWorker+1)
+	inParallel(len(others), signaturesAWorker, func(from, to int) {
+		errs[from/signaturesAWorker] = v.verifyTogether(others[from:to]) // guard: verify-logged
+	})
+	return cmp.Or(errs...)
+}
+
+func (v Verifier) verifyTogether(commands []*pb.Command) error {
+	err := cmp.Or(v.VerifyAllSigned(commands)...)
+	for i := 0; i < len(commands) && err == nil; i++ {
+		err = v.verifyContent(commands[i])
+	}
+	return err
 }
 
 // VerifyStored checks a command in an exported batch, where an opening has its proof.
@@ -175,9 +211,7 @@ func forLog(cmd *pb.Command) Verified {
 		return Verified{cmd: cmd}
 	}
 	digest := sha256.Sum256(o.GetProof())
-	logged := &pb.Opening{
-		Epoch: o.GetEpoch(), SealId: o.GetSealId(), Host: o.GetHost(), Score: o.GetScore(), Root: o.GetRoot(),
-		Outputs: o.GetOutputs(), Signature: o.GetSignature(), Signer: o.GetSigner(), ProofDigest: digest[:],
-	}
+	logged := protocol.WithoutProof(o)
+	logged.ProofDigest = digest[:]
 	return Verified{&pb.Command{Kind: &pb.Command_Opening{Opening: logged}}, o.GetProof()}
 }

@@ -40,7 +40,7 @@ func (c *Core) Archive(log Log) (uint64, error) {
 	}
 	epoch := waiting[0]
 	after := epoch.After()
-	if err := c.store.Write(epoch, decodeEntries(log, epoch.Before().GetIndex()+1, after.GetIndex())); err != nil {
+	if err := c.store.Write(epoch, c.recordedEntries(log, epoch.Before().GetIndex()+1, after.GetIndex())); err != nil {
 		return 0, err
 	}
 	if err := c.config.Archive.Prune(c.FirstOpenings(epoch.Number())); err != nil {
@@ -52,18 +52,21 @@ func (c *Core) Archive(log Log) (uint64, error) {
 	}
 	c.publish(func(s *state) {
 		s.settled = slices.DeleteFunc(slices.Clone(s.settled), func(e ledger.Record) bool { return e.Number() == epoch.Number() })
+		s.skipped = slices.DeleteFunc(slices.Clone(s.skipped), func(index uint64) bool { return index < after.GetIndex() })
 	})
 	return epoch.Number(), log.Compact(after.GetIndex(), snapshot)
 }
 
-func decodeEntries(log Log, from, to uint64) iter.Seq2[*pb.Entry, error] {
+// recordedEntries yields applied entries that are not archived yet, less those that were skipped.
+func (c *Core) recordedEntries(log Log, from, to uint64) iter.Seq2[*pb.Entry, error] {
+	skipped := c.state.Load().skipped
 	return func(yield func(*pb.Entry, error) bool) {
 		for committed, err := range log.Entries(from, to) {
-			var entry *pb.Entry
-			if err == nil {
-				entry, err = decodeEntry(committed)
+			if err != nil {
+				yield(nil, err)
+				return
 			}
-			if !yield(entry, err) {
+			if _, isSkipped := slices.BinarySearch(skipped, committed.Index); !isSkipped && !yield(decodeEntry(committed), nil) {
 				return
 			}
 		}

@@ -28,7 +28,9 @@ import (
 
 // Config is what a Core needs.
 type Config struct {
-	ID      uint64
+	ID uint64
+	// Signer has the key that the roster lists for this keeper.
+	Signer  protocol.Signer
 	Network *pb.Network
 	Genesis *pb.Checkpoint
 	Archive *archive.Archive
@@ -46,6 +48,8 @@ type Config struct {
 	FirstNonce uint64
 	// Workers is how many jobs the keeper runs at once.
 	Workers int
+	// Skipped is told of each entry that the rules skip.
+	Skipped func(*pb.Entry, ledger.Skip)
 }
 
 // Moment is what the replica and the clocks say at one moment.
@@ -91,6 +95,8 @@ type state struct {
 	view *ledger.View
 	// settled holds, oldest first, the epochs that are not archived yet.
 	settled []ledger.Record
+	// skipped lists the indexes of the entries since the last archived epoch that are no part of the record.
+	skipped []uint64
 }
 
 // New returns a core at genesis.
@@ -102,7 +108,7 @@ func New(config Config) (*Core, error) { // guard: new-core
 	network := protocol.NetworkID(config.Network)
 	c := &Core{
 		config: config, network: network, store: epochs.NewStore(config.Archive, network), ledger: first,
-		outbox: outbox{keeper: config.ID, nonce: config.FirstNonce},
+		outbox: outbox{keeper: config.ID, signer: config.Signer, nonce: config.FirstNonce},
 	}
 	c.store.NewLedger = func(from *pb.Checkpoint) (*rules4.Ledger, error) {
 		return rules4.New(config.Network, from, config.Combine)
@@ -130,32 +136,27 @@ func (c *Core) publish(change func(*state)) {
 	c.state.Store(&next)
 }
 
-// ReadAhead does the part of Apply that need not wait for earlier entries, and returns
-// the entry's Read. That is nil for a bad entry, so Apply reports it in its turn.
-func (c *Core) ReadAhead(committed replica.Entry) any {
-	entry, err := decodeEntry(committed)
-	if err != nil {
-		return nil
-	}
-	return c.View().Read(entry)
-}
+// ReadAhead does the part of Apply that need not wait for earlier entries, and returns the entry's Read.
+func (c *Core) ReadAhead(committed replica.Entry) any { return c.View().Read(decodeEntry(committed)) }
 
 // Apply takes the next committed entry, and answers the commands in it that
 // were submitted here. After an error the keeper must halt.
 func (c *Core) Apply(committed replica.Entry) error {
 	entry, ok := committed.Read.(*ledger.Reading)
 	if !ok {
-		decoded, err := decodeEntry(committed)
-		if err != nil {
-			return err
-		}
-		entry = c.View().Read(decoded)
+		entry = c.View().Read(decodeEntry(committed))
 	}
 	epoch := c.View().Number()
 	applied, err := c.ledger.ApplyRead(entry)
 	if err != nil {
 		c.broken.Store(true)
 		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
+	}
+	if applied.Skipped != nil {
+		c.publish(func(s *state) { s.skipped = append(s.skipped, committed.Index) })
+		c.outbox.abandon(committed.Data)
+		c.config.Skipped(entry.Entry, *applied.Skipped)
+		return nil
 	}
 	if digests := epochs.ProofsOf(entry.Entry, epoch); len(digests) > 0 {
 		c.config.Proofs.Logged(epoch, digests)
@@ -177,15 +178,8 @@ func (c *Core) Apply(committed replica.Entry) error {
 // that failed, so whatever was read before a call that returns true must not be served.
 func (c *Core) Broken() bool { return c.broken.Load() }
 
-func decodeEntry(committed replica.Entry) (*pb.Entry, error) {
-	batch := new(pb.Batch)
-	if err := proto.Unmarshal(committed.Data, batch); err != nil {
-		return nil, fmt.Errorf("entry %d is not a batch: %w", committed.Index, err)
-	}
-	if err := protocol.CheckVersion("its batch", batch.GetVersion()); err != nil {
-		return nil, fmt.Errorf("entry %d: %w", committed.Index, err)
-	}
-	return &pb.Entry{Index: committed.Index, Stamp: committed.Stamp, Batch: batch}, nil
+func decodeEntry(committed replica.Entry) *pb.Entry {
+	return ledger.DecodeEntry(committed.Index, committed.Stamp, committed.Data)
 }
 
 // Restore replaces the state with a snapshot that Archive made, here or on

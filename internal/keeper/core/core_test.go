@@ -52,7 +52,9 @@ func newRecord(tb testing.TB) *record {
 	for _, h := range r.net.Hosts {
 		h.Open()
 	}
-	r.net.Log(&pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Epoch: 1, ProofDigest: make([]byte, 32)}}}) // too late to count
+	late := r.net.Hosts[0].OpeningCommand()
+	late.GetOpening().Epoch, late.GetOpening().Proof, late.GetOpening().ProofDigest = 1, nil, make([]byte, 32)
+	r.net.Log(late)
 	r.net.Vote(r.net.Hosts, protocol.FirstRound, r.net.Honest)
 	r.settled = r.net.Settle()
 	r.entries = slices.DeleteFunc(r.entries, func(e *pb.Entry) bool { return e.GetIndex() > r.settled.After().GetIndex() })
@@ -79,14 +81,18 @@ type keeper struct {
 	*core.Core
 	proofs *proofs.Store
 	// sent holds the last message for each other keeper.
-	sent map[uint64][]byte
+	sent    map[uint64][]byte
+	network *pb.Network
+	skips   *[]ledger.Skip
 }
 
 func newKeeper(config core.Config, folder disk.FS) keeper {
-	k := keeper{sent: map[uint64][]byte{}}
+	k := keeper{network: config.Network, sent: map[uint64][]byte{}, skips: new([]ledger.Skip)}
 	config.ID, config.Archive = 1, get(archive.Open(folder))
+	config.Signer = ledgertest.Keeper(protocol.NetworkID(config.Network), 1)
+	config.Skipped = func(_ *pb.Entry, skip ledger.Skip) { *k.skips = append(*k.skips, skip) }
 	k.proofs = get(proofs.Open(proofs.Config{
-		ID: 1, Dir: memdisk.New(), Archive: config.Archive, Wake: func() {},
+		ID: 1, Signer: config.Signer, Dir: memdisk.New(), Archive: config.Archive, Wake: func() {},
 		Send: func(to uint64, message []byte, _ bool) bool {
 			k.sent[to] = message
 			return true
@@ -334,12 +340,7 @@ func TestAnOpeningIsProposedOnlyOnceAMajorityHasItsProof(t *testing.T) {
 		if proposed() {
 			t.Fatalf("it was proposed before keeper %d had the proof", id)
 		}
-		other := get(proofs.Open(proofs.Config{ID: id, Dir: memdisk.New(), Send: func(_ uint64, answer []byte, _ bool) bool {
-			k.proofs.Deliver(id, answer)
-			return true
-		}}))
-		other.Deliver(1, message)
-		get(0, other.Write())
+		k.acknowledge(id, message)
 	}
 	if !proposed() {
 		t.Error("it was never proposed")

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ var errGivenUp = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper could not 
 // item is a command on its way to the log.
 type item struct {
 	command *pb.Command
+	// witness is another keeper's word for an opening. Those that were saved together share one.
+	witness *pb.Witness
 	// done gets the result of applying it, exactly once.
 	done func(ledger.Result)
 }
@@ -78,6 +81,7 @@ type leadership struct{ leader, term uint64 }
 // outbox gathers commands into batches, and proposes each until it is applied.
 type outbox struct {
 	keeper uint64
+	signer protocol.Signer
 	// nonce and lastRound belong to Step.
 	nonce     uint64
 	lastRound time.Duration
@@ -88,14 +92,26 @@ type outbox struct {
 }
 
 func (o *outbox) add(command *pb.Command, done func(ledger.Result)) { // guard: propose
+	o.addWitnessed(command, nil, done)
+}
+
+func (o *outbox) addWitnessed(command *pb.Command, witness *pb.Witness, done func(ledger.Result)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.waiting = append(o.waiting, item{command, done})
+	o.waiting = append(o.waiting, item{command, witness, done})
 }
 
 func (o *outbox) newBatch() *pb.Batch {
 	o.nonce++
 	return &pb.Batch{Version: protocol.Version, Keeper: o.keeper, Nonce: o.nonce}
+}
+
+// encode signs a batch, and returns it as the log holds it.
+func (o *outbox) encode(batch *pb.Batch) ([]byte, error) {
+	if err := o.signer.SignBatch(batch); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(batch)
 }
 
 // flush proposes what is new, lost or overdue. It returns how long the next
@@ -141,11 +157,14 @@ func (o *outbox) pack(items []item, now time.Duration) error {
 		f := &flight{nonce: batch.GetNonce(), expires: now + submitLife}
 		for size := 0; len(items) > 0 && size < maxBatchBytes; items = items[1:] {
 			batch.Commands = append(batch.Commands, items[0].command)
+			if w := items[0].witness; w != nil && !slices.Contains(batch.GetWitnesses(), w) {
+				batch.Witnesses = append(batch.Witnesses, w)
+			}
 			f.done = append(f.done, items[0].done)
 			size += proto.Size(items[0].command)
 		}
 		var err error
-		if f.data, err = proto.Marshal(batch); err != nil {
+		if f.data, err = o.encode(batch); err != nil {
 			return err
 		}
 		o.mu.Lock()
@@ -171,6 +190,18 @@ func (o *outbox) sweep(now time.Duration) []*flight {
 		}
 	}
 	return flights[live:]
+}
+
+// abandon gives up the flight that has just this data, which the rules have skipped. One that was damaged on its way is sent again.
+func (o *outbox) abandon(data []byte) {
+	o.mu.Lock()
+	flights := slices.Clone(o.flights)
+	o.mu.Unlock()
+	for _, f := range flights {
+		if bytes.Equal(f.data, data) {
+			o.land(f.nonce, slices.Repeat([]ledger.Result{{Err: errGivenUp}}, len(f.done)))
+		}
+	}
 }
 
 // land answers the commands of one of this keeper's batches, unless it has been applied before.

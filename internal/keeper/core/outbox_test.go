@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -23,7 +24,9 @@ type sender struct {
 	slack           time.Duration
 }
 
-func newSender(t *testing.T) *sender { return &sender{outbox: outbox{keeper: 1}, t: t} }
+func newSender(t *testing.T) *sender {
+	return &sender{outbox: outbox{keeper: 1, signer: ledgertest.Keeper(nil, 1)}, t: t}
+}
 
 func (s *sender) submit(command *pb.Command) {
 	s.add(command, func(r ledger.Result) { s.results = append(s.results, r) })

@@ -12,18 +12,18 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// submitOpening proposes an opening only once its proof is durable on a majority. If the keepers
-// change before it is logged, their handover may miss it, so it is saved again before it is acknowledged.
+// submitOpening proposes an opening only once its proof is durable on a majority, and another keeper has signed for it.
+// If the keepers change before it is logged, their handover may miss it, so it is saved again before it is acknowledged.
 func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) {
 	logged := command.Command()
 	opening, generation := logged.GetOpening(), c.View().Roster().GetGeneration()
-	save := func(then func()) {
-		c.config.Proofs.Save(opening.GetEpoch(), proofs.Digest(opening.GetProofDigest()), command.Proof(), func(err error) {
+	save := func(then func(*pb.Witness)) {
+		c.config.Proofs.SaveOpening(opening, command.Proof(), func(witness *pb.Witness, err error) {
 			if err != nil {
 				done(ledger.Result{Err: err})
 				return
 			}
-			then()
+			then(witness)
 		})
 	}
 	landed := func(result ledger.Result) {
@@ -31,14 +31,14 @@ func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) 
 			done(result)
 			return
 		}
-		save(func() { done(result) })
+		save(func(*pb.Witness) { done(result) })
 	}
-	save(func() { c.outbox.add(logged, landed) })
+	save(func(witness *pb.Witness) { c.outbox.addWitnessed(logged, witness, landed) })
 }
 
 // stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
 func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
-	var keepers proofs.Keepers
+	keepers := proofs.Keepers{Listings: view.Roster().GetKeepers()}
 	for _, keeper := range view.Roster().GetKeepers() {
 		keepers.Roster = append(keepers.Roster, keeper.GetId())
 	}

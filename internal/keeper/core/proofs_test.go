@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
@@ -70,12 +71,19 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 // acknowledgeProofs answers for each other keeper that it has stored its last message.
 func (k keeper) acknowledgeProofs() {
 	for id, message := range k.sent {
-		other := get(proofs.Open(proofs.Config{ID: id, Dir: memdisk.New(), Send: func(_ uint64, answer []byte, _ bool) bool {
-			k.proofs.Deliver(id, answer)
-			return true
-		}}))
-		other.Deliver(1, message)
-		get(0, other.Write())
+		k.acknowledge(id, message)
 	}
 	clear(k.sent)
+}
+
+func (k keeper) acknowledge(id uint64, message []byte) {
+	other := get(proofs.Open(proofs.Config{
+		ID: id, Dir: memdisk.New(), Signer: ledgertest.Keeper(protocol.NetworkID(k.network), id), VerifyOpenings: ledger.NewVerifier(k.network).VerifyOpenings,
+		Send: func(_ uint64, answer []byte, _ bool) bool {
+			k.proofs.Deliver(id, answer)
+			return true
+		},
+	}))
+	other.Deliver(1, message)
+	get(0, other.Write())
 }

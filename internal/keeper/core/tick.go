@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/internal/ledger"
 )
 
@@ -57,7 +55,7 @@ func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (
 		return wait, nil
 	}
 	batch := c.outbox.newBatch()
-	data, err := proto.Marshal(batch)
+	data, err := c.outbox.encode(batch)
 	if err != nil {
 		return MaxPause, err
 	}

@@ -29,6 +29,7 @@ type Metrics struct {
 
 	Reruns, ProposalErrors, DamagedShares prometheus.Counter
 	ModuleFails                           prometheus.Gauge
+	SkippedEntries                        *prometheus.CounterVec
 	epochCollector
 }
 
@@ -58,6 +59,7 @@ func New() *Metrics {
 		Reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
 		ProposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
 		DamagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
+		SkippedEntries: with.NewCounterVec(counter("skipped_entries_total", "Unsound log entries, by the keeper that they prove faulty."), []string{"faulty_keeper"}),
 		ModuleFails:    with.NewGauge(prometheus.GaugeOpts{Name: "module_fails", Help: "1 if the open epoch's module failed when it was tried here."}),
 	}
 }

@@ -20,6 +20,10 @@ type auditor struct {
 	w       *world
 	ledger  *ledger.Ledger
 	entries map[uint64]logged
+	// last is the index of the last of them.
+	last uint64
+	// forgeries holds the data of each false batch that was proposed.
+	forgeries map[string]bool
 	// facts counts those of all epochs so far.
 	facts   int
 	settled []ledger.Record
@@ -34,13 +38,15 @@ type auditor struct {
 type logged struct {
 	replica.Entry
 	previous uint64
+	// sound is set unless the rules skip it.
+	sound bool
 }
 
 type batchName struct{ keeper, nonce uint64 }
 
 func newAuditor(w *world) (auditor, error) {
 	l, err := ledger.New(w.network, w.genesis, ledgertest.Combine)
-	return auditor{w: w, ledger: l, entries: map[uint64]logged{}, proposedMs: map[batchName]int64{}}, err
+	return auditor{w: w, ledger: l, entries: map[uint64]logged{}, forgeries: map[string]bool{}, proposedMs: map[batchName]int64{}}, err
 }
 
 func (a *auditor) decode(data []byte, into proto.Message) {
@@ -69,10 +75,11 @@ func (a *auditor) proposed(p *process, data []byte) {
 
 // applying checks that all keepers apply the same entries in the same order.
 func (a *auditor) applying(p *process, e replica.Entry) {
-	if e.Index > a.ledger.View().Index() {
-		a.entries[e.Index] = logged{e, a.ledger.View().Index()}
+	if e.Index > a.last {
 		a.checkDurable(p, e.Index)
 		a.extend(e)
+		a.entries[e.Index] = logged{Entry: e, previous: a.last, sound: a.ledger.View().Index() == e.Index}
+		a.last = e.Index
 	}
 	if first := a.entries[e.Index]; first.previous != p.applied || first.Stamp != e.Stamp || !bytes.Equal(first.Data, e.Data) {
 		a.w.fail("P7", "keeper %d applies an entry %d, after entry %d, that is not in the log of the others", p.id, e.Index, p.applied)
@@ -105,15 +112,26 @@ func (a *auditor) checkDurable(p *process, index uint64) {
 }
 
 func (a *auditor) extend(e replica.Entry) {
-	entry := &pb.Entry{Index: e.Index, Stamp: e.Stamp, Batch: new(pb.Batch)}
-	a.decode(e.Data, entry.Batch)
-	a.checkStamp(entry)
-	a.checkOutageShows(entry)
+	entry, forged := ledger.DecodeEntry(e.Index, e.Stamp, e.Data), a.forgeries[string(e.Data)]
+	if !forged {
+		a.checkStamp(entry)
+		a.checkOutageShows(entry)
+	}
 	before := a.ledger.View()
 	applied, err := a.ledger.Apply(entry)
 	if err != nil {
 		a.w.fail("P7", "the rules refuse the log: %v", err)
 		return
+	}
+	switch skip := applied.Skipped; {
+	case forged && skip == nil:
+		a.w.fail("P11", "the rules take forged entry %d", e.Index)
+	case forged:
+		a.w.counts["forgery skipped"]++
+	case skip != nil && before.Roster().GetGeneration() == 1: // only a change of keepers can overtake a sound batch
+		a.w.fail("P7", "the rules skip entry %d: %v", e.Index, skip.Err)
+	case e.Stamp < before.Now():
+		a.w.fail("time", "the stamp of entry %d falls", e.Index)
 	}
 	after := cmp.Or[ledger.Record](applied.Settled, a.ledger.View())
 	for i, command := range entry.GetBatch().GetCommands() {

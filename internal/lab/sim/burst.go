@@ -3,8 +3,6 @@ package sim
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -40,10 +38,7 @@ func (w *world) burst() {
 
 // proposeLarge proposes a batch unlike any other. The rules refuse its one command, so only the log is affected.
 func (p *process) proposeLarge() {
-	claim := &pb.Command{Kind: &pb.Command_Claim{Claim: &pb.Claim{Root: make([]byte, largeBytes)}}}
-	data, err := proto.Marshal(&pb.Batch{Version: protocol.Version, Keeper: p.id, Nonce: p.w.rand.Uint64(), Commands: []*pb.Command{claim}})
-	if err != nil {
-		panic(err) // any bytes can be encoded
-	}
+	call := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Keeper: p.id, Claims: make([]uint32, largeBytes)}}}
+	data := p.encode(&pb.Batch{Version: protocol.Version, Keeper: p.id, Nonce: p.w.rand.Uint64(), Commands: []*pb.Command{call}})
 	_ = p.propose(data) // with no leader the batch is lost, and nobody waits for it
 }

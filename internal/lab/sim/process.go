@@ -181,6 +181,9 @@ func (p *process) step() {
 
 func (p *process) propose(data []byte) error {
 	p.w.auditor.proposed(p, data)
+	if p.id == p.w.forger && !p.w.calm {
+		p.forge(data)
+	}
 	return p.node.Propose(data)
 }
 
@@ -218,6 +221,10 @@ func (p *process) post(command ledger.Verified, done func(ledger.Result)) {
 func (p *process) Apply(e replica.Entry) error {
 	p.w.auditor.applying(p, e)
 	p.applied = e.Index
+	// Signatures would take most of a schedule's time. Under the first roster, the auditor's check of a sound entry stands for all.
+	if view := p.core.View(); p.w.auditor.entries[e.Index].sound && view.OrderedRoster().GetGeneration() == 1 {
+		e.Read = view.ReadUnchecked(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
+	}
 	return p.core.Apply(e)
 }
 

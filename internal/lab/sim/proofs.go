@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
@@ -30,6 +31,7 @@ func (p *process) openProofs() error {
 	}
 	p.proofs, err = proofs.Open(proofs.Config{
 		ID: p.id, Dir: folder, Archive: p.archive, Send: p.sendProofs, Wake: p.stepSoon, FirstNonce: p.w.rand.Uint64(),
+		Signer: p.signer(), VerifyOpenings: ledger.NewVerifier(p.w.network).VerifyOpenings,
 	})
 	return err
 }

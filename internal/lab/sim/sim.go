@@ -87,6 +87,8 @@ type world struct {
 	auditor  auditor
 	operator operator
 	calm     bool
+	// forger is the keeper that proposes false batches, or 0.
+	forger uint64
 	// fastMs is how far all clocks are ahead, and leadMs how far record time may be.
 	fastMs, leadMs int64
 	// onElection, if set, strikes the next leader before it has sent anything.

@@ -43,6 +43,7 @@ func NewLottery(tb testing.TB, adversary Adversary, claims int) *Lottery {
 	const validators, pairWeight = 2 * committee.SecondSlots, 1000
 	weights := append(slices.Repeat([]uint64{1}, validators), make([]uint64, claims)...)
 	l := &Lottery{Net: ledgertest.New(tb, ledgertest.Config{Weights: weights}), adversary: adversary}
+	l.Unsigned = true
 	if adversary.Liar {
 		l.OnRuling = lie
 	}

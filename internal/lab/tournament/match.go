@@ -132,6 +132,7 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	setting.tune(params)
 	name := fmt.Sprint(strategy.Name, setting.Share)
 	m.Net = ledgertest.New(tb, ledgertest.Config{Weights: m.enrol(params), Tune: setting.tune})
+	m.Unsigned = true
 	// A genesis weight in a small unit can lock all of a key's funds. Each keeps enough to claim with.
 	for _, a := range m.Genesis.GetAccounts() {
 		a.Bond = min(a.GetBond(), ledgertest.Funds/2)

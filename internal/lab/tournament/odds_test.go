@@ -56,7 +56,8 @@ func TestOneFaultyKeeperPassesPaddingAtTheStatedOdds(t *testing.T) {
 	const claims, keepers, padding = 1500, 5, 2
 	a := tournament.Adversary{Share: half, PadPercent: padding, Liar: true}
 	paid := tournament.NewLottery(t, a, claims).Play("a liar")
-	wantCount(t, "claims accepted", paid, claims*odds.AcceptedWithLiar(100.0/(100+padding), half, keepers))
+	chance, _ := odds.AcceptedWithLiar(100.0/(100+padding), half, keepers)
+	wantCount(t, "claims accepted", paid, claims*chance)
 }
 
 func TestHonestVotesHelpNoPaddedClaim(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 // This file makes a player's commands without doing its work. Apart from goodbyes they have no signature or
-// proof, which keepers check before they log a command and the rules never read.
+// proof, so the ledger is told to check none.
 
 var (
 	// anyRoot stands for every claim's root.

@@ -45,6 +45,8 @@ type Net struct {
 	Now int64
 	// Stalled keeps keepers from ruling as time passes, as if they were slow.
 	Stalled bool
+	// Unsigned has every batch count with no signature or witness, for games of very many posts.
+	Unsigned bool
 	// Settled is the last epoch settled.
 	Settled ledger.Record
 	// OnEntry, if set, sees each entry before it is applied. WithProofs gives it the form of an export.
@@ -160,25 +162,6 @@ func (n *Net) puzzle() puzzle.Puzzle {
 	work, err := load.Puzzle(context.Background(), params, load.From(n.Open().Module(params.GetPuzzle())))
 	n.must(err)
 	return work
-}
-
-// Log applies one entry that holds the commands, unverified.
-func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
-	n.tb.Helper()
-	entry := &pb.Entry{Index: n.Open().Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: protocol.Version, Commands: commands}}
-	if n.OnEntry != nil {
-		n.OnEntry(entry)
-	}
-	applied, err := n.Apply(entry)
-	n.must(err)
-	if applied.Settled != nil {
-		n.Settled = applied.Settled
-	}
-	_, isBenchmark := n.tb.(*testing.B)
-	if settled, ok := applied.Settled.(*ledger.View); ok && !isBenchmark {
-		n.must(CheckLines(settled))
-	}
-	return applied.Results
 }
 
 // Post treats a command as a keeper does: it is logged only if it is sound and changes something.

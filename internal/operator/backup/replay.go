@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/recall"
@@ -71,12 +69,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 
 func replay(l *ledger.Ledger, entries []replica.Entry) error {
 	for _, e := range entries {
-		batch := new(pb.Batch)
-		err := proto.Unmarshal(e.Data, batch)
-		if err == nil {
-			_, err = l.Apply(&pb.Entry{Index: e.Index, Stamp: e.Stamp, Batch: batch})
-		}
-		if err != nil {
+		if _, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data)); err != nil {
 			return fmt.Errorf("replay entry %d: %w", e.Index, err)
 		}
 	}

@@ -70,6 +70,7 @@ func TestEachPlantedChangeIsNamed(t *testing.T) {
 					s.Partial = w.shares[s.GetKeeper()-1].Sign([]byte("another message"))
 				}
 			}
+			w.signAgain(f)
 		}, []string{"no valid challenge or seed"}},
 		"forged vote":            {func(f *file) { first(f, (*pb.Command).GetBallot).Votes[5] ^= 1 }, []string{"a ballot of validator", "signature"}},
 		"raised claim":           {func(f *file) { first(f, (*pb.Command).GetClaim).Score++ }, []string{"the claim of host", "signature"}},
@@ -82,7 +83,10 @@ func TestEachPlantedChangeIsNamed(t *testing.T) {
 				h.Claim.FirstVotes = bytes.ReplaceAll(h.Claim.FirstVotes, []byte{protocol.SlotInvalid}, []byte{protocol.SlotValid})
 			}
 		}, []string{"claim.first_votes", "as 255, but the log makes it 254"}},
-		"dropped votes":   {func(f *file) { f.drop(func(c *pb.Command) bool { return c.GetBallot() != nil }) }, []string{"before the epoch is settled"}},
+		"dropped votes": {func(f *file) {
+			f.drop(isBallot)
+			w.signAgain(f)
+		}, []string{"before the epoch is settled"}},
 		"dropped host":    {func(f *file) { f.hosts = f.hosts[:6] }, []string{"lacks the record"}},
 		"added fact":      {func(f *file) { f.facts = append(f.facts, f.facts[0]) }, []string{"after the settlement"}},
 		"added entry":     {func(f *file) { f.entries = append(f.entries, f.entries[0]) }, []string{"after the settlement"}},
@@ -93,6 +97,26 @@ func TestEachPlantedChangeIsNamed(t *testing.T) {
 			f := honest.clone()
 			c.plant(f)
 			expect(t, Options{Network: w.Network}, []*file{f}, c.want...)
+		})
+	}
+}
+
+func TestOneFaultyKeeperChangesNoBatchOfAnExport(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	honest := w.play()
+	at := slices.IndexFunc(honest.entries, func(e *pb.Entry) bool { return onlyCommand(e).GetOpening() != nil })
+	for name, plant := range map[string]func(*pb.Batch){
+		"its origin":    func(b *pb.Batch) { b.Keeper = 3 },
+		"its nonce":     func(b *pb.Batch) { b.Nonce++ },
+		"its commands":  func(b *pb.Batch) { b.Commands = nil },
+		"its witness":   func(b *pb.Batch) { b.Witnesses[0].Keeper = 3 },
+		"its signature": func(b *pb.Batch) { b.Version, b.Signature, b.Witnesses = protocol.Version4, nil, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := honest.clone()
+			plant(f.entries[at].GetBatch())
+			expect(t, Options{}, []*file{f}, "one that keepers skip")
+			expect(t, Options{WithoutOpenings: true}, []*file{f.prune()}, "one that keepers skip")
 		})
 	}
 }
@@ -125,14 +149,7 @@ func TestKeepersCannotForgeAVote(t *testing.T) {
 
 func TestKeepersCannotFlipAVerdictByFalseRulings(t *testing.T) {
 	t.Run("against an honest claim", func(t *testing.T) {
-		_, both := forged(t, func(_ *world, f *file) {
-			claim := f.host(1).GetClaim().GetIndex()
-			at := slices.IndexFunc(f.entries, func(e *pb.Entry) bool { return onlyCommand(e).GetRuling() != nil })
-			for keeper := range uint64(2) {
-				ruling := &pb.Ruling{Epoch: 2, Claim: claim, Keeper: keeper + 1, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: 3}
-				f.entries[at].Batch.Commands = append(f.entries[at].Batch.Commands, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
-			}
-		})
+		_, both := forged(t, func(_ *world, f *file) { f.accuse() })
 		if got := both[1].host(1).GetClaim().GetResolution().GetOutcome(); got != pb.Outcome_OUTCOME_REJECTED {
 			t.Fatalf("the forgery made the claim %v", got)
 		}

@@ -42,6 +42,9 @@ func (r *replay) apply(entry *ledger.Reading) error {
 	if err != nil {
 		return discrepancy("entry %d: %v", entry.GetIndex(), err)
 	}
+	if applied.Skipped != nil { // guard: audit-skipped
+		return discrepancy("entry %d is one that keepers skip: %v", entry.GetIndex(), applied.Skipped.Err)
+	}
 	r.tally.Entries++
 	r.settled, r.linesOf = applied.Settled, applied.Lines
 	epoch := cmp.Or(r.settled, r.ledger.OpenRecord())

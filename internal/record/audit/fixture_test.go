@@ -62,20 +62,28 @@ func newWorld(tb testing.TB, combine ledger.Combine) *world {
 	w.Start("audit")
 	w.Ledger = must(ledger.New(w.Network, w.Genesis, combine))
 	w.OnEntry = func(entry *pb.Entry) {
-		w.signShares(w.Ledger, entry)
+		w.sign(w.Ledger, entry)
 		w.entries = append(w.entries, w.WithProofs(entry))
 	}
 	w.Sign()
 	return w
 }
 
-// signShares makes an entry's shares those that the ledger waits for.
-func (w *world) signShares(l *ledger.Ledger, entry *pb.Entry) {
+// sign makes an entry's shares those that the ledger waits for, and has keepers sign its batch.
+func (w *world) sign(l *ledger.Ledger, entry *pb.Entry) {
 	for _, command := range entry.GetBatch().GetCommands() {
 		if share := l.View().WantedShare(command.GetShare().GetKeeper()); share != nil && share.GetKeeper() <= uint64(len(w.shares)) {
 			share.Partial = w.shares[share.GetKeeper()-1].Sign(protocol.BeaconMessage(w.Operator.Network, share))
 			command.Kind = &pb.Command_Share{Share: share}
 		}
+	}
+	must(0, ledgertest.SignBatch(w.Operator.Network, l.View().Roster(), entry.GetBatch()))
+}
+
+// signAgain has keepers sign a file's batches as they now are.
+func (w *world) signAgain(f *file) {
+	for _, entry := range f.entries {
+		must(0, ledgertest.SignBatch(w.Operator.Network, f.before.GetRoster(), entry.GetBatch()))
 	}
 }
 
@@ -232,10 +240,11 @@ func (w *world) reforge(f *file) error {
 		} else {
 			entry.Stamp, _ = l.View().NextTick()
 			entry.Stamp = max(entry.GetStamp(), stamp)
-			entry.Batch.Commands = w.neededRulings(l.View())
+			entry.Batch.Keeper = 1 + entry.GetIndex()%uint64(len(w.shares))
+			entry.Batch.Commands = neededRulings(l.View(), entry.GetBatch().GetKeeper())
 		}
-		w.signShares(l, entry)
-		applied, err := l.Apply(entry)
+		w.sign(l, entry)
+		applied, err := l.ApplyRead(l.View().ReadUnchecked(entry))
 		if err != nil {
 			return err
 		}
@@ -248,14 +257,12 @@ func (w *world) reforge(f *file) error {
 	return errors.New("the forged epoch does not settle")
 }
 
-// neededRulings has every keeper call clean whatever is uncovered.
-func (w *world) neededRulings(e *ledger.View) (rulings []*pb.Command) {
+// neededRulings has a keeper call clean whatever is uncovered.
+func neededRulings(e *ledger.View, keeper uint64) (rulings []*pb.Command) {
 	for claim := range e.Summary().GetSeal().GetClaims() {
-		for _, keeper := range e.Roster().GetKeepers() {
-			if samples := e.Cover(claim, keeper.GetId()).Uncovered; !samples.Empty() {
-				ruling := &pb.Ruling{Epoch: e.Number(), Claim: claim, Keeper: keeper.GetId(), Clean: samples.Append(nil)}
-				rulings = append(rulings, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
-			}
+		if samples := e.Cover(claim, keeper).Uncovered; !samples.Empty() {
+			ruling := &pb.Ruling{Epoch: e.Number(), Claim: claim, Keeper: keeper, Clean: samples.Append(nil)}
+			rulings = append(rulings, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
 		}
 	}
 	return rulings

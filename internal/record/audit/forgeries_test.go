@@ -66,7 +66,6 @@ func (f *forger) log(beside func(*pb.Command) bool, command *pb.Command) {
 
 func isShare(c *pb.Command) bool  { return c.GetShare() != nil }
 func isClaim(c *pb.Command) bool  { return c.GetClaim() != nil }
-func isRuling(c *pb.Command) bool { return c.GetRuling() != nil }
 func isBallot(c *pb.Command) bool { return c.GetBallot() != nil }
 
 // startAnew drops all that hosts signed for the true first checkpoint.
@@ -92,10 +91,11 @@ func credited(f *forger) bool {
 	return f.after.GetTotals().GetCredited() > f.honest.after.GetTotals().GetCredited()
 }
 
-// accuse has two keepers find a sample of host 1's claim wrong.
-func (f *forger) accuse() {
-	for keeper := range uint64(2) {
-		f.log(isRuling, accusation(f.file, keeper+1))
+// accuse has two keepers find a sample of host 1's claim wrong, each beside its first ruling.
+func (f *file) accuse() {
+	for keeper := uint64(1); keeper <= 2; keeper++ {
+		at := slices.IndexFunc(f.entries, func(e *pb.Entry) bool { return onlyCommand(e).GetRuling().GetKeeper() == keeper })
+		f.entries[at].Batch.Commands = append(f.entries[at].Batch.Commands, accusation(f, keeper))
 	}
 }
 
@@ -126,12 +126,9 @@ func (f *forger) sayGoodbye() *pb.Goodbye {
 
 func left(f *forger) bool { return f.host(1).GetPayout().GetLeft() }
 
-// not is for a forgery that the rules refuse. The audit must report it all the same.
-func not(took func(*forger) bool) func(*forger) bool { return func(f *forger) bool { return !took(f) } }
-
 // forgeries has the rows of "What a forger can do" in docs/verify.md. TestEachPlantedChangeIsNamed has the first.
 var forgeries = map[string]forgery{
-	// This one and the next four take only one keeper, which logs the command unchecked.
+	// This one and the next four take keepers that all apply the command unchecked.
 	"a vote that backs a fake in an honest validator's name": {func(f *forger) {
 		at := slices.IndexFunc(f.commands(), func(c *pb.Command) bool { return bytes.Equal(voter(c), f.Hosts[1].Public()) })
 		ballot, fake := f.commands()[at].GetBallot(), f.host(faker).GetClaim().GetIndex()
@@ -160,8 +157,8 @@ var forgeries = map[string]forgery{
 		opening.Host, opening.Root = f.Hosts[absent].Public(), f.host(absent).GetClaim().GetRoot()
 		f.log(func(c *pb.Command) bool { return c.GetOpening() != nil }, &pb.Command{Kind: &pb.Command_Opening{Opening: opening}})
 	}, func(f *forger) bool { return f.host(absent).GetClaim().GetOpenedAt() != 0 }, prunedExport, "the opening of host"},
-	"a goodbye that its host did not sign":    {func(f *forger) { f.sayGoodbye().Signer = nil }, not(left), prunedExport, "signature"},
-	"an order that the operator did not sign": {func(f *forger) { f.creditItself().Signer = nil }, not(credited), prunedExport, "signature"},
+	"a goodbye that its host did not sign":    {func(f *forger) { f.sayGoodbye().Signer = nil }, left, prunedExport, "signature"},
+	"an order that the operator did not sign": {func(f *forger) { f.creditItself().Signer = nil }, credited, prunedExport, "signature"},
 
 	"a false ruling against an honest claim": {(*forger).accuse, burnt, prunedExport, "re-run finds it right"},
 	"a false ruling for a fake": {func(f *forger) {

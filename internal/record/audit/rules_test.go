@@ -43,6 +43,7 @@ func TestAnOpeningThatCameAfterItsEpochNeedsNoProof(t *testing.T) {
 	late := first(w.play().prune(), (*pb.Command).GetOpening)
 	f := w.play()
 	f.entries[0].Batch.Commands = append(f.entries[0].Batch.Commands, &pb.Command{Kind: &pb.Command_Opening{Opening: late}})
+	w.signAgain(f)
 	if e := expect(t, Options{}, []*file{f}).Epochs[0]; e.Pruned {
 		t.Errorf("the report is %+v", e)
 	}

@@ -12,7 +12,7 @@ import (
 
 // Cover says who has vouched for each of a claim's samples. Every sample is in one of its sets.
 type Cover struct {
-	// Keepers were run by a keeper. First and Second were covered by a committee's votes alone.
+	// Keepers were run by their own keeper, or by two others. First and Second were covered by a committee's votes alone.
 	Keepers, First, Second vote.Samples
 	// Wrong were found wrong by a keeper, and not overruled. Open have no cover.
 	Wrong, Open vote.Samples
@@ -41,6 +41,7 @@ func CoverOf(epoch *pb.Epoch, c *pb.ClaimRecord) *Cover {
 		}
 		cover.Keepers = cover.Keepers.Union(clean).Without(cover.Wrong)
 	}
+	cover.Keepers = cover.Keepers.Without(vote.ParseSamples(c.GetUnseconded()))
 	rest := vote.Spot().Union(cover.Keepers).Union(cover.Wrong).Complement()
 	cover.First = coveredBy(epoch, protocol.FirstRound, c.GetFirstVotes(), rest)
 	listed := vote.ParseSamples(c.GetListed()).Within(rest).Without(cover.First)

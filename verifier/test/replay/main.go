@@ -63,6 +63,9 @@ func (r *replay) take(item *pb.ExportResponse) (err error) {
 		var applied ledger.Applied
 		applied, err = r.ledger.Apply(item.GetEntry())
 		r.settled = applied.Settled
+		if applied.Skipped != nil {
+			err = applied.Skipped.Err
+		}
 	case *pb.ExportResponse_Epoch:
 		if r.settled == nil {
 			return errors.New("its last entry does not settle the epoch")

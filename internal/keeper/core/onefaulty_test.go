@@ -1,0 +1,64 @@
+package core_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Nobody has the proof of the forged opening, so an export that held it could never be made.
+func TestOneFaultyKeepersBatchIsLeftOutOfTheArchive(t *testing.T) {
+	r := newRecord(t)
+	tick := slices.IndexFunc(r.entries, func(e *pb.Entry) bool { return e.GetStamp() == r.settled.Summary().GetSeedAt() })
+	opening := r.net.Hosts[0].OpeningCommand()
+	opening.GetOpening().Epoch, opening.GetOpening().ProofDigest = r.settled.Number(), make([]byte, 32)
+	forged := &pb.Batch{Version: protocol.Version, Keeper: 5, Commands: []*pb.Command{opening}}
+	get(0, ledgertest.Keeper(r.net.Operator.Network, 5).SignBatch(forged))
+	r.entries = slices.Insert(r.entries, tick, &pb.Entry{Index: r.entries[tick].GetIndex(), Stamp: r.entries[tick].GetStamp(), Batch: forged})
+	for _, later := range r.entries[tick+1:] {
+		later.Index++
+	}
+	k := r.replay(r.newCore(memdisk.New()), nil)
+	get(k.Archive(r))
+	var exported []*pb.Entry
+	get(0, k.Export(r.settled.Number(), false, func(item *pb.ExportResponse) error {
+		if item.GetEntry() != nil {
+			exported = append(exported, item.GetEntry())
+		}
+		return nil
+	}))
+	if !slices.EqualFunc(exported, slices.Delete(r.entries, tick, tick+1), func(a, b *pb.Entry) bool { return proto.Equal(a, b) }) {
+		t.Error("the export's entries are not the sound ones")
+	}
+}
+
+func TestASkippedBatchIsAnsweredAtOnceButADamagedCopyIsNot(t *testing.T) {
+	k := newSoleKeeper(ledgertest.Params(), func([]byte) {})
+	var answers []bool
+	k.SubmitOwn(new(pb.Command), func(isLogged bool) { answers = append(answers, isLogged) })
+	var proposal []byte
+	get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
+		proposal = data
+		return nil
+	}))
+	damaged := bytes.Clone(proposal)
+	damaged[len(damaged)-1] ^= 1
+	get(0, k.Apply(replica.Entry{Index: 1, Stamp: 1, Data: damaged}))
+	if len(answers) > 0 {
+		t.Fatal("a damaged copy was taken for the batch")
+	}
+	get(0, k.Apply(replica.Entry{Index: 2, Stamp: 1, Data: proposal}))
+	if skips := *k.skips; !slices.Equal(answers, []bool{false}) || len(skips) != 2 || skips[0].Faulty != 0 || skips[1].Faulty != 1 {
+		t.Errorf("the answers are %v, and the skips %v", answers, skips)
+	}
+}
