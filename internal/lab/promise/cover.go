@@ -15,7 +15,7 @@ const (
 	keepersOnly = 2
 	// So many valid slots of a first committee cover a sample, and so many of a second.
 	firstNeed, secondNeed = 7, 41
-	// keepersToAgree is how many end a dispute, if the roster has as many.
+	// keepersToAgree is how many end a dispute, give a claim up or cover a sample that is not their own, if the roster has as many.
 	keepersToAgree = 2
 )
 
@@ -38,43 +38,70 @@ func (h *hearing) uncoveredAt(stamp int64) (sample int, found bool) {
 			byVotes[sample] = byVotes[sample] || valid[sample] >= need
 		}
 	}
-	clean, disputed := h.ruled(stamp)
+	byKeepers, disputed := h.ruled(stamp)
 	for sample := range puzzle.Samples {
-		covered := byVotes[sample] || clean[sample] > 0
-		if disputed[sample] {
-			covered = clean[sample] > 1
-		}
-		if !covered {
+		if !byKeepers[sample] && (!byVotes[sample] || disputed[sample]) {
 			return sample, true
 		}
 	}
 	return 0, false
 }
 
-// ruled returns how many keepers found each sample right by a stamp, and which samples one found wrong.
-func (h *hearing) ruled(stamp int64) (clean [puzzle.Samples]int, disputed [puzzle.Samples]bool) {
+// ruled returns the samples that keepers had covered by a stamp, and those that one had found wrong.
+// One keeper's word covers a sample only if that is its own, and nobody has disputed it.
+func (h *hearing) ruled(stamp int64) (covered, disputed [puzzle.Samples]bool) {
+	var clean [puzzle.Samples]int
+	var byOwner [puzzle.Samples]bool
 	byKeeper := map[uint64]vote.Samples{}
 	for _, ruling := range h.claim.GetRulings() {
-		if !h.loggedBy(ruling, stamp) {
+		keeper, keepers, samples := ruling.GetKeeper(), h.keepersAt(ruling, stamp), vote.ParseSamples(ruling.GetClean())
+		if keepers == nil {
 			continue
 		}
-		byKeeper[ruling.GetKeeper()] = byKeeper[ruling.GetKeeper()].Union(vote.ParseSamples(ruling.GetClean()))
+		for sample := range samples.Each() {
+			owner := keepers[(int(h.claim.GetIndex())+sample)%len(keepers)]
+			byOwner[sample] = byOwner[sample] || keeper == owner || h.summary.GetVersion() <= protocol.Version4
+		}
+		for sample := range samples.Without(byKeeper[keeper]).Each() {
+			clean[sample]++
+		}
+		byKeeper[keeper] = byKeeper[keeper].Union(samples)
 		if ruling.GetWrong() {
 			disputed[ruling.GetSample()%puzzle.Samples] = true
 		}
 	}
-	for _, samples := range byKeeper {
-		for sample := range samples.Each() {
-			clean[sample]++
-		}
+	for sample := range covered {
+		covered[sample] = clean[sample] >= keepersToAgree || byOwner[sample] && !disputed[sample]
 	}
-	return clean, disputed
+	return covered, disputed
 }
 
-// loggedBy reports whether a ruling on the record had been logged by a stamp. Without the log, any may have been.
-func (h *hearing) loggedBy(r *pb.Ruling, stamp int64) bool {
-	return h.log == nil || slices.ContainsFunc(h.log.claims[h.claim.GetIndex()].rulings, func(l loggedRuling) bool {
-		return l.stamp <= stamp && l.GetKeeper() == r.GetKeeper() && bytes.Equal(l.GetClean(), r.GetClean()) &&
-			l.GetWrong() == r.GetWrong() && l.GetSample() == r.GetSample()
-	})
+// keepersAt returns the roster under which a ruling on the record was last logged by a stamp, or nil if it was not.
+// Without the log, any ruling may have been.
+func (h *hearing) keepersAt(r *pb.Ruling, stamp int64) []uint64 {
+	if h.log == nil {
+		return h.founders
+	}
+	for _, l := range slices.Backward(h.log.claims[h.claim.GetIndex()].rulings) {
+		if l.stamp <= stamp && l.GetKeeper() == r.GetKeeper() && bytes.Equal(l.GetClean(), r.GetClean()) &&
+			l.GetWrong() == r.GetWrong() && l.GetSample() == r.GetSample() && l.GetGivesUp() == r.GetGivesUp() {
+			return l.keepers
+		}
+	}
+	return nil
+}
+
+// keepersGaveUp reports whether enough keepers have said that they cannot decide the claim.
+func (h *hearing) keepersGaveUp() bool {
+	gaveUp := map[uint64]bool{}
+	for _, ruling := range h.claim.GetRulings() {
+		if !ruling.GetGivesUp() {
+			continue
+		}
+		gaveUp[ruling.GetKeeper()] = true
+		if len(gaveUp) >= keepersToAgree || len(h.keepersAt(ruling, h.summary.GetSettledAt())) == 1 || h.summary.GetVersion() <= protocol.Version4 {
+			return true
+		}
+	}
+	return false
 }

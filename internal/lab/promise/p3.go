@@ -112,14 +112,14 @@ func failedSamples(outputs []byte) (failed int) {
 	return failed
 }
 
-// givenUp reports whether a keeper has said that it cannot decide the claim.
+// givenUp reports whether the claim was left undecided for good.
 func (h *hearing) givenUp() bool {
 	// Under a module, the rules give up a claim with a failed sample that is not covered in time.
 	ended := h.claim.GetResolution()
 	byRules := h.openedAFailedUnit(h.claim) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
 		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
 	byUpgrade := h.closedOut() && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && ended.GetStamp() >= h.summary.GetClosedOutAt()
-	return byRules || byUpgrade || slices.ContainsFunc(h.claim.GetRulings(), (*pb.Ruling).GetGivesUp)
+	return byRules || byUpgrade || h.keepersGaveUp()
 }
 
 // tally counts slots.

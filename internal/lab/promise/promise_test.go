@@ -66,7 +66,9 @@ func (p patient) silence(slots int) {
 			c.FirstVotes[slot] = protocol.SlotSilent
 		}
 	}
-	c.Rulings[0].Clean = vote.Only(50).Complement().Append(nil)
+	for _, ruling := range c.GetRulings() {
+		ruling.Clean = vote.Only(50).Complement().Append(nil)
+	}
 	p.keepValid(86)
 }
 
@@ -195,7 +197,13 @@ func TestP3CatchesUnearnedOutcomes(t *testing.T) {
 		{"passed with no keeper's run", "sample 0 is not", func(p patient) { p.claim(2).Rulings = nil }},
 		{"passed with a slot too few over a sample", "sample 50 is not", func(p patient) { p.silence(vote.Window - vote.Need + 1) }},
 		{"covered by one ruling after a ruling of wrong", "sample 1 is not", func(p patient) {
+			p.claim(2).Rulings[1].Clean = vote.Only(1).Complement().Append(nil)
 			p.claim(2).Rulings = append(p.claim(2).GetRulings(), &pb.Ruling{Keeper: 2, Wrong: true, Sample: 1}, p.claim(2).GetRulings()[0])
+		}},
+		{"covered by one keeper whose sample it is not", "sample 0 is not", func(p patient) { p.claim(2).Rulings = p.claim(2).GetRulings()[:1] }},
+		{"given up by one keeper", "to be unopened or given up", func(p patient) {
+			c := p.claim(historytest.Upheld)
+			c.Resolution.Outcome, c.Rulings = pb.Outcome_OUTCOME_ABANDONED, []*pb.Ruling{{Keeper: 1, GivesUp: true}, {Keeper: 1, GivesUp: true}}
 		}},
 		{"upheld on samples that were not listed", "the receipts give", func(p patient) { p.claim(historytest.Upheld).Listed = vote.Only(9).Append(nil) }},
 		{"accepted and false", "not to be ruled false", func(p patient) { p.claim(2).RuledFalse = true }},

@@ -37,11 +37,13 @@ type record struct {
 
 	summary *pb.Epoch
 	naive   naive.Epoch
-	hosts   map[string]*pb.HostRecord
-	claims  []*pb.HostRecord
-	table   *committee.Table
-	rounds  [protocol.SecondRound]*round
-	senders []sender
+	// founders are the keepers of the network file. Only a log shows a change of keepers.
+	founders []uint64
+	hosts    map[string]*pb.HostRecord
+	claims   []*pb.HostRecord
+	table    *committee.Table
+	rounds   [protocol.SecondRound]*round
+	senders  []sender
 	// opened has the outputs that each claim's host sent, by the claim's index.
 	opened [][]byte
 	// right has those that it should have sent, if the rig has computed them.
@@ -56,7 +58,7 @@ type record struct {
 func newRun(h *history.History) *run {
 	r := &run{History: h, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
 	for _, e := range h.Epochs {
-		rec := &record{Epoch: e}
+		rec := &record{Epoch: e, founders: keeperIDs(h.Network.GetKeepers())}
 		rec.unusable = rec.index()
 		r.records = append(r.records, rec)
 		if rec.unusable != nil {

@@ -59,6 +59,8 @@ type loggedClaim struct {
 type loggedRuling struct {
 	*pb.Ruling
 	stamp int64
+	// keepers are those of that roster.
+	keepers []uint64
 }
 
 // readLog recounts a log. It also fills in the outputs that the history lacks.
@@ -163,7 +165,7 @@ func (l *recount) readRuling(entry *pb.Entry, r *pb.Ruling) {
 		return
 	}
 	c, sealed, sample := &l.claims[r.GetClaim()], l.rec.claims[r.GetClaim()].GetClaim(), r.GetSample()
-	c.rulings = append(c.rulings, loggedRuling{r, entry.GetStamp()})
+	c.rulings = append(c.rulings, loggedRuling{r, entry.GetStamp(), l.keepers})
 	abandoned := sealed.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && sealed.GetResolution().GetStamp() <= entry.GetStamp()
 	if !r.GetWrong() || c.isFalse || history.Accepted(sealed) || abandoned || slices.Contains(c.accusers[sample], r.GetKeeper()) {
 		return

@@ -155,8 +155,8 @@ func (w *writer) seal(epoch uint64) {
 		WorkAt: sealedAt - 1000, SealAt: sealedAt, SealedAt: sealedAt, SeedAt: sealedAt + 10, Deadline: sealedAt + DeadlineMs,
 		Midpoint: sealedAt + DeadlineMs/2, TotalPace: Validators * weight,
 		SecondDeadline: sealedAt + 2*DeadlineMs, SettledAt: sealedAt + 2*DeadlineMs, FirstFact: w.facts,
-		Counts: &pb.Counts{Opened: Fake + 1, SlotsVoted: 1, KeeperSamples: 2 * (Fake + 1)},
-		Rules:  protocol.HostRules, TableRule: pb.TableRule_TABLE_RULE_BLEND,
+		Counts:  &pb.Counts{Opened: Fake + 1, SlotsVoted: 1, KeeperSamples: 2 * (Fake + 1)},
+		Version: protocol.Version, Rules: protocol.HostRules, TableRule: pb.TableRule_TABLE_RULE_BLEND,
 	}
 	w.hosts = nil
 	var claims []*pb.Claim
@@ -249,7 +249,7 @@ func (w *writer) publish(ms int64, outcome pb.Outcome, basis pb.Basis, host, mar
 	return f
 }
 
-// rule has a keeper run the samples of a claim that votes have not covered.
+// rule has two keepers run the samples of a claim that votes have not covered.
 func (w *writer) rule(claim int) {
 	c := w.hosts[claim].GetClaim()
 	covered := vote.NewRound(w.summary, protocol.FirstRound).CoveredBy(c.GetFirstVotes(), vote.All())
@@ -262,7 +262,8 @@ func (w *writer) rule(claim int) {
 	case Upheld:
 		covered = vote.ParseSamples(c.GetListed())
 	}
-	c.Rulings = []*pb.Ruling{{Keeper: 1, Clean: covered.Complement().Append(nil)}}
+	clean := covered.Complement().Append(nil)
+	c.Rulings = []*pb.Ruling{{Keeper: 1, Clean: clean}, {Keeper: 3, Clean: clean}}
 }
 
 func (w *writer) conclude() {
