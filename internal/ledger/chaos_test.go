@@ -55,6 +55,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 		p.WorkMs, p.ValidationMs, p.EscalationMs = 2000, 2000, 2000
 		p.EscalationSlots, p.MaxClaims = oneOf[uint32](c, 0, 128, 512), oneOf(c, hosts/2, hosts)
 	}})
+	c.Unsigned = seed%5 != 4 // signatures take most of the time
 	c.OnEntry = func(entry *pb.Entry) { c.entries = append(c.entries, entry) }
 	c.Start(fmt.Sprint(seed))
 	return c

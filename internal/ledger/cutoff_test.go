@@ -151,6 +151,7 @@ func TestAnOwnerCannotFillTheLogWithRefusals(t *testing.T) {
 
 func TestIDsOutlastOrdersAndCutoffsDoNot(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
+	n.Unsigned = true
 	gift := func() *pb.Order {
 		return &pb.Order{Id: "gift", Transfers: []*pb.Transfer{{Host: n.Hosts[0].Public(), Credit: 7}}}
 	}

@@ -146,7 +146,7 @@ func (c *chaos) checkAgainstTwin(seen map[fmt.Stringer]int) {
 		before := l.View()
 		views = append(views, before)
 		age := min(oneOf(c, 0, 0, 1, 16, 100), len(views)-1)
-		applied, err := l.ApplyRead(views[len(views)-1-age].Read(entry))
+		applied, err := l.ApplyRead(c.ReadBy(views[len(views)-1-age], entry))
 		accept(c.t, ledger.Result{Err: err})
 		for _, r := range applied.Results {
 			for _, fate := range r.Receipt.GetFates() {

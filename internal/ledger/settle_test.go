@@ -83,7 +83,7 @@ func replay(n *ledgertest.Net, from *pb.Checkpoint, entries []*pb.Entry) (settle
 	l, err := ledger.New(n.Network, from, ledgertest.Combine)
 	for i := 0; err == nil && i < len(entries); i++ {
 		var applied ledger.Applied
-		applied, err = l.Apply(entries[i])
+		applied, err = l.ApplyRead(n.ReadBy(l.View(), entries[i]))
 		settled = applied.Settled
 	}
 	return settled, err

@@ -139,7 +139,11 @@ func underRules1(t *testing.T) (n *ledgertest.Net, version *uint32) {
 	n, version = smallNet(t), new(uint32(protocol.Version1))
 	n.Genesis.Version = protocol.Version1
 	n.Join(n.Network)
-	n.OnEntry = func(e *pb.Entry) { e.Batch.Version = *version }
+	n.OnEntry = func(e *pb.Entry) {
+		if *version < protocol.Version {
+			e.Batch.Version, e.Batch.Signature = *version, nil
+		}
+	}
 	n.Log()
 	for _, k := range n.Network.GetKeepers() {
 		n.Log(&pb.Command{Kind: &pb.Command_Share{Share: &pb.Share{

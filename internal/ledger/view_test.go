@@ -99,7 +99,7 @@ func TestViewsCanBeReadBesideApply(t *testing.T) {
 			if i%8 == 0 {
 				views <- l.View()
 			}
-			if _, err := l.Apply(entry); err != nil {
+			if _, err := l.ApplyRead(c.ReadBy(l.View(), entry)); err != nil {
 				t.Error(err)
 				break
 			}

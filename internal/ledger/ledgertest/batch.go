@@ -81,6 +81,14 @@ func (n *Net) LogAs(keeper uint64, commands ...*pb.Command) []ledger.Result {
 	return n.LogBatch(batch).Results
 }
 
+// ReadBy has a View read one of the network's entries.
+func (n *Net) ReadBy(view *ledger.View, entry *pb.Entry) *ledger.Reading {
+	if n.Unsigned {
+		return view.ReadUnchecked(entry)
+	}
+	return view.Read(entry)
+}
+
 // LogBatch applies a batch as it is.
 func (n *Net) LogBatch(batch *pb.Batch) ledger.Applied {
 	n.tb.Helper()
@@ -88,11 +96,7 @@ func (n *Net) LogBatch(batch *pb.Batch) ledger.Applied {
 	if n.OnEntry != nil {
 		n.OnEntry(entry)
 	}
-	read := n.Open().Read
-	if n.Unsigned {
-		read = n.Open().ReadUnchecked
-	}
-	applied, err := n.ApplyRead(read(entry))
+	applied, err := n.ApplyRead(n.ReadBy(n.Open(), entry))
 	n.must(err)
 	if applied.Settled != nil {
 		n.Settled = applied.Settled
