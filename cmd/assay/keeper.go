@@ -34,6 +34,7 @@ type keeperFlags struct {
 	memory, backup            string
 	keepOpenings              uint64
 	faults                    keeperFaults
+	upgrade                   upgradeFlags
 	logs                      *logging
 }
 
@@ -64,6 +65,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
 	f.faults.addFlags(cmd)
+	f.upgrade.addFlags(cmd)
 	configFlag(cmd)
 	cmd.AddCommand(keeperInitCommand(), keeperBackupCommand(f.network), keeperRestoreCommand(f.network))
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("keys"), cmd.MarkFlagRequired("data")))
@@ -82,6 +84,9 @@ func badIfDiskFails(err error) error {
 func (f *keeperFlags) run(cmd *cobra.Command) error {
 	config, err := f.config(cmd)
 	if err != nil {
+		return err
+	}
+	if config.Recall, err = f.upgrade.options(cmd.Context(), config.Genesis); err != nil {
 		return err
 	}
 	addSpareThread()

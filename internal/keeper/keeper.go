@@ -34,6 +34,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/recall"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -76,6 +77,8 @@ type Config struct {
 	KeepOpenings uint64
 	// Backup, if set, is given the log and the settled epochs. Answers to orders then wait for it, on every keeper.
 	Backup backups.Target
+	// Recall is used only by the upgrade from rules 1 to 4.
+	Recall recall.Options
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
 	Memory int64
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.

@@ -10,8 +10,8 @@ import (
 // closeEarlierRules does this keeper's part in an upgrade, if its record has an open epoch of earlier rules.
 func (k *Keeper) closeEarlierRules(ctx context.Context) error {
 	closing.Closer{
-		Keeper: k.ID(), Network: protocol.NetworkID(k.config.Network), Genesis: k.config.Genesis,
-		Core: k.core, Workers: checkWorkers(), Log: k.log,
+		Keeper: k.ID(), Network: protocol.NetworkID(k.config.Network),
+		Core: k.core, Recall: k.config.Recall, Mend: k.mender.Report, Workers: checkWorkers(), Log: k.log,
 	}.Run(ctx)
 	return nil
 }

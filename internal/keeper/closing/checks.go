@@ -49,7 +49,7 @@ func (c Closer) checkClaims(ctx context.Context, view *ledger.View) {
 }
 
 // rule runs a claim's samples. It returns nil if this keeper has no ruling to give.
-func (c Closer) rule(ctx context.Context, view *ledger.View, checker *vote.Checker, claim *rules4.Unchecked) *pb.Ruling {
+func (c Closer) rule(ctx context.Context, epoch ledger.Record, checker *vote.Checker, claim *rules4.Unchecked) *pb.Ruling {
 	if claim.Decided() || ctx.Err() != nil {
 		return nil
 	}
@@ -60,8 +60,8 @@ func (c Closer) rule(ctx context.Context, view *ledger.View, checker *vote.Check
 		}
 		return nil
 	}
-	ruling := vote.Rule(&pb.Ruling{Epoch: view.Number(), Claim: claim.Claim, Keeper: c.Keeper}, claim.Listed, &right, claim.Outputs)
-	if ruling.GetWrong() && mayBeMiscompiled(view) {
+	ruling := vote.Rule(&pb.Ruling{Epoch: epoch.Number(), Claim: claim.Claim, Keeper: c.Keeper}, claim.Listed, &right, claim.Outputs)
+	if ruling.GetWrong() && mayBeMiscompiled(epoch) {
 		return nil
 	}
 	return ruling

@@ -28,8 +28,10 @@ const (
 type Closer struct {
 	Keeper  uint64
 	Network []byte
-	Genesis *pb.Checkpoint
 	Core    *core.Core
+	Recall  recall.Options
+	// Mend has a file fetched again, if the error is about one.
+	Mend func(error) bool
 	// Workers is how many claims are checked at once.
 	Workers int
 	Log     *slog.Logger
@@ -58,13 +60,14 @@ func (c Closer) closeEpoch(ctx context.Context, view *ledger.View) {
 	c.Log.Info("closing an epoch of earlier rules", "epoch", view.Number(), "claims_to_check", len(view.Stopped().Unchecked))
 	c.checkClaims(ctx, view)
 	for ctx.Err() == nil {
-		forgotten, err := recall.Forgotten(ctx, history{c.Core.Store(), c.Genesis}, view.Stopped())
+		forgotten, err := c.Recall.Forgotten(ctx, history{c.Core.Store(), view.Before()}, view.Stopped())
 		if err == nil {
 			c.giveWord(ctx, view.Number(), forgotten)
 			return
 		}
 		if ctx.Err() == nil {
-			c.Log.Error("the upgrade needs a majority of keepers that can read every settled epoch, and this one cannot yet", "reason", err)
+			c.Mend(err)
+			c.Log.Error("the upgrade waits until a majority of keepers can read every settled epoch; if one is lost for good, use --recall-after", "reason", err)
 		}
 		wake.Sleep(ctx, retryGap, nil)
 	}
@@ -98,15 +101,16 @@ func (c Closer) submit(ctx context.Context, command *pb.Command) {
 // history is a keeper's archive as a recall.History.
 type history struct {
 	*epochs.Store
-	genesis *pb.Checkpoint
+	last *pb.Checkpoint
 }
 
 func (h history) Lines(epoch uint64) ([]*pb.Line, error) { return h.AllLines(epoch) }
 
+// Ending reads the next epoch's record, so that this one's may be lost.
 func (h history) Ending(epoch uint64) (*pb.Checkpoint, error) {
-	if epoch == 0 {
-		return h.genesis, nil
+	if epoch+1 == h.last.GetEpoch() {
+		return h.last, nil
 	}
-	_, after, err := h.Checkpoints(epoch)
-	return after, err
+	before, _, err := h.Checkpoints(epoch + 1)
+	return before, err
 }

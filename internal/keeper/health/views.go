@@ -37,7 +37,7 @@ func (m *Monitor) currentView() (*ledger.View, error) {
 
 var errUpgrading = &pb.Refusal{
 	Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: shortestRetry.Milliseconds(),
-	Message: "this keeper is moving the open epoch to the present rules",
+	Message: "the keepers are closing an epoch of earlier rules; if that lasts, their logs say why",
 }
 
 // ConfirmedView returns the ledger with all that was committed before the call.

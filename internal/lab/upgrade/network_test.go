@@ -53,7 +53,7 @@ type network struct {
 }
 
 // startKeepers starts every keeper of the folder's network file, with their clock at a given time.
-func startKeepers(t *testing.T, layout setup.Layout, wallMs int64) *network {
+func startKeepers(t *testing.T, layout setup.Layout, wallMs int64, tune ...func(*keeper.Config)) *network {
 	n := &network{Network: get(client.ReadNetwork(layout.Network())), t: t, layout: layout, apis: map[string]string{}}
 	n.wallMs.Store(wallMs)
 	n.ctx, n.cancel = context.WithCancel(t.Context())
@@ -69,11 +69,15 @@ func startKeepers(t *testing.T, layout setup.Layout, wallMs int64) *network {
 	for _, listed := range n.GetKeepers() {
 		id, api := listed.GetId(), n.listen()
 		n.apis[listed.GetAddress()] = api.Addr().String()
-		k, err := keeper.Open(keeper.Config{
+		config := keeper.Config{
 			Network: n.Network, Genesis: genesis, Keys: layout.Keys(id), Data: get(disk.OS(layout.Data(id))),
 			KeepOpenings: keeper.DefaultKeepOpenings, Dial: dial, Logger: n.logger(),
 			Clock: func() time.Time { return time.UnixMilli(n.wallMs.Load()) },
-		})
+		}
+		for _, change := range tune {
+			change(&config)
+		}
+		k, err := keeper.Open(config)
 		check(t, err)
 		n.run(fmt.Sprint("keeper ", id), func() error { return k.Run(n.ctx, api, peers[id]) })
 	}

@@ -1,6 +1,7 @@
 package recall
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,10 +20,13 @@ type share struct {
 	owner []byte
 }
 
-// earnedAt returns the sums that a network was founded with.
-func earnedAt(genesis *pb.Checkpoint) earned {
+// earnedAt returns the sums at a checkpoint, given what that lacks.
+func earnedAt(start *pb.Checkpoint, lacking *pb.Recall) earned {
 	e := earned{}
-	for _, a := range genesis.GetAccounts() {
+	for _, row := range lacking.GetEarnings() {
+		e[protocol.Key(row.GetHost())] = share{sum: int64(row.GetAmount())}
+	}
+	for _, a := range start.GetAccounts() {
 		payee := payeeOf(a)
 		e[payee] = share{sum: e[payee].sum + int64(a.GetEarnings())}
 		if len(a.GetOwner()) > 0 {
@@ -51,11 +55,7 @@ func ownersOf(accounts []*pb.Account) map[protocol.Key][]byte {
 // add takes each account's lines oldest first, and by ID those of their orders that say what they move.
 // A machine counts as adopted from the first line between it and its owner.
 func (e earned) add(lines []*pb.Line, orders map[string]*pb.Order, owners map[protocol.Key][]byte) {
-	inTime := func(a, b *pb.Line) int {
-		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStamp(), b.GetStamp()))
-	}
-	slices.SortStableFunc(lines, inTime)
-	var touched []protocol.Key
+	slices.SortStableFunc(lines, inTurn)
 	for i, line := range lines {
 		key := protocol.Key(line.GetHost())
 		if other := line.GetOther(); other != nil && owners[protocol.Key(other)] != nil {
@@ -65,37 +65,48 @@ func (e earned) add(lines []*pb.Line, orders map[string]*pb.Order, owners map[pr
 		if owner := e[key].owner; owner != nil {
 			key = protocol.Key(owner)
 		}
-		s, amount := e[key], line.GetAmount()
-		switch line.GetKind() {
-		case pb.LineKind_LINE_KIND_REWARD:
-			s.sum += amount
-		case pb.LineKind_LINE_KIND_BURN:
-			s.sum, s.fee, s.uncovered = s.sum+amount, 0, 0 // an offence forfeits what is unpaid, so any back pay is for later epochs
-		case pb.LineKind_LINE_KIND_FEE:
-			s.sum, s.fee = s.sum+amount, -amount
-		case pb.LineKind_LINE_KIND_BACK_PAY:
-			s.sum, s.uncovered = s.sum+amount-min(s.uncovered, amount), 0
-		case pb.LineKind_LINE_KIND_DEBIT:
-			if !orders[line.GetOrder()].GetDeposit() {
-				s.sum -= min(-amount, max(s.sum, 0)) // the rest is taken from the deposit
-			}
-		case pb.LineKind_LINE_KIND_CREDIT:
-			if orders[line.GetOrder()].GetEarnings() {
-				s.sum += amount
-			}
-		default:
+		s := e[key].after(line, orders[line.GetOrder()])
+		// What a host's reward and its earnings do not cover comes out of the deposit, and not out of later rewards.
+		if hostIsDone := i+1 == len(lines) || inTurn(line, lines[i+1]) != 0; hostIsDone && s.sum < 0 {
+			s = share{uncovered: s.uncovered + min(-s.sum, s.fee)}
 		}
-		e[key], touched = s, append(touched, key)
-		// What a settlement's rewards do not cover comes out of the deposit, and not out of later ones.
-		if i+1 == len(lines) || inTime(line, lines[i+1]) != 0 {
-			for _, key := range touched {
-				if s := e[key]; s.sum < 0 {
-					e[key] = share{uncovered: s.uncovered + min(-s.sum, s.fee)}
-				}
-			}
-			touched = touched[:0]
-		}
+		e[key] = s
 	}
+}
+
+// inTurn orders lines by time, and then by key, which is the order in which a settlement sweeps machines.
+func inTurn(a, b *pb.Line) int {
+	last := func(line *pb.Line) int {
+		if line.GetAtSettlement() {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetStamp(), b.GetStamp()), last(a)-last(b), bytes.Compare(a.GetHost(), b.GetHost()))
+}
+
+// after returns a share with one more line. The line's order is nil if that does not say what it moves.
+func (s share) after(line *pb.Line, order *pb.Order) share {
+	switch amount := line.GetAmount(); line.GetKind() {
+	case pb.LineKind_LINE_KIND_REWARD:
+		s.sum += amount
+	case pb.LineKind_LINE_KIND_BURN:
+		s.sum, s.fee, s.uncovered = s.sum+amount, 0, 0 // an offence forfeits what is unpaid, so any back pay is for later epochs
+	case pb.LineKind_LINE_KIND_FEE:
+		s.sum, s.fee = s.sum+amount, -amount
+	case pb.LineKind_LINE_KIND_BACK_PAY:
+		s.sum, s.uncovered = s.sum+amount-min(s.uncovered, amount), 0
+	case pb.LineKind_LINE_KIND_DEBIT:
+		if !order.GetDeposit() {
+			s.sum -= min(-amount, max(s.sum, 0)) // the rest is taken from the deposit
+		}
+	case pb.LineKind_LINE_KIND_CREDIT:
+		if order.GetEarnings() {
+			s.sum += amount
+		}
+	default:
+	}
+	return s
 }
 
 // lacking returns, in order of key, what each payee among some accounts has earned and lacks in its earnings.

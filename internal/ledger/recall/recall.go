@@ -5,6 +5,7 @@ package recall
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/ledger/rules4"
@@ -22,22 +23,41 @@ type History interface {
 	Transfers(epoch uint64) ([]*pb.Order, error)
 }
 
+// Options are for a network whose archive does not hold all of its past.
+type Options struct {
+	// After is the last epoch that is not read, as files are lost for good. What was forgotten by its end stays so.
+	After uint64
+	// Inherited is what the genesis lacks, if that was made from a backup.
+	Inherited *pb.Recall
+}
+
 // Forgotten returns what the books of a stopped epoch lack. It reads every settled epoch, unless the network began under rules 4.
 func Forgotten(ctx context.Context, h History, open *rules4.Stop) (*pb.Recall, error) {
-	genesis, err := h.Ending(0)
-	if err != nil || !forgets(genesis) {
+	return Options{}.Forgotten(ctx, h, open)
+}
+
+// Forgotten is the function of that name, with options.
+func (o Options) Forgotten(ctx context.Context, h History, open *rules4.Stop) (*pb.Recall, error) {
+	if o.After >= open.Books.GetEpoch() {
+		return nil, fmt.Errorf("the recall is to begin after epoch %d, which has not settled", o.After)
+	}
+	start, err := open.Before, error(nil)
+	if o.After+1 < open.Books.GetEpoch() {
+		start, err = h.Ending(o.After)
+	}
+	if err != nil || !forgets(start) && o.Inherited == nil {
 		return new(pb.Recall), err
 	}
-	lastOld, err := lastThatForgets(h, open.Books.GetEpoch())
+	lastOld, err := lastThatForgets(h, o.After, open.Books.GetEpoch())
 	if err != nil {
 		return nil, err
 	}
-	orders, err := forgottenOrders(h, lastOld, open.Books.GetOrders())
+	orders, err := o.forgottenOrders(h, lastOld, open.Books.GetOrders())
 	if err != nil {
 		return nil, err
 	}
-	sums, owners := earnedAt(genesis), ownersOf(open.Books.GetAccounts())
-	for epoch := uint64(1); epoch < open.Books.GetEpoch(); epoch++ {
+	sums, owners := earnedAt(start, o.Inherited), ownersOf(open.Books.GetAccounts())
+	for epoch := o.After + 1; epoch < open.Books.GetEpoch(); epoch++ {
 		lines, err := h.Lines(epoch)
 		var transfers []*pb.Order
 		// Only rules 4 let an order say whether it moves earnings, and finding one takes reading the whole log.
@@ -65,8 +85,8 @@ func byID[O interface{ GetId() string }](orders []O) map[string]O {
 	return found
 }
 
-// lastThatForgets returns the last epoch that settled under rules 1 to 3, or 0 if none before the open one did.
-func lastThatForgets(h History, open uint64) (last uint64, _ error) {
+// lastThatForgets returns the last epoch that settled under rules 1 to 3, among those between last and open, or else last.
+func lastThatForgets(h History, last, open uint64) (uint64, error) {
 	for open-last > 1 {
 		middle := last + (open-last)/2
 		end, err := h.Ending(middle)
@@ -83,21 +103,25 @@ func lastThatForgets(h History, open uint64) (last uint64, _ error) {
 }
 
 // forgottenOrders returns the orders that had expired by the end of an epoch. Of two with one ID, the later one counts.
-func forgottenOrders(h History, epoch uint64, kept []*pb.PastOrder) (orders []*pb.PastOrder, _ error) {
+func (o Options) forgottenOrders(h History, epoch uint64, kept []*pb.PastOrder) (orders []*pb.PastOrder, _ error) {
 	known := byID(kept)
+	add := func(some []*pb.PastOrder) {
+		for _, order := range some {
+			if known[order.GetId()] == nil {
+				known[order.GetId()], orders = order, append(orders, order)
+			}
+		}
+	}
 	// An epoch ended with the orders of the last OrderEpochs.
-	for epoch > rules4.OrderEpochs {
+	for epoch > o.After+rules4.OrderEpochs {
 		epoch -= rules4.OrderEpochs
 		end, err := h.Ending(epoch)
 		if err != nil {
 			return nil, err
 		}
-		for _, o := range end.GetOrders() {
-			if known[o.GetId()] == nil {
-				known[o.GetId()], orders = o, append(orders, o)
-			}
-		}
+		add(end.GetOrders())
 	}
+	add(o.Inherited.GetOrders())
 	return orders, nil
 }
 

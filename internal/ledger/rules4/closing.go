@@ -20,6 +20,7 @@ var errStopped = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the keepers are closin
 
 // Stop is an epoch as it stood when it was stopped. Any goroutine may read it.
 type Stop struct {
+	Before *pb.Checkpoint
 	// Books is the state as a checkpoint of the same epoch, with all claims refunded. Its settings are the next epoch's.
 	Books *pb.Checkpoint
 	// Lines are those that the epoch has booked, each account's oldest first, and Transfers the orders of rules 3 and 4 behind them.
@@ -35,7 +36,6 @@ type Stop struct {
 type Restart struct {
 	// Stop has the books with the recall.
 	Stop
-	Before *pb.Checkpoint
 	Params *pb.Params
 	// Attempt is one for which no keeper has signed a challenge.
 	Attempt uint32
@@ -70,7 +70,7 @@ func (l *Ledger) Stop(stamp int64) error {
 	}
 	l.now = stamp
 	l.bank.sorted()
-	stop := &Stop{Books: l.books(), Lines: slices.Concat(slices.Collect(l.Booked())...), Transfers: l.transfers, Module: l.module}
+	stop := &Stop{Before: l.before, Books: l.books(), Lines: slices.Concat(slices.Collect(l.Booked())...), Transfers: l.transfers, Module: l.module}
 	if l.voting != nil {
 		l.endWindows()
 		stop.Unchecked = l.unchecked()
@@ -163,7 +163,7 @@ func (l *Ledger) books() *pb.Checkpoint {
 }
 
 func (l *Ledger) restart() *Restart {
-	r := &Restart{Stop: *l.closing.stop, Before: l.before, Params: l.params(), Attempt: l.summary.GetAttempt(), Leaving: map[protocol.Key]bool{}}
+	r := &Restart{Stop: *l.closing.stop, Params: l.params(), Attempt: l.summary.GetAttempt(), Leaving: map[protocol.Key]bool{}}
 	r.Books = l.books()
 	if l.Phase() > pb.Phase_PHASE_WAITING {
 		r.Attempt++

@@ -25,6 +25,9 @@ func Claim(epoch *pb.Epoch, host *pb.HostRecord, first, second []*pb.Slot) []str
 		return t
 	}
 	t.say("Host %s claimed a score of %d in epoch %d, as claim %d, and locked a bond of %d.", name, c.GetScore(), epoch.GetNumber(), c.GetIndex(), c.GetBond())
+	if at := epoch.GetClosedOutAt(); at != 0 {
+		t.say("An upgrade ended this epoch's openings and votes %s, and left the rest to keepers.", when(epoch, at))
+	}
 	t.opening(epoch, c)
 	t.committee(epoch, c, protocol.FirstRound, first)
 	t.rulings(epoch, host)

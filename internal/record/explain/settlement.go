@@ -159,6 +159,10 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 		pace = protocol.SpoiltPace(protocol.ClaimPace(epoch, host.GetClaim()), p.GetWeight())
 		t.say("Its work was checked, so up to its weight it counts here as a pace of %d.", pace)
 	}
+	if pace == 0 && epoch.GetClosedOutAt() != 0 {
+		pace = carried
+		t.say("An upgrade closed the epoch early, so its weight stands in for a pace.")
+	}
 	if counted := protocol.CountedPace(epoch, pace, p.GetWeight()); counted != pace {
 		pace = counted
 		t.say("In the epoch that scales the weights, a pace counts for at most a tenth more than the weight: here for %d.", pace)

@@ -11,63 +11,8 @@ port=${3:-7410}
 here=$(dirname "$(realpath "$0")")
 out=$here/format-$format
 mkdir -p "$out"
-work=$(mktemp -d)
-declare -A pids
-declare -A scores=([alice]=1600 [bob]=1200 [carol]=800 [dave]=600 [erin]=300)
-export ASSAY_NETWORK=net/network.json ASSAY_OWNER_KEY=net/owner.key
-
-# stop ends the named processes, or all.
-stop() {
-	local names=("$@")
-	((${#names[@]})) || names=("${!pids[@]}")
-	for name in "${names[@]}"; do kill "${pids[$name]}"; done
-	for name in "${names[@]}"; do
-		wait "${pids[$name]}" || true
-		unset "pids[$name]"
-	done
-}
-trap 'stop; rm -rf "$work"' EXIT
-
-start() {
-	local name=$1
-	shift
-	"$assay" "$@" 2>>"$work/$name.log" &
-	pids[$name]=$!
-}
-
-start_keepers() {
-	for id in "$@"; do start "keeper-$id" keeper --config "net/keeper-$id/keeper.toml"; done
-	await '.number != null'
-}
-
-start_host() {
-	start "$1" host --dir "net/hosts/$1" --cores 1 --max-score "${2:-${scores[$1]}}"
-}
-
-start_hosts() {
-	for name in "${!scores[@]}"; do start_host "$name"; done
-}
-
-# await waits until the open epoch meets a jq condition.
-await() {
-	for _ in $(seq 1200); do
-		"$assay" status --json 2>/dev/null | jq -e ".ready and (.epoch | $1)" >/dev/null && return
-		sleep 0.05
-	done
-	echo "gave up waiting for $1" >&2
-	exit 1
-}
-
-# Keepers that start without their seed shares keep the epoch in its brief phases.
-hide_shares() {
-	stop keeper-{1,2,3}
-	for file in net/keeper-*/keys/{share,handover}*; do mv "$file" "${file%/*}/hidden-${file##*/}"; done
-	start_keepers 1 2 3
-}
-
-return_shares() {
-	for file in net/keeper-*/keys/hidden-*; do mv "$file" "${file/hidden-/}"; done
-}
+# shellcheck source-path=SCRIPTDIR
+source "$here/processes.sh"
 
 pack() {
 	local name=$1
@@ -94,7 +39,7 @@ freeze() {
 		for name in alice bob carol dave; do "$assay" verdict --epoch 3 --host "$name" --json >"seen/$name.json"; done
 	fi
 	stop
-	if compgen -G 'net/keeper-1/keys/hidden-*' >/dev/null; then return_shares; fi
+	return_shares
 	jq -e ".epoch.phase == \"PHASE_${phase^^}\"" seen/status.json >/dev/null
 	pack "$1" net seen
 }
@@ -153,7 +98,7 @@ pack backup backup
 rm -r answers backup seen
 
 begin challenge
-hide_shares
+hide_shares 1 2 3
 "$assay" release >/dev/null
 await '.phase == "PHASE_CHALLENGE"'
 freeze challenge
@@ -170,7 +115,7 @@ claim work
 freeze work
 
 claim sealed
-hide_shares
+hide_shares 1 2 3
 await '.phase == "PHASE_SEALED"'
 freeze sealed
 
