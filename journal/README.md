@@ -54,6 +54,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
+| [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
 | [What its fixes cost](cost-of-version-4.md) | Verdicts come as fast as before, and receipts somewhat later. |
 | [The limits that stay](limits-that-stay.md) | Which of them no fix could remove, and which we chose to leave. |

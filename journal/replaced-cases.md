@@ -56,3 +56,17 @@ Later changes were each read by a model that did not write them. Only the first 
 | `TestCloseEndsTheComparisonOfAnAbandonedCall` leaves out the relay that the call itself went to | Slightly looser: one case may count two rivals, not three. |
 | `TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut` holds each flooder to one connection | As strict for unfinished bodies. It no longer has the flood of connections that it made by accident, which can drop a host's idle connection from the same address. |
 | Three rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` must be refused, where they had to pass | Stricter against misreading. A fourth was turned too; its reader objected, and it is restored. |
+
+## The step to version 5
+
+These have not yet been read by another.
+
+| gone | in its place |
+| --- | --- |
+| Tests that an old epoch goes on under today's rules: `TestAnOldLogCanBeUpgradedAtAnyEntry`, `TestAnUpgradeFromRules3ChangesNothingForHosts` | `TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies` |
+| `TestAnOpenEpochFinishesAfterAnUpgrade` wanted a claim to be opened and paid after the upgrade | If the epoch had a seed, it wants opened claims paid in full, and the rest left as they were. Back pay is checked in balances and statements, and not in the payout. |
+| `TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds`, for two releases | `TestHostsThatStayAwayFromAnUpgradeLoseNoFunds`, for four |
+| Tests of rules 3, and of the recall order, on the live ledger | Their logs, in `internal/ledger/testdata/rules4` |
+| The operator's model of recalls, with its tests of races | `TestAnUpgradeGivesTheEarningsThatRules4WouldHaveKept`, and those of `internal/ledger/recall`. Nothing is left to race with. |
+| `TestKnownIssueLostPayoutLacksAnOldFee` and two more tests of making good, which needed a recall order | Nothing is made good by hand any more. |
+| `TestAWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded` | `TestAWrongSampleOfAModuleIsNoCheatIfRules3MayHaveComputedIt` |

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/record/audit"
+	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -193,6 +195,19 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 			})
 		}
 	})
+}
+
+func TestAnEpochOfAModuleIsClosedOutAndExplained(t *testing.T) {
+	t.Parallel()
+	n, number := settleAlone(t, protocol.Version4, "market")
+	n.expectClosedOut(unpackPhase(t, protocol.Version4, "market").epoch)
+	n.expectStatementsAddUp(number)
+	e := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})).GetEpoch()
+	unopened := get(n.client.GetHost(n.ctx, &pb.GetHostRequest{Epoch: number, Host: "erin"})).GetHost()
+	said := strings.Join(explain.Settlement(e, unopened), " ")
+	if want := fmt.Sprintf("/ 5 = %d,", unopened.GetPayout().GetNextWeight()); !strings.Contains(said, want) {
+		t.Errorf("%q lacks %q", said, want)
+	}
 }
 
 func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
