@@ -61,6 +61,9 @@ func (n *Node) takeEntries(a Message, marks []mark) bool {
 			n.discardFrom(e.GetIndex(), before.term, m)
 		}
 		n.chain.replaceFrom(e.GetIndex(), marks[i:])
+		for j := i; j < len(marks); j++ {
+			n.noteLogged(m.GetEntries()[j], a.payloads[j])
+		}
 		break
 	}
 	return true

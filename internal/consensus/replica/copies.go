@@ -102,6 +102,7 @@ func (n *Node) sendCopies(proposal *pb.Entry) {
 		}
 	}
 	n.keepCopy(n.self, c)
+	n.noteOffer(proposal, c.hash)
 }
 
 // isUnderWay reports whether a large proposal repeats one that is still on its way
@@ -217,6 +218,7 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 		if !named {
 			continue
 		}
+		n.following.conduct.offers.largeExcusedTick = n.ticks // followers' large proposals wait in one queue
 		if len(n.links) >= maxLinks && !n.hasLink(name.keeper) {
 			return i, true
 		}

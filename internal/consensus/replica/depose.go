@@ -14,8 +14,10 @@ const (
 
 // conduct is what a follower holds against its leader.
 type conduct struct {
-	refusal grievance
-	deposed bool
+	// refusal is of its entries, and lag is of its stamps on this keeper's proposals.
+	refusal, lag grievance
+	offers       offers
+	deposed      bool
 }
 
 // grievance is a fault that was seen from one tick to another, and has not been made good since.
@@ -50,6 +52,10 @@ func (n *Node) complaint() string {
 		return "it has signed two histories"
 	case f.conduct.refusal.hasLasted():
 		return f.conduct.refusal.reason
+	case f.conduct.lag.hasLasted():
+		return f.conduct.lag.reason
+	case f.conduct.offers.passedOver:
+		return "it passes over this keeper's proposals"
 	}
 	return ""
 }

@@ -133,7 +133,7 @@ func (n *Node) sendBeats() {
 
 func (n *Node) sendProbes() {
 	for _, l := range n.peers() {
-		n.send(l.id, Message{kind: kindProbe, probeTick: n.ticks})
+		n.send(l.id, Message{kind: kindProbe, probeTick: n.ticks, echoTick: l.path.probeTick})
 	}
 }
 

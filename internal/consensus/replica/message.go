@@ -53,8 +53,8 @@ type Message struct {
 	payloads []digest
 
 	copy proposalCopy
-	// probeTick is the sender's tick, in a probe.
-	probeTick int64
+	// A probe has the sender's tick, and that of the receiver's latest probe that has come.
+	probeTick, echoTick int64
 	// encoded is set on a copy that is being sent.
 	encoded []byte
 }
@@ -140,7 +140,7 @@ func (m Message) Encode() ([]byte, error) {
 	case m.kind == kindRaft:
 		return m.encodeRaft()
 	case m.kind == kindProbe:
-		return append(appendWords(m.header(probeBytes), uint64(m.probeTick)), make([]byte, probeBytes-8)...), nil
+		return append(appendWords(m.header(probeBytes), uint64(m.probeTick), uint64(m.echoTick)), make([]byte, probeBytes-2*8)...), nil
 	}
 	return m.beat.appendTo(m.header(beatSize)), nil
 }
@@ -192,7 +192,7 @@ func (m *Message) decodeBody(body []byte) error {
 		m.beat = decodeBeat(body)
 		return nil
 	case m.kind == kindProbe && len(body) == probeBytes:
-		m.probeTick = int64(word(body, 0))
+		m.probeTick, m.echoTick = int64(word(body, 0)), int64(word(body, 1))
 		return nil
 	case m.kind == kindCopy && len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal:
 		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body), hash: payloadHash(body)}

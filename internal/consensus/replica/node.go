@@ -222,6 +222,7 @@ func (n *Node) Tick() {
 		} else {
 			n.tickElection()
 		}
+		n.tickOffers()
 		n.deposeIfAccused()
 		n.haltIfForked()
 		n.fadeSlack()
@@ -250,6 +251,7 @@ func (n *Node) Step(m Message) {
 			n.takeBeat(from, m.beat)
 		case kindProbe:
 			from.path.probeTick = max(from.path.probeTick, m.probeTick)
+			from.path.returnedTick = min(m.echoTick, n.ticks)
 		case kindRaft:
 			if n.admit(from, m) {
 				n.route(from, m)
@@ -293,6 +295,9 @@ func (n *Node) propose(proposals []*pb.Entry) {
 		if leading {
 			n.hold(&n.intake.small, copyName{}, small...)
 		} else if len(small) > 0 {
+			for _, p := range small {
+				n.noteOffer(p, payloadHash(p.GetData()))
+			}
 			n.append(small) // Raft passes them on to the leader
 		}
 	})

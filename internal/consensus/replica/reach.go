@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
 
 // To be heard is not enough. A link can be slow, work one way, or pass beats and lose
 // every large packet. So keepers probe the lane that carries entries, and each tells the
@@ -33,6 +37,8 @@ type path struct {
 	// probeTick is that of its latest probe, by its own count. passedTick is that of the latest of this keeper's
 	// that it has had, so all that was sent earlier on the bulk lane has arrived or is lost.
 	probeTick, passedTick int64
+	// returnedTick is passedTick as its probes tell it, so all that it sent on the bulk lane until then has come too.
+	returnedTick int64
 }
 
 // newPath takes a keeper that is first heard from to be well connected.
@@ -99,6 +105,8 @@ func (n *Node) findTrouble() string {
 		return lagCutOff
 	case n.leader != raft.None && !n.sound(n.link(n.leader)) && !n.link(n.leader).progress.cutOff:
 		return lagLeaderLink
+	case n.leader == n.following.leader && n.complaint() != "":
+		return fmt.Sprintf("this keeper finds fault with the leader, keeper %d: %s", n.leader, n.complaint())
 	case n.reach.noProofs:
 		return lagNoProofs
 	}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower judges its leader by what becomes of its own proposals. None can rightly be stamped
+// before it was made. And one is passed over if it is still not committed after probes have gone to the
+// leader and back behind it, with nothing in its way. A slow link, disk or process delays the
+// probes or gives an excuse, so overload deposes nobody.
+
+const (
+	// A proposal is passed over only after passOverTries, as some may be lost, and passOverTicks without an excuse.
+	passOverTries = 3
+	passOverTicks = 2 * ticksASecond
+	// A proposal that is not repeated for forgetOfferTicks has been given up.
+	forgetOfferTicks = 10 * ticksASecond
+	// A leader can feign most excuses. None holds for starvedTicks, which outlast the longest that a sound leader goes on without commits.
+	starvedTicks = 2 * fruitlessTicks << maxDoublings
+)
+
+// offers are a follower's proposals to its present leader, until they are committed.
+type offers struct {
+	byHash map[digest]*offered
+	// When the leader last had an excuse for any proposal, and for a large one.
+	excusedTick, largeExcusedTick int64
+	// servedTick is when one was last committed, or none waited.
+	servedTick int64
+	passedOver bool
+}
+
+type offered struct {
+	made  reading
+	large bool
+	tries int
+	// When it was first tried, tried for the passOverTries-th time, and last tried.
+	firstTick, triedTick, lastTick int64
+	// index is where it is logged, or zero.
+	index uint64
+}
+
+func (n *Node) noteOffer(proposal *pb.Entry, hash digest) {
+	all := n.following.conduct.offers.byHash
+	o := all[hash]
+	if o == nil {
+		o = &offered{made: n.takeReading(), large: isLarge(proposal), firstTick: n.ticks}
+		all[hash] = o
+	}
+	o.tries++
+	o.lastTick = n.ticks
+	if o.tries <= passOverTries {
+		o.triedTick = n.ticks
+	}
+}
+
+// noteLogged takes an entry that is new to this follower.
+func (n *Node) noteLogged(e *pb.Entry, payload digest) {
+	c := &n.following.conduct
+	if isLarge(e) && n.wantsWhole() != 0 {
+		c.offers.largeExcusedTick = n.ticks // it may be another follower's
+	}
+	o := c.offers.byHash[payload]
+	if o == nil || o.index != 0 || !isStamped(e) {
+		return
+	}
+	o.index = e.GetIndex()
+	if e.GetTerm() == n.following.term && n.predates(stampOfEntry(e), o.made) { // guard: stamp-lags
+		c.lag.note("its stamps lag behind the keepers' clocks", n.ticks)
+	} else {
+		c.lag = grievance{}
+	}
+}
+
+func (n *Node) tickOffers() {
+	all := &n.following.conduct.offers
+	if n.leader == raft.None || n.role == raft.StateLeader {
+		all.excusedTick, all.servedTick = n.ticks, n.ticks
+		return
+	}
+	leader := n.link(n.leader)
+	if n.hasExcuse(leader) { // guard: excuse-slowness
+		all.excusedTick = n.ticks
+	}
+	all.passedOver = false
+	for hash, o := range all.byHash {
+		if o.index != 0 && o.index <= n.hard.GetCommit() {
+			all.servedTick = n.ticks
+			delete(all.byHash, hash)
+		} else if all.isPassedOver(o, leader.path.returnedTick) {
+			all.passedOver = true
+		}
+	}
+	maps.DeleteFunc(all.byHash, func(_ digest, o *offered) bool { return n.ticks-o.lastTick > forgetOfferTicks })
+	if len(all.byHash) == 0 {
+		all.servedTick = n.ticks
+	}
+	if n.ticks-all.servedTick > starvedTicks+slowWrites*n.quorumWriteTicks() { // guard: starved-follower
+		all.passedOver = true
+	}
+}
+
+func (all *offers) isPassedOver(o *offered, returnedTick int64) bool {
+	since := max(o.firstTick, all.excusedTick)
+	if o.large {
+		since = max(since, all.largeExcusedTick)
+	}
+	return o.tries >= passOverTries && returnedTick > max(o.triedTick, since+passOverTicks)
+}
+
+// hasExcuse reports whether a sound leader might be unable to get a proposal committed and tell this follower of it promptly.
+func (n *Node) hasExcuse(leader *link) bool {
+	slowLink := !n.sound(leader) || n.ticks-leader.path.returnedTick > soundTicks
+	slowDisks := n.writeTicks() > 0 || n.quorumWriteTicks() > 0
+	isAhead := func(l *link) bool { return l != leader && n.live(l) && l.report.commit.index > n.chain.last() }
+	return slowLink || slowDisks || slices.ContainsFunc(n.links, isAhead)
+}
