@@ -89,6 +89,14 @@ groups:
         expr: changes(process_start_time_seconds{job="assay-keeper"}[1h]) > 3
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} keeps restarting. Its log says why."}
+      - alert: AssayKeeperSignedTwoHistories
+        expr: assay_keeper_forking_keeper > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has seen keeper {{ $value }} sign two histories."}
+      - alert: AssayLeaderDeposed
+        expr: assay_keeper_deposed_keeper > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has deposed keeper {{ $value }} as leader."}
       - alert: AssayKeeperDamagedShare
         expr: >-
           increase(assay_keeper_damaged_shares_total[1h]) > 0

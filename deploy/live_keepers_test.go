@@ -32,6 +32,8 @@ type faults struct {
 	skewMs                         atomic.Int64
 	// stalls makes its log say that it commits nothing.
 	stalls atomic.Bool
+	// accuses makes its log say that keeper 2 has signed two histories, and is deposed.
+	accuses atomic.Bool
 	// archiveHangs is locked while its archive does not answer.
 	archiveHangs sync.RWMutex
 }
@@ -60,6 +62,9 @@ type faultyLog struct {
 
 func (l faultyLog) Status() replica.Status {
 	status := l.Replica.Status()
+	if l.accuses.Load() {
+		status.Faulty, status.Deposed = []uint64{2}, []uint64{2}
+	}
 	if l.stalls.Load() {
 		status.Waiting = "the leader's entries are not reaching a majority of disks"
 	}
@@ -152,6 +157,15 @@ func TestARecordThatHasALeaderAndStandsStillIsNotReadyByAnyAnswer(t *testing.T) 
 	n.prometheus().scrape(2).wantFiring("AssayNoQuorum")
 	f.stalls.Store(false)
 	n.wantReady(1, true)
+}
+
+func TestALeaderThatSignsTwoHistoriesAlerts(t *testing.T) {
+	t.Parallel()
+	var f faults
+	n := newNetwork(t, keepertest.Options{Configure: f.configure})
+	f.accuses.Store(true)
+	n.await(n.nodes[0], "assay_keeper_forking_keeper", 2)
+	n.prometheus().scrape(1).wantFiring("AssayKeeperSignedTwoHistories", "AssayLeaderDeposed")
 }
 
 func TestARemovedKeeperThatStillRunsAlerts(t *testing.T) {

@@ -111,10 +111,10 @@ func (n *Node) isBelievable(stamp int64) bool {
 	if stamp <= limit+stampToleranceMs {
 		return true
 	}
-	// If all have restarted, none may remember the fast clocks by which the leader's last entries were stamped.
-	// Those entries are taken in the end, if the record cannot go on under another leader.
-	remembers := func(l *link) bool { return l.standing == current && n.live(l) && l.id != n.following.leader }
-	if n.refusingTick == 0 || n.ticks-n.refusingTick < trustLogTicks || slices.ContainsFunc(n.links, remembers) {
+	// A keeper that has restarted may have forgotten the fast clocks by which the leader's last entries were stamped.
+	// It takes those entries in the end, if the record cannot go on without that leader.
+	isLeader := func(l *link) bool { return l.id == n.following.leader }
+	if n.self.standing == current || n.refusingTick == 0 || n.ticks-n.refusingTick < trustLogTicks || n.quorumLiveBut(isLeader) {
 		return false
 	}
 	n.cfg.Logger.Warn("taking stamps that are ahead of the clocks, as the record cannot go on without them", "seconds", (stamp-limit)/1000)

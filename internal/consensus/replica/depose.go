@@ -74,9 +74,24 @@ func (n *Node) complainants(of leadership) (ids []uint64) {
 	return ids
 }
 
+func (n *Node) deposed() (ids []uint64) {
+	for _, l := range n.links {
+		if n.ticks < l.reputation.bannedUntilTick && n.isMember(l.id) {
+			ids = append(ids, l.id)
+		}
+	}
+	return ids
+}
+
 // deposeIfAccused has a leader resign, and a follower leave it, once two voters complain of it.
 func (n *Node) deposeIfAccused() {
-	accused, f := leadership{n.hard.GetTerm(), n.leader}, &n.following
+	f := &n.following
+	accused := f.leadership
+	if n.role == raft.StateLeader {
+		accused = leadership{n.hard.GetTerm(), n.cfg.ID}
+	} else if f.conduct.deposed || f.leader == raft.None || f.term != n.hard.GetTerm() {
+		return
+	}
 	by := n.complainants(accused)
 	if len(by) < 2 { // guard: two-complaints
 		return
@@ -88,7 +103,7 @@ func (n *Node) deposeIfAccused() {
 		return
 	}
 	f.conduct.deposed = true
-	n.link(accused.leader).reputation.candidacies = allowance(n.ticks + banTicks + (candidacyBurst-1)*candidacyTicks)
+	n.link(accused.leader).reputation.bannedUntilTick = n.ticks + banTicks
 	n.sendBeats()
 	n.loseLeader()
 }

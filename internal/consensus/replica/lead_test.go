@@ -170,3 +170,16 @@ func TestAStampThatWasNeverCommittedLeavesNoKeeperAhead(t *testing.T) {
 	c.campaign(1)
 	c.expectTrueStamp(1)
 }
+
+func TestTheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks(t *testing.T) {
+	c := running(t, 3)
+	c.partition([]uint64{3})
+	c.run(4 * time.Second)
+	c.divert = func(m Message) bool { return !m.Urgent() }
+	c.skewAll(time.Hour)
+	c.run(time.Second)
+	c.propose(1, "x")
+	c.skewAll(0)
+	c.start(2)
+	c.expectSurvival()
+}

@@ -85,6 +85,8 @@ type Status struct {
 	Working []uint64
 	// Faulty are the members that this keeper has seen sign two histories since it started.
 	Faulty []uint64
+	// Deposed are the members that it has left as leader in the last ten minutes, on two keepers' complaints.
+	Deposed []uint64
 	// Recovering is true from a start until the keeper has caught up.
 	Recovering bool
 	// Lagging is true while the keeper does not keep up with the others, applies nothing at all,

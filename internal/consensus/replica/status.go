@@ -27,6 +27,7 @@ func (n *Node) Status() Status {
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
 		Faulty:     n.convicted(),
+		Deposed:    n.deposed(),
 		Recovering: n.self.standing < current,
 		Lagging:    n.lag() != "",
 		Disk:       n.disk,

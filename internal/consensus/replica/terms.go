@@ -28,6 +28,8 @@ func (a *allowance) spend(now, costTicks int64) { *a = allowance(max(int64(*a), 
 // reputation is what a node remembers of another keeper, whichever run of it.
 type reputation struct {
 	candidacies, unseatings allowance
+	// bannedUntilTick is set when it is deposed.
+	bannedUntilTick int64
 	// signedTwoHistories is set once this node has seen the proof.
 	signedTwoHistories bool
 }
@@ -66,7 +68,7 @@ func (n *Node) isHandover(m Message) bool {
 
 func (n *Node) mayStand(l *link) bool {
 	open := n.ticks-n.election.settledTick >= 2*n.patience()+openTicks
-	return open || l.reputation.candidacies.has(n.ticks, candidacyBurst, candidacyTicks)
+	return open || n.ticks >= l.reputation.bannedUntilTick && l.reputation.candidacies.has(n.ticks, candidacyBurst, candidacyTicks)
 }
 
 // grantTerm reports whether a message of a later term may end this one, and charges its sender for that.

@@ -3,9 +3,11 @@
 package members
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -27,7 +29,11 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-const contactsPath = "/contacts/1"
+const (
+	contactsPath = "/contacts/1"
+	// rosterPath gives the last roster that the operator has ordered.
+	rosterPath = "/roster/1"
+)
 
 // Replica is the part of the replicated log that knows and changes its members.
 type Replica interface {
@@ -88,6 +94,7 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 	g.learn(config.FirstRoster.GetKeepers())
 	peerMux.HandleFunc("GET "+handoverPath, g.serveHandover)
 	peerMux.HandleFunc("GET "+contactsPath, g.serveContacts)
+	peerMux.HandleFunc("GET "+rosterPath, g.serveRoster)
 	peerMux.HandleFunc("GET "+awaitsVotePath, g.serveAwaitsVote)
 	return g
 }
@@ -162,9 +169,16 @@ func (g *Group) contacts() (keepers []*pb.Keeper) {
 	return keepers
 }
 
+func (g *Group) successions() []*pb.Succession {
+	return protocol.Longest(g.Latest.State().Roster.GetSuccessions(), g.Network.GetSuccessions())
+}
+
 func (g *Group) serveContacts(w http.ResponseWriter, _ *http.Request) {
-	successions := protocol.Longest(g.Latest.State().Roster.GetSuccessions(), g.Network.GetSuccessions())
-	peer.Answer(w, &pb.Roster{Keepers: g.contacts(), Successions: successions}, nil)
+	peer.Answer(w, &pb.Roster{Keepers: g.contacts(), Successions: g.successions()}, nil)
+}
+
+func (g *Group) serveRoster(w http.ResponseWriter, _ *http.Request) {
+	peer.Answer(w, g.Latest.State().Ordered(), nil)
 }
 
 // AskForSuccessions returns the most replacements of the operator's key that another keeper knows, unless this one is up to date.
@@ -186,24 +200,50 @@ func (g *Group) AskForSuccessions(ctx context.Context) (longest []*pb.Succession
 
 // askForContacts finds a leader that joined while this keeper was down. Only the
 // leader could bring it the roster that names that leader, so a keeper that is
-// not ready also admits whomever its own contacts talk to.
+// not ready also admits the keepers that its own contacts tell of.
 func (g *Group) askForContacts(ctx context.Context) {
 	for wake.Sleep(ctx, askInterval, nil) {
 		var heard []*pb.Keeper
 		if !g.Health.UpToDate() {
-			answers, err := askPeers[pb.Roster](ctx, g, g.contacts(), contactsPath)
-			if err != nil {
-				g.Logger.Debug("not every keeper gave its contacts", "reason", err)
-			}
-			for _, theirs := range answers {
-				heard = append(heard, theirs.GetKeepers()...)
-			}
+			heard = g.hearOfKeepers(ctx)
 		}
 		g.mu.Lock()
 		g.learn(heard)
 		g.heard = setup.IDs(heard)
 		g.mu.Unlock()
 	}
+}
+
+// hearOfKeepers returns the keepers that the operator has signed for, or that two contacts talk to.
+// One contact's word is not enough: it could invent keepers, which would then second all that it says.
+func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper) {
+	var rosters []*pb.Roster
+	var rostersErr error
+	var asking sync.WaitGroup
+	asking.Go(func() { rosters, rostersErr = askPeers[pb.Roster](ctx, g, g.contacts(), rosterPath) })
+	lists, listsErr := askPeers[pb.Roster](ctx, g, g.contacts(), contactsPath)
+	asking.Wait()
+	if err := errors.Join(rostersErr, listsErr); err != nil {
+		g.Logger.Debug("not every keeper gave its contacts", "reason", err)
+	}
+	for _, roster := range rosters {
+		byPresentKey := protocol.Extends(roster.GetSuccessions(), g.successions())
+		if byPresentKey && protocol.CheckRoster(g.Network, roster) == nil {
+			heard = append(heard, roster.GetKeepers()...)
+		}
+	}
+	for i, list := range lists {
+		for _, keeper := range list.GetKeepers() {
+			namesIt := func(other *pb.Roster) bool {
+				same := protocol.FindKeeper(other.GetKeepers(), keeper.GetId())
+				return same != nil && bytes.Equal(same.GetKey(), keeper.GetKey())
+			}
+			if slices.ContainsFunc(lists[i+1:], namesIt) { // guard: second-contact
+				heard = append(heard, keeper)
+			}
+		}
+	}
+	return heard
 }
 
 // askPeers asks the other keepers at once, and returns the answers that come in time, and why others did not.
