@@ -18,7 +18,7 @@ func (w *world) planFaults() {
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
 		w.partition, w.cutLinks, w.garble, w.clog, w.burst, w.grayFault,
-		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(), w.changeKeepers, w.vouchEarly, w.corrupt,
+		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(), w.changeKeepers, w.vouchEarly, w.flipFault(), w.corrupt,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)

@@ -21,6 +21,7 @@ type network struct {
 	// Chances for each message. A straggler is held up for seconds, so it may
 	// arrive after an election or a restart.
 	loss, repeat, straggle float64
+	flips                  flips
 }
 
 // slowness is a further delay in one direction.
@@ -34,6 +35,10 @@ func (w *world) send(m replica.Message) {
 		w.fail("halt", "keeper %d cannot encode a message: %v", m.From, err)
 	}
 	from, to := m.From, m.To
+	data, readable := w.flipBit(from, to, data)
+	if !readable {
+		return
+	}
 	w.carry(from, to, m.Urgent(), &w.net.bulkDue, func() { w.deliver(from, to, data) })
 }
 

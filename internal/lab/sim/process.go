@@ -155,6 +155,7 @@ func (p *process) archiveSettled() {
 // step lets the core propose what is due and start its rulings.
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
+	p.w.checkAccused(p, now.Faulty)
 	if !now.Recovering {
 		p.damage = intact
 	}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+)
+
+// fieldBytes at each end of a message hold most of its fields. A proposal's payload lies between.
+const fieldBytes = 64
+
+// flips is a keeper with bad memory, which flips a bit in some of the log's messages that it sends.
+type flips struct {
+	keeper uint64
+	chance float64
+	until  time.Duration
+}
+
+// flipFault returns a fault that strikes the same keeper each time.
+func (w *world) flipFault() func() {
+	id := pick(w, w.founders...)
+	return func() {
+		w.note("flip bits", id)
+		w.net.flips = flips{keeper: id, chance: pick(w, 0.02, 0.2, 0.6), until: w.now + w.span()}
+	}
+}
+
+// flipBit returns a message as it leaves its sender. It is not readable if its receiver would drop it as malformed.
+func (w *world) flipBit(from, to uint64, data []byte) (sent []byte, readable bool) {
+	if f := w.net.flips; from != f.keeper || w.now >= f.until || !w.chance(f.chance) {
+		return data, true
+	}
+	data = bytes.Clone(data)
+	near := w.rand.IntN(min(len(data), fieldBytes))
+	data[pick(w, near, len(data)-1-near, w.rand.IntN(len(data)))] ^= 1 << w.rand.IntN(8)
+	if _, err := replica.DecodeMessage(from, to, data); err != nil {
+		return nil, false
+	}
+	w.counts["flipped message taken"]++
+	return data, true
+}
+
+// checkAccused fails if a keeper names any as faulty, since none here signs two histories.
+func (w *world) checkAccused(p *process, accused []uint64) {
+	if len(accused) > 0 {
+		w.fail("P11", "keeper %d says that keepers %v have signed two histories", p.id, accused)
+	}
+}
