@@ -82,7 +82,7 @@ func (n *Node) tickOffers() {
 		return
 	}
 	leader := n.link(n.leader)
-	if n.hasExcuse(leader) { // guard: excuse-slowness
+	if n.hasExcuse(leader) {
 		all.excusedTick = n.ticks
 	}
 	all.passedOver = false

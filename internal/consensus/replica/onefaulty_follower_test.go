@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestOneFaultyFollowerCausesNoEndlessElections(t *testing.T) {
@@ -73,5 +75,57 @@ func TestOneFaultyKeeperCannotSetTheTimeOfOneThatStarts(t *testing.T) {
 	c.start(5)
 	if c.run(2 * time.Second); c.keepers[5].ceilingMs() > epochMs+c.nowMs+MaxClockErrorMs {
 		t.Errorf("keeper 5 would take stamps that are %d ms ahead", c.keepers[5].ceilingMs()-epochMs-c.nowMs)
+	}
+}
+
+func TestOneFaultyCandidatesGarbledRequestElectsNobody(t *testing.T) {
+	c := naming(t, 5)
+	c.partition([]uint64{5})
+	c.propose(1, "x")
+	c.stop(1)
+	c.partition()
+	c.divert = func(m Message) bool {
+		if kind := m.raft.GetType(); m.From == 5 && (kind == pb.MsgVote || kind == pb.MsgPreVote) {
+			m.raft.Index = new(m.raft.GetIndex() | 1<<20)
+		}
+		return false
+	}
+	if c.campaign(5); c.leads(5) {
+		t.Error("keeper 5 leads, and lacks a committed entry")
+	}
+	c.expectSurvival()
+}
+
+// The cluster fails the test if a keeper halts.
+func TestOneFaultyKeepersMalformedMessagesHaltNobody(t *testing.T) {
+	change := func(changes ...*pb.ConfChangeSingle) *pb.Entry {
+		return &pb.Entry{Type: pb.EntryConfChangeV2.Enum(), Data: must(proto.Marshal(&pb.ConfChangeV2{Changes: changes}))}
+	}
+	for name, m := range map[string]*pb.Message{
+		"a poll with no term":    {Type: pb.MsgPreVote.Enum(), Term: new(uint64(0))},
+		"a request with no term": {Type: pb.MsgVote.Enum(), Term: new(uint64(0))},
+		"a commit past the log":  {Type: pb.MsgHeartbeat.Enum()},
+		"an unknown format":      {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: frame(99, 0, nil)}}},
+		"an empty change":        {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change()}},
+		"an unknown change":      {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change(memberChange(99, 2).GetChanges()...)}},
+		"an unreadable change":   {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Type: pb.EntryConfChangeV2.Enum(), Data: []byte{0xff}}}},
+		"no snapshot":            {Type: pb.MsgSnap.Enum()},
+		"one of Raft's own":      {Type: pb.MsgStorageApplyResp.Enum(), Entries: []*pb.Entry{{}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := naming(t, 3)
+			leader := c.keepers[1]
+			m.From, m.To, m.Term = new(uint64(1)), new(uint64(2)), cmp.Or(m.Term, leader.hard.Term)
+			m.Index, m.LogTerm, m.Commit = new(leader.chain.last()), leader.hard.Term, new(leader.chain.last()+1)
+			for _, e := range m.GetEntries() {
+				e.Index, e.Term = m.Commit, m.Term
+				leader.chain.extend(e, payloadHash(e.GetData()))
+			}
+			if decoded, err := DecodeMessage(1, 2, must(leader.address(2, leader.withProof(m)).Encode())); err == nil {
+				c.keepers[2].Step(decoded)
+			}
+			c.stop(1)
+			c.commit(2)
+		})
 	}
 }

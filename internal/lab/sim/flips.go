@@ -26,8 +26,8 @@ func (w *world) flipFault() func() {
 	}
 }
 
-// flipBit returns a message as it leaves its sender. It is not readable if its receiver would drop it as malformed.
-func (w *world) flipBit(from, to uint64, data []byte) (sent []byte, readable bool) {
+// flipInMessage returns a message as it leaves its sender. It is not readable if its receiver would drop it as malformed.
+func (w *world) flipInMessage(from, to uint64, data []byte) (sent []byte, readable bool) {
 	if f := w.net.flips; from != f.keeper || w.now >= f.until || !w.chance(f.chance) {
 		return data, true
 	}

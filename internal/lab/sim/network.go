@@ -35,7 +35,7 @@ func (w *world) send(m replica.Message) {
 		w.fail("halt", "keeper %d cannot encode a message: %v", m.From, err)
 	}
 	from, to := m.From, m.To
-	data, readable := w.flipBit(from, to, data)
+	data, readable := w.flipInMessage(from, to, data)
 	if !readable {
 		return
 	}
