@@ -31,7 +31,7 @@ A fixed size of block was set aside unbuilt: small blocks leave memory growing w
 
 A block that comes back is checked against its node. One that differs gets a second try by the other means: the runner after the module, or the module after the runner. So a runner that is always wrong on some rare unit costs no more claims than before. A fault that does not repeat now spoils the opening if it lies anywhere in a sampled block. For one such fault in an epoch that is a chance of at most 1 in 8,000, and it costs no bond.
 
-The seal kills a runner in the middle of its request, so the opening starts it again. The cores do not wait for that.
+The cores and the runner take blocks from one queue, so a runner that is slow or still starting delays little.
 
 ## Results
 

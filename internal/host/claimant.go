@@ -48,7 +48,7 @@ func (t *term) claim(working context.Context) {
 	}
 	c := &claimant{
 		term: t,
-		work: work{pool: config.Pool, puzzle: p, job: job}, outputs: t.newOutputs(),
+		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
 		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
 	}
 	untilOpened, stop := context.WithCancel(t.ctx)
@@ -81,6 +81,7 @@ func (c *claimant) run(working context.Context) {
 	if c.posting != nil {
 		c.finish(<-c.posting)
 	}
+	c.work.endsAt = time.Time{}
 	c.open()
 	if c.host.life.Err() != nil && !c.opened.Load() {
 		c.awaitRestoring(nil)
@@ -148,6 +149,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
 	if needed := max(goal, c.score.Load()); c.outputs.units() < needed {
 		c.worked = true
+		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
 		if c.plan.Rate > 0 {
 			c.steadyStep(ctx, needed, length)
 		} else {

@@ -51,6 +51,7 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 // measure returns the units done in a second, over about the given time.
 func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 	units, start := uint64(0), time.Now()
+	w.endsAt = start.Add(length)
 	for ctx.Err() == nil && (units == 0 || time.Since(start) < length) {
 		outputs := w.step(ctx, 0, largestStep, min(length/4, longestStep))
 		units += uint64(len(outputs)) / puzzle.OutputSize

@@ -81,27 +81,27 @@ func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
 		share float64
 	}{
 		"none":                        {between(0, 0), 0.99},
-		"300 ms":                      {between(300*ms, 300*ms), 0.6},
-		"1 s":                         {between(1000*ms, 1000*ms), 0.32},
-		"1.5 s":                       {between(1500*ms, 1500*ms), 0.18},
-		"2 s":                         {between(2000*ms, 2000*ms), 0.09},
-		"2.5 s":                       {between(2500*ms, 2500*ms), 0.03},
-		"1.8 to 2.2 s":                {between(1800*ms, 2200*ms), 0.05},
-		"10 to 300 ms":                {between(10*ms, 300*ms), 0.6},
-		"0 to 1.5 s":                  {between(0, 1500*ms), 0.15},
-		"0.2 to 2.4 s":                {between(200*ms, 2400*ms), 0.08},
-		"500 ms, but once 2.2 s":      {either(func(request, _ int) bool { return request == 40 }, 2200*ms, 500*ms), 0.5},
-		"300 ms, and slowing down":    {slowing, 0.1},
-		"110 ms, but once none":       {either(sixth, 0, 110*ms), 0.6},
-		"1.5 s, but once none":        {either(sixth, 0, 1500*ms), 0.1},
-		"300 ms, but none when small": {either(small, 0, 300*ms), 0.5},
+		"300 ms":                      {between(300*ms, 300*ms), 0.9},
+		"1 s":                         {between(1000*ms, 1000*ms), 0.85},
+		"1.5 s":                       {between(1500*ms, 1500*ms), 0.8},
+		"2 s":                         {between(2000*ms, 2000*ms), 0.75},
+		"2.5 s":                       {between(2500*ms, 2500*ms), 0.68},
+		"1.8 to 2.2 s":                {between(1800*ms, 2200*ms), 0.75},
+		"10 to 300 ms":                {between(10*ms, 300*ms), 0.95},
+		"0 to 1.5 s":                  {between(0, 1500*ms), 0.85},
+		"0.2 to 2.4 s":                {between(200*ms, 2400*ms), 0.8},
+		"500 ms, but once 2.2 s":      {either(func(request, _ int) bool { return request == 40 }, 2200*ms, 500*ms), 0.9},
+		"300 ms, and slowing down":    {slowing, 0.6},
+		"110 ms, but once none":       {either(sixth, 0, 110*ms), 0.95},
+		"1.5 s, but once none":        {either(sixth, 0, 1500*ms), 0.8},
+		"300 ms, but none when small": {either(small, 0, 300*ms), 0.9},
 		"once 2.5 s":                  {either(sixth, 2500*ms, 0), 0.9},
-		"often 2.4 s":                 {either(tenths, 2400*ms, 10*ms), 0.2},
+		"often 2.4 s":                 {either(tenths, 2400*ms, 10*ms), 0.9},
 	} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					s := &session{program: &timedProgram{perUnit: perUnit, latency: test.latency, random: rand.New(rand.NewPCG(seed, 1))}, copies: 1}
+					s := newSession(t.Context(), &timedProgram{perUnit: perUnit, latency: test.latency, random: rand.New(rand.NewPCG(seed, 1))}, 1)
 					wantShareOfWork(t, s, length, perUnit, test.share)
 				})
 			})
@@ -141,16 +141,16 @@ func TestManyCopiesOfARunnerWorkAndAreNotLate(t *testing.T) {
 		// share is the least part of each device's time that goes to work.
 		share float64
 	}{
-		{8, 100 * ms, 100 * ms, true, 0.8},
-		{16, 30 * ms, 30 * ms, true, 0.8},
-		{8, 300 * ms, 300 * ms, true, 0.6},
-		{8, 500 * ms, 500 * ms, true, 0.6},
-		{16, 1000 * ms, 1000 * ms, true, 0.3},
-		{8, 2000 * ms, 2000 * ms, false, 0.08},
-		{8, 10 * ms, 300 * ms, true, 0.8},
-		{8, 200 * ms, 2400 * ms, false, 0.05},
-		{4, 200 * ms, 2400 * ms, false, 0.05},
-		{32, 200 * ms, 2400 * ms, false, 0.05},
+		{8, 100 * ms, 100 * ms, true, 0.95},
+		{16, 30 * ms, 30 * ms, true, 0.95},
+		{8, 300 * ms, 300 * ms, true, 0.95},
+		{8, 500 * ms, 500 * ms, true, 0.95},
+		{16, 1000 * ms, 1000 * ms, true, 0.95},
+		{8, 2000 * ms, 2000 * ms, false, 0.68},
+		{8, 10 * ms, 300 * ms, true, 0.95},
+		{8, 200 * ms, 2400 * ms, false, 0.68},
+		{4, 200 * ms, 2400 * ms, false, 0.68},
+		{32, 200 * ms, 2400 * ms, false, 0.68},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -158,7 +158,7 @@ func TestManyCopiesOfARunnerWorkAndAreNotLate(t *testing.T) {
 				if test.shared {
 					program.device, devices = make(chan struct{}, 1), 1
 				}
-				wantShareOfWork(t, &session{program: program, copies: test.copies}, length, perUnit/time.Duration(devices), test.share)
+				wantShareOfWork(t, newSession(t.Context(), program, test.copies), length, perUnit/time.Duration(devices), test.share)
 			})
 		})
 	}
@@ -167,17 +167,17 @@ func TestManyCopiesOfARunnerWorkAndAreNotLate(t *testing.T) {
 // wantShareOfWork works with a session for some time, which must then still last.
 func wantShareOfWork(t *testing.T, s *session, length, perUnit time.Duration, least float64) {
 	t.Helper()
-	s.ctx, s.end = context.WithCancelCause(t.Context())
 	p, err := puzzle.New("sha256-chain", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	w, start := &work{pool: NewPool(s.copies), puzzle: p, session: s}, time.Now()
+	w, start := &work{pool: NewPool(s.copies), puzzle: p, session: s, phase: length, endsAt: time.Now().Add(length)}, time.Now()
 	var units int
 	for time.Since(start) < length && s.ctx.Err() == nil {
 		units += len(w.step(s.ctx, uint64(units), puzzle.MaxScore, time.Second)) / puzzle.OutputSize
 	}
 	share := float64(units) * float64(perUnit) / float64(time.Since(start))
+	t.Logf("share %.2f", share)
 	if share < least || s.ctx.Err() != nil {
 		t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
 	}

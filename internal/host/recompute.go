@@ -16,8 +16,6 @@ type recomputation struct {
 	tree    *puzzle.Tree
 	blocks  chan puzzle.Block
 	results chan error
-	// runner waits for a session of the host's runner, and returns nil if there is none to be had.
-	runner func() *session
 }
 
 // blockMethod fills outputs with those of a block.
@@ -36,7 +34,6 @@ func (c *claimant) recompute(ctx context.Context, tree *puzzle.Tree, picks ...ui
 	defer cancel()
 	r := recomputation{
 		claimant: c, tree: tree, blocks: make(chan puzzle.Block, len(missing)), results: make(chan error, len(missing)),
-		runner: sync.OnceValue(func() *session { return c.supervisor.currentOrNew(ctx) }),
 	}
 	for _, block := range missing {
 		r.blocks <- block
@@ -58,7 +55,7 @@ func (c *claimant) recompute(ctx context.Context, tree *puzzle.Tree, picks ...ui
 }
 
 func (r recomputation) addRunner(ctx context.Context, workers *sync.WaitGroup) {
-	s := r.runner()
+	s := r.supervisor.await(ctx)
 	if s == nil {
 		return
 	}
@@ -99,8 +96,8 @@ func (r recomputation) byPuzzle(ctx context.Context, block puzzle.Block, outputs
 }
 
 func (r recomputation) byRunner(ctx context.Context, block puzzle.Block, outputs []byte) error {
-	s := r.runner()
-	if s == nil || s.ctx.Err() != nil {
+	s := r.supervisor.await(ctx)
+	if s == nil {
 		return r.byPuzzle(ctx, block, outputs)
 	}
 	return s.work(ctx, r.work.puzzle, r.work.job, block.First, outputs)

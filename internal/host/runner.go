@@ -106,20 +106,14 @@ func (s *supervisor) current() *session {
 	return nil
 }
 
-// currentOrNew returns the current session, or else starts one that lasts until ctx ends, since
-// the seal stops a runner in the middle of its work. It returns nil if no runner is to be had.
-func (s *supervisor) currentOrNew(ctx context.Context) *session {
-	if now := s.current(); s == nil || now != nil {
-		return now
-	}
-	started, err := s.start(ctx)
-	if err != nil {
-		if ctx.Err() == nil {
-			s.log.Warn("the runner failed", "why", err, "advice", adviceRunner)
-		}
+// await is current, once the first start has succeeded or failed or ctx has ended.
+func (s *supervisor) await(ctx context.Context) *session {
+	if s == nil {
 		return nil
 	}
-	s.session.CompareAndSwap(nil, started) // so that blameRunner knows of its use
-	context.AfterFunc(ctx, started.program.Close)
-	return started
+	select {
+	case <-s.tried:
+	case <-ctx.Done():
+	}
+	return s.current()
 }

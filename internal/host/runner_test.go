@@ -153,19 +153,22 @@ func TestARunnersZerosCostNothingAndAreNotBlamedOnTheModule(t *testing.T) {
 	}
 }
 
-// These zeros come after their answer has been checked, so only the host's check of its own samples can find them.
+// The check of each answer confirms these zeros, so only the host's check of its own samples can find them.
 func TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := moduleRecord(t, wasmtest.Mix(), 1)
-		var answered []byte
-		played := &playedRunner{spoil: func(_ context.Context, first uint64, outputs []byte) error {
-			if first%4 == 1 {
-				clear(answered[:puzzle.OutputSize])
-			}
-			answered = outputs
-			return nil
-		}}
-		h := r.start(0, honest, played.install, oneCore)
+		var worked atomic.Bool
+		madeUp := func(p puzzle.Puzzle) puzzle.Puzzle {
+			return unitFunc(func(job puzzle.Job, unit uint64) puzzle.Output {
+				if unit%4 == 0 && !worked.Load() {
+					return puzzle.Output{}
+				}
+				return p.Unit(job, unit)
+			})
+		}
+		h := r.start(0, Plan{Target: testScore, Work: madeUp}, new(playedRunner).install, oneCore)
+		r.until(claimed)
+		worked.Store(true)
 		settled := r.settle()
 		if counts := settled.Summary().GetCounts(); counts.GetAbandoned() != 1 || r.net.Hosts[0].In(settled).GetPayout().GetBurnt() > 0 {
 			t.Fatalf("the claim should be abandoned, with no bond burnt: %v", counts)

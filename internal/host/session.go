@@ -10,10 +10,11 @@ import (
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
-// runnerPatience is how long a runner has for one request.
-const runnerPatience = 3 * time.Second
-
-var errRunnerLate = fmt.Errorf("it took over %v", runnerPatience)
+const (
+	// A runner has runnerLatency for a request, and runnerSlowdown times as long as that should take.
+	runnerLatency  = 3 * time.Second
+	runnerSlowdown = 3
+)
 
 // program is a runner that has passed its tests. *runner.Runner implements it.
 type program interface {
@@ -31,6 +32,8 @@ func startProgram(ctx context.Context, config runner.Config, right puzzle.Puzzle
 type session struct {
 	program program
 	copies  int
+	// busy has an item for each request of the work that is under way.
+	busy    chan struct{}
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	timings timings
@@ -43,9 +46,13 @@ func startSession(ctx context.Context, start runnerStarter, config runner.Config
 	if err != nil {
 		return nil, err
 	}
-	s := &session{program: started, copies: config.Copies}
+	return newSession(ctx, started, config.Copies), nil
+}
+
+func newSession(ctx context.Context, p program, copies int) *session {
+	s := &session{program: p, copies: copies, busy: make(chan struct{}, copies)}
 	s.ctx, s.end = context.WithCancelCause(ctx)
-	return s, nil
+	return s
 }
 
 // work has the runner fill outputs, given the puzzle that it stands in for. An error ends the session.
@@ -61,12 +68,14 @@ func (s *session) work(ctx context.Context, right puzzle.Puzzle, job puzzle.Job,
 }
 
 func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, runnerPatience, errRunnerLate)
+	units := uint64(len(outputs)) / puzzle.OutputSize
+	patience := runnerLatency + runnerSlowdown*min(s.timings.timeFor(units), longestRequest)
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it took over %v", patience.Round(time.Millisecond)))
 	defer cancel()
 	start := time.Now()
 	err := s.program.Work(ctx, job, first, outputs)
 	if err == nil && len(outputs) > 0 {
-		s.timings.add(timing{units: uint64(len(outputs) / puzzle.OutputSize), took: time.Since(start)})
+		s.timings.add(timing{units: units, took: time.Since(start)}, s.copies)
 	}
 	return err
 }

@@ -27,15 +27,19 @@ func (deviceUnits) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs []b
 
 func TestWorkFillsEveryCoreAndADevice(t *testing.T) {
 	const cores = 32
-	for limit, s := range map[float64]*session{cores * 1000: nil, 1_000_000: {program: deviceUnits{}, copies: 1, end: func(error) {}}} {
+	for limit, device := range map[float64]program{cores * 1000: nil, 1_000_000: deviceUnits{}} {
 		synctest.Test(t, func(t *testing.T) {
-			w := work{pool: NewPool(cores), puzzle: millisecondUnits{}}
-			w.use(s)
-			for range 8 {
-				w.step(t.Context(), 0, puzzle.MaxScore, longestStep)
+			const length = 8 * time.Second
+			w, start := work{pool: NewPool(cores), puzzle: millisecondUnits{}, endsAt: time.Now().Add(length)}, time.Now()
+			if device != nil {
+				w.use(newSession(t.Context(), device, 1))
 			}
-			if w.perSecond < 0.9*limit || w.chunkTime > longestStep/4 {
-				t.Errorf("it does %.0f of %.0f units a second, in chunks of %v", w.perSecond, limit, w.chunkTime)
+			var units uint64
+			for time.Since(start) < length {
+				units += uint64(len(w.step(t.Context(), units, puzzle.MaxScore, longestStep))) / puzzle.OutputSize
+			}
+			if pace := float64(units) / time.Since(start).Seconds(); pace < 0.9*limit || w.chunkTime > longestStep/4 {
+				t.Errorf("it does %.0f of %.0f units a second, in chunks of %v", pace, limit, w.chunkTime)
 			}
 		})
 	}

@@ -1,0 +1,90 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
+)
+
+const (
+	// A request is meant to take one part in requestsPerPhase of the work phase, and from runnerLatency to
+	// longestRequest. A longer one loses less to latency, and more if the runner fails. See journal/runner-requests.md.
+	requestsPerPhase = 32
+	longestRequest   = 10 * time.Second
+	// Towards the seal it takes one part in requestsToSeal of the time that is left, down to shortestRequest.
+	requestsToSeal  = 4
+	shortestRequest = 25 * time.Millisecond
+)
+
+// request is a run of units that a runner has been asked for. Outputs and err are set once done is closed.
+type request struct {
+	first   uint64
+	outputs []byte
+	err     error
+	done    chan struct{}
+}
+
+func (r *request) end() uint64 { return r.first + uint64(len(r.outputs))/puzzle.OutputSize }
+
+// requestTime returns how long a request that begins now should take.
+func (w *work) requestTime() time.Duration {
+	usual := min(max(w.phase/requestsPerPhase, runnerLatency), longestRequest)
+	if w.endsAt.IsZero() {
+		return usual
+	}
+	return min(max(time.Until(w.endsAt)/requestsToSeal, shortestRequest), usual)
+}
+
+// stepWithRunner is step for a host with a runner. It gives each copy a request whenever it is
+// free. Requests outlast the step, so no copy waits for a slower one, and no post waits for any.
+func (w *work) stepWithRunner(ctx context.Context, first, goal uint64, length time.Duration) []byte {
+	if len(w.requests) > 0 && w.requests[0].first != first {
+		w.requests = nil // saved outputs have overtaken them
+	}
+	var outputs []byte
+	timeUp := time.After(length)
+	for answered := first; answered < min(goal, first+largestStep/2); {
+		asked, oldestDone := answered, chan struct{}(nil)
+		if len(w.requests) > 0 {
+			asked, oldestDone = w.requests[len(w.requests)-1].end(), w.requests[0].done
+		}
+		var freeCopy chan struct{}
+		if asked < min(goal, answered+largestStep) {
+			freeCopy = w.session.busy
+		}
+		select {
+		case freeCopy <- struct{}{}:
+			w.send(asked, goal)
+		case <-oldestDone:
+			oldest := w.requests[0]
+			if oldest.err != nil {
+				return outputs
+			}
+			outputs, answered = append(outputs, oldest.outputs...), oldest.end()
+			w.requests = slices.Delete(w.requests, 0, 1)
+		case <-timeUp:
+			return outputs
+		case <-ctx.Done():
+			return outputs
+		}
+	}
+	return outputs
+}
+
+// send starts a request for units from first on, but not past goal, for which a copy has been marked busy.
+func (w *work) send(first, goal uint64) {
+	s, right, job := w.session, w.puzzle, w.job
+	units := min(s.timings.unitsIn(w.requestTime()), runner.MaxCount, largestStep/2/uint64(s.copies), goal-first)
+	r := &request{first: first, outputs: make([]byte, units*puzzle.OutputSize), done: make(chan struct{})}
+	w.requests = append(w.requests, r)
+	go func() {
+		r.err = s.work(s.ctx, right, job, first, r.outputs)
+		close(r.done)
+		if r.err == nil {
+			<-s.busy
+		}
+	}()
+}

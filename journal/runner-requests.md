@@ -1,0 +1,47 @@
+# A runner's requests outlast the step (bug 72)
+
+## The problem
+
+A runner whose latency varied from 0.2 to 2.4 s did 20 to 32% less work than one with a steady 1.3 s, and 62% less in a short phase. That was the fifth report on the sizing of requests, after [bug 48a](bug-48a-a-runner-with-latency.md) and [its](bug-new-uneven-latency.md) [three](bug-new-widely-varying-latency.md) [successors](bug-new-copies-on-one-device-were-killed.md).
+
+The steady runner was badly off too: it worked for a quarter of its time. Every request had to end within 3 s, and within a step, since posts waited for the step. So the host estimated a least, a usual and a worst latency, to guess how much work would still fit.
+
+## The options
+
+| option | |
+| --- | --- |
+| a better estimate | It cannot help much. Under a limit of 3 s, a latency of 2.4 s leaves 0.6 s. |
+| several requests down one pipe | Not built. A runner reads a request only once it has answered the last, so each would still pay its latency in turn. |
+| **long requests that stay in flight across steps** | chosen |
+
+Each copy gets a new request the moment it is free. A step returns whatever has been answered in order, so no post and no copy waits for a slow request.
+
+A request is sized as the last pace times the time that it should take. That pace includes the latency, so the work alone can never exceed that time, and sizes grow until requests take it. No latency is estimated. The time is a 32nd of the phase, from 3 to 10 s, and at most a quarter of what is left until the seal. With several copies the slowest of their last answers counts, which keeps copies that share a device safe.
+
+## Results
+
+The share of ten minutes that goes to work, in virtual time. For one copy it is the worst of five seeds.
+
+| latency | before | now |
+| --- | --- | --- |
+| none | 100% | 100% |
+| 300 ms | 69% | 96% |
+| 1.5 s | 19% | 83% |
+| 0.2 to 2.4 s | 12% | 84% |
+| 2.5 s | 4% | 71% |
+| 2.4 s for each tenth request | 42% | 97% |
+| 1 s, 16 copies on one device | 50% | 98% |
+| 0.2 to 2.4 s, 32 copies | 8% | 76% |
+
+With real processes and 120 s, a runner of 2,000 units a second and a steady 1.3 s was given 131,674 units. Three uneven ones were given 129,224 to 139,505. The runner of [a million units a second](host-memory.md) scored 59.2 million in a minute, against 59.1 before.
+
+## What it costs
+
+- A hang is noticed after 3 s and three times what the request should take: up to 33 s, and 12 s in a phase of a minute. It was 3 s.
+- A crash or a stop loses the requests in flight, up to 10 s of work.
+- A runner that becomes over three times slower from one request to the next may be taken for hung, and is started again.
+- Latency still costs its share of each request. Only a second copy hides that.
+
+The seal no longer kills the runner, so the code that started it again for the opening is gone.
+
+**Tests.** `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate`, whose least shares are raised to just under the new ones.
