@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -15,27 +16,31 @@ import (
 // jobRecheck is how often a job that is under way is checked for being needed.
 const jobRecheck = 250 * time.Millisecond
 
-// checkWorkers returns how many jobs run at once. It leaves one thread to the log and the API, if there are several.
+// checkWorkers returns how many jobs run at once if memory allows. It leaves one thread to the log and the API, if there are several.
 func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 
 // runChecks runs the samples that fall to this keeper.
 func (k *Keeper) runChecks(ctx context.Context) error {
 	var workers errgroup.Group
 	// A job is chosen only once a worker is free, so that it holds no samples that votes have covered meanwhile.
-	busy := make(chan struct{}, checkWorkers())
+	const allWorkers = 1 << 30
+	busy := semaphore.NewWeighted(allWorkers)
 	for ctx.Err() == nil {
-		busy <- struct{}{}
+		oneWorker := allWorkers / int64(k.workersUnder(k.core.View().Summary().GetParams()))
+		if err := busy.Acquire(ctx, oneWorker); err != nil {
+			break
+		}
 		applied := k.latest.OnEntry.Wait()
 		job, wait := k.core.NextJob(k.health.Moment())
 		if job != nil {
 			workers.Go(func() error {
 				k.runJob(ctx, job)
-				<-busy
+				busy.Release(oneWorker)
 				return nil
 			})
 			continue
 		}
-		<-busy
+		busy.Release(oneWorker)
 		if wait > 0 {
 			applied = nil
 		}

@@ -210,7 +210,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
-		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: checkWorkers(), FirstNonce: mathrand.Uint64(),
+		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
 		Signer: k.signer, Skipped: k.reportSkipped,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})

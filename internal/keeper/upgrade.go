@@ -11,7 +11,7 @@ import (
 func (k *Keeper) closeEarlierRules(ctx context.Context) error {
 	closing.Closer{
 		Keeper: k.ID(), Network: protocol.NetworkID(k.config.Network),
-		Core: k.core, Recall: k.config.Recall, Mend: k.mender.Report, Workers: checkWorkers(), Log: k.log,
+		Core: k.core, Recall: k.config.Recall, Mend: k.mender.Report, Workers: k.workersUnder, Log: k.log,
 	}.Run(ctx)
 	return nil
 }

@@ -20,7 +20,7 @@ func newInterpreter(module *meter.Module) (_ runFunc, err error) {
 
 func (in interpreted) run(ctx context.Context, unit puzzle.Unit, cost uint32) (_ Result, err error) {
 	defer recoverInto(&err)
-	memory := idleMemories.Get().(*memory)
+	memory := idleMemories.take()
 	defer memory.Free()
 	outcome, err := in.program.Run(ctx, memory, argumentsOf(unit, cost))
 	result := Result{Steps: outcome.Steps, Memory: uint32(len(outcome.Memory))}

@@ -57,7 +57,7 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	}
 	firstRound := float64(e.lastVotes) / float64(e.voted)
 	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
-	keeperCost := float64(e.usualSampleTime()) / float64(p.config.Workers)
+	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
 	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(e.voted) * committee.Slots * vote.Window)
 	keeperTime, committeeTime := 0.0, float64(callDelay)
 	for _, t := range e.queue {

@@ -40,7 +40,7 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
 		// While its own rulings are slow to land, so are those of the keeper whose samples these are.
-		if head.kind == takenOver && e.underWay >= p.config.Workers {
+		if head.kind == takenOver && e.underWay >= e.workers {
 			break
 		}
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)

@@ -32,8 +32,8 @@ func Slack(sinceSeed time.Duration) time.Duration { return sinceSeed / slackPart
 type Config struct {
 	Keeper  uint64
 	Network []byte
-	// Workers is how many jobs run at once.
-	Workers int
+	// Workers returns how many jobs run at once under some settings. Nil stands for one.
+	Workers func(*pb.Params) int
 	// Submit queues a command for the log. It calls done once the command is applied or given up.
 	Submit func(command *pb.Command, done func())
 }
@@ -63,6 +63,8 @@ func New(config Config) *Planner { return &Planner{config: config} }
 type epoch struct {
 	sealID  []byte
 	checker *vote.Checker
+	// workers is how many jobs run at once.
+	workers int
 	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
 	seedSeen, lastAsked time.Duration
 	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
@@ -164,7 +166,10 @@ func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	}
 	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
 	seal := view.Summary().GetSeal()
-	e := &epoch{sealID: seal.GetId(), checker: checker, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
+	e := &epoch{sealID: seal.GetId(), checker: checker, workers: 1, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
+	if p.config.Workers != nil {
+		e.workers = p.config.Workers(params)
+	}
 	for index := range seal.GetClaims() {
 		e.pending = append(e.pending, index)
 	}

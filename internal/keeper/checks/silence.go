@@ -34,7 +34,7 @@ func (p *Planner) listen(view *ledger.View, now Moment) {
 	}
 	votes, openings := counts.GetSlotsVoted()-e.counted.GetSlotsVoted(), counts.GetOpened()-e.counted.GetOpened()
 	// A committee has as many slots as a claim has samples.
-	voteWorth := max(voteTime, e.usualSampleTime()/time.Duration(p.config.Workers*max(len(now.Live), 1)))
+	voteWorth := max(voteTime, e.usualSampleTime()/time.Duration(e.workers*max(len(now.Live), 1)))
 	worth := time.Duration(votes)*voteWorth + time.Duration(openings)*openingTime // guard: posts-stop-silence
 	// What a burst leaves over bridges the gap to the next, but must add little to the wait after the last.
 	longestGap := (now.Now - e.seedSeen) / leastQuietDivisor

@@ -83,7 +83,7 @@ func equalWeights(hosts int) []uint64 { return slices.Repeat([]uint64{score}, ho
 
 func (w *world) addKeeper(id uint64) {
 	k := new(keeper)
-	k.Planner = New(Config{Keeper: id, Network: w.Operator.Network, Workers: 1, Submit: func(cmd *pb.Command, done func()) {
+	k.Planner = New(Config{Keeper: id, Network: w.Operator.Network, Submit: func(cmd *pb.Command, done func()) {
 		w.at(max(w.now, k.freeAt)+w.logDelay, func() {
 			if w.edit == nil || w.edit(cmd) {
 				w.batch = append(w.batch, cmd)

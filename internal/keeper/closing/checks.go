@@ -31,7 +31,7 @@ func (c Closer) checkClaims(ctx context.Context, view *ledger.View) {
 	first := len(stop.Unchecked) * place / len(keepers)
 	var workers, submitting sync.WaitGroup
 	claims := make(chan *rules4.Unchecked)
-	for range c.Workers {
+	for range c.Workers(view.Summary().GetParams()) {
 		workers.Go(func() {
 			for claim := range claims {
 				if ruling := c.rule(ctx, view, checker, claim); ruling != nil {

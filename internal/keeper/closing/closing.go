@@ -32,8 +32,8 @@ type Closer struct {
 	Recall  recall.Options
 	// Mend has a file fetched again, if the error is about one.
 	Mend func(error) bool
-	// Workers is how many claims are checked at once.
-	Workers int
+	// Workers returns how many claims are checked at once under some settings.
+	Workers func(*pb.Params) int
 	Log     *slog.Logger
 }
 

@@ -13,7 +13,7 @@ const behindEntries = 4
 
 func (c *Core) newPlanner() *checks.Planner {
 	return checks.New(checks.Config{
-		Keeper: c.config.ID, Network: c.network, Workers: max(c.config.Workers, 1),
+		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers,
 		Submit: func(command *pb.Command, done func()) {
 			c.outbox.add(command, func(ledger.Result) { done() })
 		},

@@ -46,8 +46,8 @@ type Config struct {
 	// FirstNonce must be drawn at random at every start, so that a batch from
 	// before a restart is not taken for a new one.
 	FirstNonce uint64
-	// Workers is how many jobs the keeper runs at once.
-	Workers int
+	// Workers returns how many jobs the keeper runs at once under some settings. Nil stands for one.
+	Workers func(*pb.Params) int
 	// Skipped is told of each entry that the rules skip.
 	Skipped func(*pb.Entry, ledger.Skip)
 }

@@ -1,0 +1,30 @@
+package keeper
+
+import (
+	"testing"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+func TestSamplesThatRunAtOnceFitAQuarterOfTheMemory(t *testing.T) {
+	const threads, gib = 31, 1 << 30
+	for _, c := range []struct {
+		kind   string
+		cost   uint32
+		memory int64
+		want   int
+	}{
+		{puzzle.KindChain, 1 << 30, gib, threads},
+		{puzzle.KindArgon2id, 1 << 10, gib, threads},
+		{puzzle.KindArgon2id, 1 << 16, gib, 4},
+		{puzzle.KindArgon2id, 1 << 18, gib, 1},
+		{puzzle.KindArgon2id, 1 << 18, 8 * gib, 8},
+		{puzzle.ModuleKind(nil), 1, gib, 4},
+		{puzzle.ModuleKind(nil), 1, 8 * gib, threads},
+	} {
+		if got := workersWithin(threads, c.memory, &pb.Params{Puzzle: c.kind, Cost: c.cost}); got != c.want {
+			t.Errorf("%+v gives %d", c, got)
+		}
+	}
+}
