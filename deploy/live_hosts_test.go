@@ -69,9 +69,10 @@ func TestAKeyThatRunsTwiceAlerts(t *testing.T) {
 	n := newNetwork(t, keepertest.Options{})
 	h := n.addHost(0, host.Plan{Target: keepertest.Score}, nil)
 	n.await(h, "assay_host_score", keepertest.Score)
+	n.RunTo(2, pb.Phase_PHASE_WORK)
 	twin := n.addHost(0, host.Plan{Target: 2 * keepertest.Score}, nil)
 	n.await(twin, "assay_host_score", 2*keepertest.Score)
-	n.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	n.RunTo(2, pb.Phase_PHASE_VALIDATION)
 	n.await(h, "assay_host_key_elsewhere", 1)
 	n.prometheus().scrape(1).wantFiring("AssayHostKeyElsewhere")
 }

@@ -111,6 +111,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Flipped bits](flipped-bits.md) | Whatever could burn a bond is computed twice. |
 | [The host's disk](host-disk.md) | No claim or vote waits for it. |
 | [A host's memory](host-memory.md) | Bug 66. It keeps a bounded top of the tree and computes the sampled blocks again. A file of outputs lost. |
+| [A runner's requests](runner-requests.md) | Bug 72. They outlast the step and no latency is estimated: an uneven runner works 84% of the time, not 12%. |
 | [Leaving](leaving.md) | How the command reaches a running host, and the limit on losses. |
 
 ## The operator
@@ -491,3 +492,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 62 | [The importer guessed what a typist meant](bug-62-control-totals.md) |
 | 65 | [Orders that did something else than they said](bug-65-safe-orders.md) |
 | 67 | [Orders that multiplied pay needed no `--force`](bug-67-orders-that-multiply-pay.md) |
+| 73 | [Samples took a keeper past its memory limit](sample-memory.md) |
+| 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |

@@ -1,5 +1,7 @@
 # Bug 48a: a runner with 80 ms of latency got one unit a request
 
+[Longer requests](runner-requests.md) have since replaced this way of sizing them.
+
 **Found by** a model's independent test of hosts and runners.
 
 **How it showed.** A right runner that `puzzle check` called 45 times as fast earned nothing. At 40 ms it scored 200,000.

@@ -1,5 +1,7 @@
 # A runner with a long, steady latency lost its score
 
+[Longer requests](runner-requests.md) have since replaced this way of sizing them.
+
 **Found by** a model's independent test of [the fixes to runners' requests](bug-new-widely-varying-latency.md). It was never released.
 
 **How it showed.** With 2 s of latency a right runner scored 0 in a work phase of 120 s, where it had scored 6,157. With the default phase it lost 32%.

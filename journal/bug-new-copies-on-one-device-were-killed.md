@@ -1,5 +1,7 @@
 # A runner whose copies share a device was killed again and again
 
+[Longer requests](runner-requests.md) have since replaced this way of sizing them.
+
 **Found by** a model's independent test of [the fix for widely varying latency](bug-new-widely-varying-latency.md). It was never released.
 
 **How it showed.** Eight or sixteen copies took turns at one device, as at a GPU. Their requests passed the limit of 3 s up to seven times in two minutes, and the score fell by 17 to 42%.

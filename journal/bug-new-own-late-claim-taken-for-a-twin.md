@@ -1,5 +1,7 @@
 # A restarted host took its own late claim for another process's
 
+[A later fix](bug-77-a-hosts-past.md) replaced both of these, and closed what was open.
+
 **Found by** a model's independent test of other fixes, as one of [its leads](bug-58-leads.md#leads-from-the-tests-of-these-fixes).
 
 **How it showed.** With hosts in virtual time, an earlier process's claim landed after the restart, and raised `AssayHostKeyElsewhere`.

@@ -1,5 +1,7 @@
 # A runner whose latency varied earned little
 
+[Longer requests](runner-requests.md) have since replaced this way of sizing them.
+
 **Found by** a model's independent test of the fixes to modules and runners. It is a remainder of bug 48.
 
 **How it showed.** A right runner that takes 10 to 300 ms a request scored 695. At a constant 300 ms it scored 100,000, and with no runner the host scored 13,648.

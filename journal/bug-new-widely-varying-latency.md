@@ -1,5 +1,7 @@
 # A runner whose latency varied widely earned nothing
 
+[Longer requests](runner-requests.md) have since replaced this way of sizing them.
+
 **Found by** a model's independent test of hosts and clients. It is a second remainder of bug 48.
 
 **How it showed.** With a latency of 0.2 to 2.4 s, requests stayed at 1 to 13 units, and the host scored 0. With a steady 1.3 s it scored 103,000.

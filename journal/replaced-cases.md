@@ -70,3 +70,13 @@ These have not yet been read by another.
 | The operator's model of recalls, with its tests of races | `TestAnUpgradeGivesTheEarningsThatRules4WouldHaveKept`, and those of `internal/ledger/recall`. Nothing is left to race with. |
 | `TestKnownIssueLostPayoutLacksAnOldFee` and two more tests of making good, which needed a recall order | Nothing is made good by hand any more. |
 | `TestAWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded` | `TestAWrongSampleOfAModuleIsNoCheatIfRules3MayHaveComputedIt` |
+## The host's runner and its twin
+
+None of these has yet been read by a model that did not write it.
+
+| change | why |
+| --- | --- |
+| `TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule` gets its zeros from the plan's puzzle | It wrote them into an answer that the host had taken, which relied on requests of one unit and a shared buffer. The share of zeros and the checks are the same. |
+| `TestWorkFillsEveryCoreAndADevice` counts the units of all 8 s | It read the last step's pace, which a runner no longer has. The bound of 90% is the same. |
+| `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate` tell the work how long its phase is | Requests are sized by that. No bound is lower, and most are higher. |
+| `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bug-77-a-hosts-past.md), so no host could pass both. |

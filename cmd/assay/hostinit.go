@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -52,6 +53,11 @@ func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advic
 	if err != nil {
 		return "", "", err
 	}
+	if first == nil {
+		if err := f.forgetDeletedKey(); err != nil {
+			return "", "", err
+		}
+	}
 	key, err := keys.LoadOrGenerateNodes(f.keyPath())
 	if err != nil {
 		return "", "", err
@@ -64,15 +70,31 @@ func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advic
 	return hex.EncodeToString(keys.Public(key)), "Unless the host has an owner, ask the market's operator to credit the public key above. `assay host test` says how much.", nil
 }
 
+// forgetDeletedKey clears a folder that has no key, such as one in a machine's image, of any earlier key's markers.
+func (f *hostFlags) forgetDeletedKey() error {
+	missing := func(path string) bool {
+		_, err := os.Lstat(path)
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	if missing(f.dir) || !missing(f.keyPath()) {
+		return nil
+	}
+	dir, err := disk.OS(f.dir)
+	if err != nil {
+		return err
+	}
+	return host.ForgetKey(dir)
+}
+
 // initNextKey makes a folder that of a host's next key, unless it serves another host.
-func (f *hostFlags) initNextKey(ctx context.Context, host string) (public, advice string, _ error) {
+func (f *hostFlags) initNextKey(ctx context.Context, name string) (public, advice string, _ error) {
 	c, err := f.network.connect()
 	if err != nil {
 		return "", "", err
 	}
 	defer c.Close()
 	followNeighbours(f.dir, c)
-	account, err := owner.Account(ctx, c, host)
+	account, err := owner.Account(ctx, c, name)
 	if err != nil {
 		return "", "", err
 	}

@@ -174,6 +174,7 @@ func TestHostNoticesItsKeyRunningElsewhereAndStillOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
 		h := r.start(0, honest)
+		r.settle()
 		if r.until(claimed); h.Status().Twin {
 			t.Error("a lone host saw a twin")
 		}

@@ -41,6 +41,11 @@ func Leaving(dir disk.FS) (bool, error) {
 // Join undoes Leave.
 func Join(dir disk.FS) error { return removeMarker(dir, leavingFile) }
 
+// ForgetKey removes what a folder says about its last key, so that none of it is held against a new one.
+func ForgetKey(dir disk.FS) error {
+	return errors.Join(removeMarker(dir, leavingFile), removeMarker(dir, limitedFile))
+}
+
 func removeMarker(dir disk.FS, name string) error {
 	if err := dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -27,12 +27,10 @@ type posts struct {
 	times        postTimes
 	// sent is the highest score that this process can account for.
 	sent uint64
-	// inherited is set while a post of an earlier process may still reach the record.
+	// inherited is set for a process's first claim, for which posts of earlier processes may still reach the record.
 	inherited bool
-	// inheritedScore is that of such a post, once the record shows it.
-	inheritedScore uint64
-	// inheritedUnits is how many outputs an earlier process saved, and so may have claimed.
-	inheritedUnits uint64
+	// shared is set once the record has shown a post by the key that this process did not send.
+	shared bool
 }
 
 // post is one try at putting a score on the record.
@@ -51,7 +49,7 @@ func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	plan := postPlan{
 		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly,
 		// Machines with one key share its limit on posts, so they save it for the last ones.
-		skipEarly: c.host.twinEpoch.Load() == v.epoch.GetNumber() && c.score.Load() > 0,
+		skipEarly: c.shared && c.score.Load() > 0,
 	}
 	return plan.next(c.postedAt)
 }
@@ -166,17 +164,14 @@ func (c *claimant) finish(p post) {
 	case p.error == nil:
 		c.times.note(p.sending, p.early)
 		// The post may have waited out an outage, and is paced by when it was logged.
-		c.acceptedPace, c.inherited = paceNow(c.host.view.Load(), p.score), false
+		c.acceptedPace = paceNow(c.host.view.Load(), p.score)
 		c.score.Store(max(c.score.Load(), p.score))
 		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)
 	case errors.Is(p.error, errOtherOutputs):
 		c.log.Error("this machine has computed wrongly", "in", "its own claim", "advice", adviceFault)
 	case reason == pb.Reason_REASON_CONFLICT:
-		// An earlier process's post shows twice, in either order: as this refusal, and as the record's score.
-		if !c.inherited && p.score > c.inheritedScore && p.score >= c.inheritedUnits {
-			c.host.noticeTwin(c.epoch.GetNumber(), "a claim conflicts with one on the record")
-		}
+		c.noteForeignClaim("a claim conflicts with one on the record")
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
 		// The closing raise is timed so tightly that this is ordinary.
 		c.log.Info("a raise came after the seal", "score", p.score, "claimed", c.score.Load())
@@ -202,7 +197,7 @@ func (c *claimant) noteScore(v *view) {
 	score := v.standing.GetScore()
 	if score > c.sent {
 		c.sent = score
-		c.noteForeignClaim(score)
+		c.noteForeignClaim("the record holds a higher claim than this process has sent")
 	}
 	if score > c.score.Load() {
 		c.score.Store(score)
@@ -210,11 +205,11 @@ func (c *claimant) noteScore(v *view) {
 	}
 }
 
-// noteForeignClaim deals with a claim by the key that this process did not send.
-func (c *claimant) noteForeignClaim(score uint64) {
-	if c.inherited || score <= c.inheritedUnits {
-		c.inherited, c.inheritedScore, c.inheritedUnits = false, score, 0
-		return
+// noteForeignClaim deals with a claim by the key that this process did not send. Nothing tells an earlier
+// process's from a twin's, so in an inherited claim it raises no alarm. A twin shows again in the next epoch.
+func (c *claimant) noteForeignClaim(evidence string) {
+	c.shared = true
+	if !c.inherited {
+		c.host.noticeTwin(c.epoch.GetNumber(), evidence)
 	}
-	c.host.noticeTwin(c.epoch.GetNumber(), "the record holds a higher claim than this process has sent")
 }

@@ -59,7 +59,6 @@ func (c *claimant) restore() *outputs {
 func (c *claimant) adopt(saved *outputs) {
 	c.restoring = nil
 	units := saved.units()
-	c.inheritedUnits = units
 	if units > c.outputs.units() {
 		c.work.rest() // the outputs that are replaced may still be reading a buffer
 		c.outputs, c.saved = saved, units

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -45,17 +44,22 @@ func TestALateClaimThatTheSavedOutputsCoverIsNoTwin(t *testing.T) {
 	})
 }
 
-func TestAClaimBeyondTheSavedOutputsIsATwin(t *testing.T) {
+func TestARestartedHostSeesATwinByTheNextEpoch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if !alarmedByLateClaim(t, onDisk(memdisk.New()), func(r *record) { r.start(0, Plan{Target: 3 * testScore}) }) {
+		startTwin := func(r *record) {
+			r.start(0, Plan{Target: 3 * testScore})
+			r.settle()
+		}
+		if !alarmedByLateClaim(t, onDisk(memdisk.New()), startTwin) {
 			t.Error("the host missed another process")
 		}
 	})
 }
 
-func TestKnownIssueOwnHigherClaimLandsLate(t *testing.T) {
+func TestALateClaimWhoseOutputsWereLostIsNoTwin(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		alarmed := alarmedByLateClaim(t, func(*Config) {}, func(*record) {})
-		knownbug.Want(t, !alarmed, "with no saved outputs, the host took its own earlier claim for another process's")
+		if alarmedByLateClaim(t, func(*Config) {}, func(*record) {}) {
+			t.Error("with no saved outputs, the host took its own earlier claim for another process's")
+		}
 	})
 }
