@@ -28,15 +28,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The open epoch is due and not held, but has not begun."}
       - alert: AssayEpochOverdue
-        # Phase 3 ends at the seal. After the deadline, keepers may need time for their checks, and an outage adds to the waits.
-        expr: >-
-          max(((assay_keeper_record_time_seconds - assay_keeper_seal_seconds > 60 and assay_keeper_phase == 3)
-          or (assay_keeper_record_time_seconds - assay_keeper_deadline_seconds > assay_keeper_epoch_length_seconds
-          and assay_keeper_deadline_seconds > 0 unless assay_keeper_record_time_seconds < assay_keeper_last_wait_seconds))
-          and assay_keeper_ready == 1)
+        # It goes by the keeper that is furthest on, since keepers that hold an epoch up are often not ready.
+        expr: max(assay_keeper_overdue_seconds and assay_keeper_applied_index == on() group_left() max(assay_keeper_applied_index)) > 60
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The open epoch is long past its seal or its deadline."}
+        annotations: {summary: "The open epoch is over a minute behind its timetable."}
       # These four keep their last value while no keeper is ready, so that an election ends no alert.
       - record: assay:unbacked_weight_ratio
         expr: >-

@@ -176,15 +176,15 @@ func TestALeaderThatProposesNothingAlertsInEveryPhase(t *testing.T) {
 	}
 }
 
-func TestAnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue(t *testing.T) {
+func TestAnEpochThatOutagesProlongIsOverdueUntilItSettles(t *testing.T) {
 	t.Parallel()
-	var f faults
-	n := newNetwork(t, keepertest.Options{Configure: f.configure})
-	n.change(func(p *pb.Params) { p.EscalationMs = (10 * time.Minute).Milliseconds() })
+	n := newNetwork(t, keepertest.Options{})
 	n.Seal(n.Hosts...)
-	f.moveClock(n, time.Hour)
-	n.await(n.nodes[0], "assay_keeper_phase", float64(pb.Phase_PHASE_ESCALATION))
-	n.prometheus().scrape(3).wantNoneEver()
+	n.Advance(time.Hour)
+	n.RunTo(1, pb.Phase_PHASE_ESCALATION)
+	n.prometheus().scrape(2).wantFiring("AssayEpochOverdue")
+	n.RunTo(2, pb.Phase_PHASE_WORK)
+	n.await(n.nodes[0], "assay_keeper_overdue_seconds", 0)
 }
 
 func TestAModuleThatFailsAlertsUntilItIsReplaced(t *testing.T) {

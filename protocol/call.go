@@ -10,3 +10,9 @@ const noticeDivisor = 4
 func LastOwedCall(e *pb.Epoch) int64 {
 	return e.GetDeadline() - e.GetParams().GetValidationMs()/noticeDivisor
 }
+
+// OwesSecondRound reports whether a second committee's slots are owed even if they did not vote: it was
+// called in time, and the fact that accepted its claim came only after the second deadline.
+func OwesSecondRound(e *pb.Epoch, calledAt int64, accepting *pb.Fact) bool {
+	return calledAt <= LastOwedCall(e) && e.GetSecondDeadline() != 0 && accepting.GetStamp() > e.GetSecondDeadline()
+}

@@ -173,19 +173,16 @@ func until(holds func() bool) {
 }
 
 // hurry moves the keeper's clock until the record has reached a time or left a
-// phase. Each step is short of the gap that counts as an outage.
+// phase. Each step is short of the jump that counts as an outage, and the keeper gets time to see it.
 func (m *market) hurry(phase pb.Phase, stamp int64) {
-	const step = 3500 * time.Millisecond
-	var last int64
+	const step, rest = 2 * time.Second, 30 * time.Millisecond
 	until(func() bool {
 		s := m.status()
 		if s.GetEpoch().GetPhase() != phase || s.GetAppliedAt() >= stamp {
 			return true
 		}
-		if s.GetAppliedAt() >= last+step.Milliseconds() {
-			last = s.GetAppliedAt()
-			check(m.clock.Move(step))
-		}
+		check(m.clock.Move(step))
+		time.Sleep(rest)
 		return false
 	})
 }

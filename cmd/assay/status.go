@@ -204,6 +204,7 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 	case pb.Phase_PHASE_ESCALATION:
 		fmt.Fprintf(w, ", %v to the second deadline", left(e.GetSecondDeadline()))
 	}
+	printDelay(w, e, now)
 	n := e.GetCounts()
 	fmt.Fprintf(w, "\n%d claims", n.GetClaims())
 	if e.GetSeal() != nil {
@@ -219,5 +220,16 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			since = fmt.Sprint("epoch ", e.GetNumber()-carried)
 		}
 		fmt.Fprintf(w, "For lack of accepted scores, old weights have been carried over since %s.\n", since)
+	}
+}
+
+// printDelay says how late the open epoch is, and what outages have to do with that.
+func printDelay(w io.Writer, e *pb.Epoch, now int64) {
+	seconds := func(ms int64) time.Duration { return (time.Duration(ms) * time.Millisecond).Truncate(time.Second) }
+	if overdue := seconds(protocol.OverdueMs(e, now)); overdue > 0 {
+		fmt.Fprintf(w, "\nIt is overdue by %v. Its clock, which a majority's heartbeats move, is %v behind.", overdue, seconds(now-e.GetServedUntil()))
+	}
+	if added := seconds(e.GetOutageMs()); added > 0 {
+		fmt.Fprintf(w, "\nOutages have added %v to its windows.", added)
 	}
 }

@@ -14,11 +14,12 @@ tests:
       - {series: 'assay_keeper_due_seconds{instance="b"}', values: "9000x13 10440x26"}
       - {series: 'assay_keeper_unbacked_weight_ratio{instance="b"}', values: "0.05x40"}
       - {series: 'assay_keeper_work_rate{instance="b",puzzle="p"}', values: "100x14 91x30"}
-      - {series: 'assay_keeper_seal_seconds{instance="b"}', values: "9540x13 0x30"}
+      - {series: 'assay_keeper_overdue_seconds{instance="b"}', values: "60x40"}
       - {series: 'process_start_time_seconds{job="assay-keeper",instance="a"}', values: "1x7 480x30"}
       - {series: 'assay_keeper_record_time_seconds{instance="b"}', values: "9000+60x40"}
-      - {series: 'assay_keeper_deadline_seconds{instance="b"}', values: "0x10 10200x3 0x30"}
-      - {series: 'assay_keeper_epoch_length_seconds{instance="b"}', values: "1800x40"}
+      - {series: 'assay_keeper_overdue_seconds{instance="a"}', values: "0+60x40"}
+      - {series: 'assay_keeper_applied_index{instance="a"}', values: "1x40"}
+      - {series: 'assay_keeper_applied_index{instance="b"}', values: "2+1x40"}
       - {series: 'assay_keeper_epoch{instance="b"}', values: "7x14 8x30"}
       - {series: 'assay_keeper_archived_epoch{instance="b"}', values: "6x15 7x30"}
       - {series: 'assay_keeper_settled_counts{instance="b",of="accepted"}', values: "100x40"}

@@ -18,7 +18,7 @@ const (
 	adviceFault    = "It was caught before it could cost the bond. Test this machine's memory and cooling."
 	adviceDisagree = "The host casts no vote on it. Test this machine's memory, and tell the market's operator."
 	adviceSlow     = "give the host more cores with --cores, or lower --max-score: duties grow with weight."
-	adviceLate     = "Unless an outage excuses them, they cost their share of the pay. If this recurs, " + adviceSlow
+	adviceLate     = "Late votes are paid until the settlement, unless their lateness leaves a claim undecided. If this recurs, " + adviceSlow
 	adviceBehind   = "Claims that still need a vote go first, and the pay shrinks by the share left undone. " +
 		"To keep up, " + adviceSlow
 	adviceTwin = "Two machines with one key earn as one. Stop the other, or give it its own key. " +

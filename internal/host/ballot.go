@@ -67,10 +67,7 @@ func (r *round) dispatchBallot() {
 func (r *round) holdTime() time.Duration {
 	const deadlineParts = 4
 	now := r.host.view.Load()
-	deadline := now.epoch.GetDeadline()
-	if r.number == protocol.SecondRound {
-		deadline = max(deadline, now.epoch.GetSecondDeadline())
-	}
+	deadline := max(now.epoch.GetDeadline(), now.epoch.GetSecondDeadline())
 	shortest := max(shortestHold, time.Duration(r.sealed.GetSeal().GetClaims())*holdAClaim)
 	return min(max(time.Since(r.began)/holdParts, shortest), millis(deadline-now.clock.now())/deadlineParts)
 }
@@ -150,7 +147,7 @@ func (r *round) sign(d draft) *pb.Ballot {
 // send posts a ballot and returns each vote's fate, or nil if the ballot was refused.
 // It goes on past the deadline, since the ballot may have counted, and its receipt is evidence.
 func (r *round) send(d draft) (fates []pb.Fate) {
-	ctx := r.validator.ctx
+	ctx := r.ctx
 	if r.requests.Acquire(ctx, 1) != nil {
 		return nil
 	}
@@ -209,8 +206,11 @@ func (r *round) takeFates(d draft, fates []pb.Fate) {
 		}
 		switch own[0] {
 		case pb.Fate_FATE_DAMAGED_BRIEF:
-			r.pending = append(r.pending, t.slots)
-		case pb.Fate_FATE_COUNTED, pb.Fate_FATE_DUPLICATE, pb.Fate_FATE_NOT_CALLED:
+			// Briefs that have come damaged for a whole window will not mend.
+			if !r.pastDeadline || !r.damageIsWide.Load() {
+				r.pending = append(r.pending, t.slots)
+			}
+		case pb.Fate_FATE_COUNTED, pb.Fate_FATE_LATE, pb.Fate_FATE_DUPLICATE, pb.Fate_FATE_NOT_CALLED:
 			r.finished++
 		}
 	}

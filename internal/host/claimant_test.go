@@ -122,7 +122,7 @@ func TestHostWorksAgainWhenAnOutageRestartsThePhase(t *testing.T) {
 		r := newRecord(t, testScore)
 		r.start(0, honest, onDisk(memdisk.New()))
 		first := r.until(claimed)
-		r.outage(30 * time.Second)
+		r.outage(70 * time.Second)
 		e := r.settle()
 		if r.wantPaid(e, 0, testScore); e.Summary().GetAttempt() == first.GetAttempt() {
 			t.Error("the outage did not restart the work phase")

@@ -78,9 +78,13 @@ func (r *record) verifySeal(s *pb.Seal) error {
 
 // outage takes the record down for a while.
 func (r *record) outage(length time.Duration) {
-	r.write(func() { r.down = true })
+	var from int64
+	r.write(func() { r.down, from = true, r.net.Now })
 	time.Sleep(length)
-	r.write(func() { r.down = false })
+	r.write(func() {
+		r.down, r.net.Now = false, from
+		r.net.Outage(length.Milliseconds())
+	})
 }
 
 // sleepUntil lets record time pass.
@@ -96,7 +100,7 @@ func (r *record) tick() {
 	if r.down {
 		return
 	}
-	r.net.Log()
+	r.net.GoTo(r.net.Now)
 	r.net.Sign()
 	r.net.RuleOn(vote.Spot())
 	if r.net.Now > r.net.View().Summary().GetMidpoint() {

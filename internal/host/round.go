@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +23,6 @@ const maxRequests = 16
 // which starts whatever goroutines there is now work for. So a round with nothing to do has none.
 type round struct {
 	*validator
-	// ctx ends when the round's votes no longer count.
-	ctx      context.Context
-	stop     context.CancelFunc
 	number   uint32
 	began    time.Time
 	requests *semaphore.Weighted
@@ -59,6 +55,7 @@ type round struct {
 	// Of all the round's duties, finished need nothing more.
 	duties, finished int
 	backlog          backlog
+	pastDeadline     bool
 }
 
 // duty is the slots that the host holds on one claim's committee. It has at least one.
@@ -71,7 +68,6 @@ func startRound(v *validator, number uint32) *round {
 		validator: v, number: number, began: time.Now(),
 		requests: semaphore.NewWeighted(maxRequests), drained: make(chan struct{}, 1),
 	}
-	r.ctx, r.stop = context.WithCancel(v.ctx)
 	v.host.running.Go(r.run)
 	return r
 }
@@ -138,20 +134,19 @@ func (r *round) dispatch() {
 	r.dispatchBallot()
 }
 
-// close gives up the checks whose votes can no longer count.
-func (r *round) close() {
+// passDeadline sends the votes in hand, and warns of the checks that are left. A repeat does nothing.
+func (r *round) passDeadline() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.ctx.Err() != nil {
+	if r.pastDeadline {
 		return
 	}
-	r.stop()
-	// These may have waited for a slow keeper's receipt, and its word of a backlog excuses only votes that are sent.
+	r.pastDeadline = true
+	// These may wait for a slow keeper's receipt, and are paid only if they come before the settlement.
 	if len(r.box.tasks) > 0 {
 		r.startBallot()
 	}
 	if undone, _ := r.queue.paid(); undone > 0 {
 		r.log.Warn("the deadline passed with checks undone", "checks", undone, "advice", adviceLate)
 	}
-	r.queue = queue{}
 }

@@ -71,7 +71,7 @@ func (h *Host) Status() Status {
 	case v.standing.GetScore() > 0 && !s.Opened && !t.givenUp.Load():
 		s.RestartCost = "the claim is not opened yet, and an unopened claim loses its fee and earns nothing"
 	case owesVotes:
-		s.RestartCost = "votes are still owed, and those not sent by the deadline cost their share of the pay"
+		s.RestartCost = "votes are still owed, and those that are not sent cost their share of the pay"
 	}
 	return s
 }

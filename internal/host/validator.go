@@ -45,17 +45,16 @@ func (v *validator) suits(to *view) bool {
 		v.seat.GetOffset() == seat.GetOffset() && v.seat.GetWeight() == seat.GetWeight()
 }
 
-// follow starts the first round at the seed and ends it at the deadline, and starts the second at the first call.
+// follow starts the first round at the seed, and the second at the first call. Both go on until the settlement, as late votes are paid.
 func (v *validator) follow(e *pb.Epoch) {
 	if v.seat.GetWeight() == 0 || e.GetInheritedVotes() {
 		return
 	}
-	inWindow := e.GetPhase() == pb.Phase_PHASE_VALIDATION
-	switch {
-	case inWindow && v.first == nil:
+	if v.first == nil {
 		v.first = startRound(v, protocol.FirstRound)
-	case !inWindow && v.first != nil:
-		v.first.close()
+	}
+	if e.GetPhase() > pb.Phase_PHASE_VALIDATION {
+		v.first.passDeadline()
 	}
 	if v.second == nil && e.GetCounts().GetCalled() > 0 {
 		v.second = startRound(v, protocol.SecondRound)

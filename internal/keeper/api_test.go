@@ -274,7 +274,7 @@ func TestOnlyWhatCountsEntersTheLog(t *testing.T) {
 		logged.Commands = append(logged.Commands, item.GetEntry().GetBatch().GetCommands()...)
 	}
 	// A keeper may propose a batch twice, but nothing else.
-	logged.Commands = slices.CompactFunc(slices.DeleteFunc(logged.Commands, func(c *pb.Command) bool { return c.GetShare() != nil }),
+	logged.Commands = slices.CompactFunc(slices.DeleteFunc(logged.Commands, func(c *pb.Command) bool { return c.GetShare() != nil || c.GetHeartbeat() != nil }),
 		func(a, b *pb.Command) bool { return proto.Equal(a, b) })
 	wantEqual(t, logged, &pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Claim{Claim: c.Hosts[0].Claim(e).GetClaim()}}}})
 }

@@ -21,7 +21,7 @@ var ErrOtherBriefs = rules4.ErrOtherBriefs
 
 // voter is what the record notes of a validator's ballots.
 type voter struct {
-	refused atomic.Pointer[[]*pb.RefusedVote]
+	refused atomic.Pointer[[]refusedVote]
 	// junk is its logged votes that were refused, less those that counted. Keepers cap it,
 	// or each slot could carry a full ballot into the log and into their memory.
 	junk atomic.Int64
@@ -31,7 +31,20 @@ type voter struct {
 	present atomic.Bool
 }
 
-func (v *voter) refusedVotes() []*pb.RefusedVote {
+// refusedVote is a pb.RefusedVote in less memory.
+type refusedVote struct {
+	claim       uint32
+	round, fate uint8
+}
+
+func (v *voter) refusedMessages() (messages []*pb.RefusedVote) {
+	for _, r := range v.refusedVotes() {
+		messages = append(messages, &pb.RefusedVote{Round: uint32(r.round), Claim: uint64(r.claim), Fate: pb.Fate(r.fate)})
+	}
+	return messages
+}
+
+func (v *voter) refusedVotes() []refusedVote {
 	if refused := v.refused.Load(); refused != nil {
 		return *refused
 	}
@@ -179,7 +192,7 @@ func (v *voter) noteRefused(b *ballot) {
 	refused := slices.Clone(v.refusedVotes())
 	for i, fate := range b.fates {
 		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
-			refused = append(refused, &pb.RefusedVote{Round: b.round.Number, Claim: uint64(b.place(i).Claim), Fate: fate})
+			refused = append(refused, refusedVote{b.place(i).Claim, uint8(b.round.Number), uint8(fate)})
 		}
 	}
 	v.refused.Store(&refused)
@@ -224,7 +237,7 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	}
 	l.count(ballots)
 	for n, b := range ballots {
-		results[from[n]] = l.logBallot(b)
+		results[from[n]] = l.logBallot(b, r.GetBatch().GetKeeper())
 	}
 }
 
@@ -254,9 +267,9 @@ func (s *state) notWorthLogging(b *ballot) *pb.Receipt {
 }
 
 // logBallot notes a ballot whose votes have been judged and counted.
-func (l *Ledger) logBallot(b *ballot) Result {
-	counted, delayed := b.counted(), l.newlyDelayed(b)
-	if counted+delayed == 0 {
+func (l *Ledger) logBallot(b *ballot, keeper uint64) Result {
+	counted, late := b.counted(), l.noteLate(b, keeper)
+	if counted+late == 0 {
 		if receipt := l.notWorthLogging(b); receipt != nil {
 			return Result{Receipt: receipt}
 		}
@@ -265,8 +278,7 @@ func (l *Ledger) logBallot(b *ballot) Result {
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
 		voter.noteRefused(b)
-		l.noteLate(b)
-		refused -= voter.excuseUncalled(b) + delayed
+		refused -= voter.excuseUncalled(b) + late
 	}
 	voter.present.Store(true)
 	voter.junk.Add(int64(refused - counted))
@@ -297,7 +309,7 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 		}
 	}
 	// Its votes may have been judged by what their own copy did, which is being applied. The log then gives that one's receipt.
-	counted, delayed := b.counted(), v.newlyDelayed(b) > 0
+	useful := b.counted() + v.previewLate(b)
 	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) || slices.Contains(b.fates, pb.Fate_FATE_LATE) {
 		if v.voting.ballots.isArriving(&b.hash) {
 			return Result{Changes: true}
@@ -306,13 +318,13 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 			return Result{Receipt: receipt}
 		}
 	}
-	if counted == 0 && !delayed {
+	if useful == 0 {
 		if receipt := v.notWorthLogging(b); receipt != nil {
 			return Result{Receipt: receipt}
 		}
 	}
 	switch {
-	case limited && counted < len(b.fates):
+	case limited && useful < len(b.fates):
 		return Result{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", v.number())}
 	case !v.restsOnRecord(b):
 		return Result{Err: ErrOtherBriefs}

@@ -21,7 +21,7 @@ func TestABallotCountsAtTheDeadlineButNotOneTickLater(t *testing.T) {
 	timely, late := tr.validators[0], tr.validators[1]
 	deadline := tr.epoch().Summary().GetDeadline()
 	tr.RunTo(deadline - 2000)
-	tr.Now = deadline
+	tr.GoTo(deadline)
 	wantFates(t, timely.Cast(timely.Draft(first, tr.Honest)), counted)
 	tr.Now++
 	wantFates(t, late.Cast(tr.ballot(late, first, tr.right())), pb.Fate_FATE_LATE)
@@ -213,7 +213,7 @@ func TestVotesBeforeTheOpeningAreMarkedWhenItComes(t *testing.T) {
 
 	midpoint := tr.epoch().Summary().GetMidpoint()
 	tr.RunTo(midpoint - 2000)
-	tr.Now = midpoint
+	tr.GoTo(midpoint)
 	accept(t, tr.claimant.Open())
 	tr.wantMarks(map[*ledgertest.Host]byte{honest: protocol.SlotValid, lazy: protocol.SlotInvalid})
 	equal(t, "slots voted", tr.epoch().Summary().GetCounts().GetSlotsVoted(), 2)

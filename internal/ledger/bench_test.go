@@ -75,7 +75,7 @@ func BenchmarkEpoch(b *testing.B) {
 			restart(n, claims)
 			n.Log(slices.Concat(openings, rulings, ballots)...)
 			deadline := n.Open().Summary().GetDeadline()
-			n.RunTo(deadline - 2000)
+			n.RunTo(deadline)
 			b.StartTimer()
 			n.Now = deadline + 1
 			n.Log()

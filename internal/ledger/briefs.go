@@ -31,7 +31,11 @@ const (
 func (v *View) Need(claim, round uint32) Need {
 	known, openedAt := v.voting.status(claim), v.voting.claims[claim].openedAt.Load()
 	switch {
-	case v.voting.rounds[round-1] == nil || v.votingClosed(round):
+	case v.voting.rounds[round-1] == nil || v.clock.pastSecondDeadline:
+		return NeedNothing
+	case v.votingClosed(round) && v.dueOf(claim, round) == voteDue:
+		return NeedVotes // they no longer count, but are paid
+	case v.votingClosed(round):
 		return NeedNothing
 	case round == protocol.SecondRound && (known.ruledFalse || known.second == nil && known.final()):
 		return NeedNothing
@@ -120,7 +124,7 @@ func (v *View) hasVoted(validator []byte, number uint32) (func(claim uint32) boo
 			if round.Checks(slot, listed).Empty() {
 				continue
 			}
-			if !votes.voted(round.Position(slot)) {
+			if !votes.voted(round.Position(slot)) && !v.voting.lateValid(claim, number).has(slot) {
 				return false
 			}
 			voted = true

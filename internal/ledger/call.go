@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -28,7 +27,6 @@ func (s *state) planCall(call *pb.Call) (change, error) {
 			if listed := l.listable(claim); !listed.Empty() {
 				l.voting.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: l.now, calledIn: l.index, listed: listed} })
 				l.counts().Called++
-				l.clock.firstCallAt = cmp.Or(l.clock.firstCallAt, l.now)
 				l.touch(claim)
 			}
 		}

@@ -117,7 +117,7 @@ func TestThe41stSlotOfASecondCommitteeCoversASample(t *testing.T) {
 	r := tr.claim().GetResolution()
 	equal(t, "basis", r.GetBasis(), pb.Basis_BASIS_SECOND_COMMITTEE)
 	equal(t, "tally", [2]uint32{r.GetValidSlots(), r.GetInvalidSlots()}, [2]uint32{41, 1})
-	equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{64, 41})
+	equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{41, 41})
 }
 
 func TestASecondCommitteeHasNoVoteBeforeItsCallOrAfterItsDeadline(t *testing.T) {
@@ -130,17 +130,19 @@ func TestASecondCommitteeHasNoVoteBeforeItsCallOrAfterItsDeadline(t *testing.T) 
 	tr.pastDeadline()
 	deadline := tr.epoch().Summary().GetSecondDeadline()
 	tr.RunTo(deadline - 2000)
-	tr.Now = deadline
+	tr.GoTo(deadline)
 	wantFates(t, busy[0].cast(tr.right()), counted)
 	tr.Now++
 	wantFates(t, busy[1].cast(tr.right()), pb.Fate_FATE_LATE)
 }
 
 func TestASecondCommitteeIsOwedOnlyWithAQuarterOfTheWindowsNotice(t *testing.T) {
-	for afterMs, want := range map[int64][2]uint64{3 * window / 4: {64, 1}, 3*window/4 + 1: {0, 0}} {
+	for afterMs, want := range map[int64][2]uint64{3 * window / 4: {64, 1}, 3*window/4 + 1: {1, 1}} {
 		tr := calledTrial(t, afterMs)
 		busy, _ := tr.checkers()
 		wantFates(t, busy[0].cast(tr.right()), counted)
+		tr.pastDeadline()
+		tr.RunTo(tr.epoch().Summary().GetSecondDeadline() + 1)
 		tr.Stalled = false
 		tr.Settle()
 		equal(t, "slots owed and done", tr.secondSlots(), want)

@@ -116,15 +116,13 @@ func (c *chaos) deliver() {
 }
 
 func (c *chaos) tick() {
-	c.Now += c.rng.Int64N(60)
-	c.Log()
+	c.GoTo(c.Now + c.rng.Int64N(60))
 }
 
 func (c *chaos) trouble() {
 	switch c.rng.IntN(25) {
 	case 0:
-		c.Now += c.rng.Int64N(1500)
-		c.Log()
+		c.Outage(c.rng.Int64N(1500))
 	case 1, 2:
 		ids := c.rng.Perm(faultyKeeper)[:1+c.rng.IntN(faultyKeeper)]
 		if len(ids) > 1 || ids[0]+1 != faultyKeeper {

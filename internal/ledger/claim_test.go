@@ -95,8 +95,7 @@ func TestNothingOfACommitteeExistsBeforeTheSeed(t *testing.T) {
 	if share := tr.Open().WantedShare(1); share != nil {
 		t.Fatalf("a share is wanted during the work phase: %v", share)
 	}
-	tr.Now = tr.epoch().Summary().GetSealAt()
-	tr.Log()
+	tr.GoTo(tr.epoch().Summary().GetSealAt())
 	for keeper := uint64(1); keeper <= 3; keeper++ {
 		_, err := tr.Open().Briefs(&pb.GetBriefsRequest{Round: first, Claims: []uint32{0}})
 		wantRefusal(t, ledger.Result{Err: err}, pb.Reason_REASON_NOT_SEALED)

@@ -1,49 +1,139 @@
 package ledger
 
-import pb "kestrelgrid.example/assay/proto/assay/v1"
+import (
+	"slices"
 
-// clock holds the open epoch's timers that are not published.
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// An epoch's windows count the time in which keepers served hosts. Its clock is Epoch.ServedUntil, which
+// only heartbeats move. Stamps give dates and pace. journal/service-clock.md has the reasons.
+
+// clock holds the open epoch's times that are not published.
 type clock struct {
-	// lostMs is how much of the work phase fell in outages.
-	lostMs int64
-	// graceUntil is when hosts have had time to come back from the last outage.
-	// The seal, the abandonment of claims and the settlement wait for it.
-	graceUntil int64
-	abandonAt  int64
-	// backlogUntil is how long late openings and keepers' words make abandonment wait. Openings are worth more if the epoch is congested.
-	backlogUntil int64
-	congested    bool
-	// wordUntil is the words' part of that, for which the settlement waits too.
-	wordUntil int64
-	// Each is set once its moment has been dealt with.
-	pastMidpoint, pastSecondDeadline, pastAbandon bool
+	// startedAt is where the clock stood when the epoch began.
+	startedAt int64
+	// windowAt is when the phase's window opened.
+	windowAt int64
+	// due says how far the clock must come for each milestone. An item is 0 until its window opens.
+	due [milestones]int64
+	// graceMs is what each milestone has been put off by for hosts to come back.
+	graceMs [milestones]int64
+	// Each is set once its milestone has been dealt with.
+	pastMidpoint, pastSecondDeadline bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
 	announced   uint32
 	announcedAt int64
-	// firstCallAt is 0 until a claim is called.
-	firstCallAt int64
 }
 
-// The fractions of a phase that the rules use.
+// milestone is a time at which hosts can no longer do something.
+type milestone int
+
+const (
+	theSeal milestone = iota
+	theMidpoint
+	theDeadline
+	// Unopened claims are abandoned at theSecondDeadline too.
+	theSecondDeadline
+	milestones
+)
+
 const (
 	ticksAPhase = 40
 	minTickMs   = 50
 	maxTickMs   = 1000
-	// A gap in the log longer than this many ticks is an outage.
-	outageTicks = 5
-	// After an outage hosts get as long again to come back, up to this.
+	// After an outage hosts get as long again to come back. All such time before one milestone is at most this, so every window ends.
 	longestGraceMs = 30_000
-	// A work phase starts again after losing this part of its time, and gets as much after any outage.
-	workLossDivisor = 4
 )
 
-// TickMs returns how often the log must show that the record is up.
+// TickMs returns the smallest time that matters beside an epoch's windows.
 func TickMs(p *pb.Params) int64 {
 	shortest := min(p.GetWorkMs(), p.GetValidationMs(), p.GetEscalationMs())
 	return min(max(shortest/ticksAPhase, minTickMs), maxTickMs)
 }
 
-// NextTick returns the record time by which the log needs another entry, if it needs one.
+// publishedTime returns the field of the summary that shows a milestone.
+func (s *state) publishedTime(m milestone) *int64 {
+	e := s.summary
+	return [milestones]*int64{&e.SealAt, &e.Midpoint, &e.Deadline, &e.SecondDeadline}[m]
+}
+
+// setDue moves a milestone that the clock has not reached. Openings and votes are judged by their stamps,
+// so the published time of theirs is never behind the log. The seal's stays, since it tells pace.
+func (l *Ledger) setDue(m milestone, due int64) {
+	l.clock.due[m], *l.publishedTime(m) = due, due
+	if m != theSeal {
+		*l.publishedTime(m) = max(due, l.now)
+	}
+}
+
+// firstAfter returns the first milestone that is due after a time, if there is one.
+func (c *clock) firstAfter(stamp int64) (_ milestone, found bool) {
+	i := slices.IndexFunc(c.due[:], func(due int64) bool { return due > stamp })
+	return milestone(i), i >= 0
+}
+
+// NextDue returns the first time after a stamp at which a window is due to close, or else the last before it, or else 0.
+func (v *View) NextDue(stamp int64) int64 {
+	if m, found := v.clock.firstAfter(stamp); found {
+		return v.clock.due[m]
+	}
+	return slices.Max(v.clock.due[:])
+}
+
+// putOff adds some time to every milestone that the clock has not reached.
+func (l *Ledger) putOff(ms int64) {
+	for m := range milestones {
+		if l.clock.due[m] > l.summary.GetServedUntil() {
+			l.setDue(m, l.clock.due[m]+ms)
+		}
+	}
+}
+
+// serve moves the clock to the end of a run of served time. Between two windows it waits.
+func (l *Ledger) serve(run span) {
+	e := l.summary
+	next, found := l.clock.firstAfter(e.GetServedUntil())
+	switch outage := (span{e.GetServedUntil(), run.since}); {
+	case !found:
+		return
+	case l.spoilsWork(outage):
+		// The clock stays before the outage, so that the new window leaves hosts time to come back.
+		l.restartWork()
+		return
+	case outage.since < outage.until:
+		l.makeUpFor(outage, next) // guard: make-up-outage
+	}
+	e.ServedUntil = run.until
+	if l.phase() == pb.Phase_PHASE_WORK && run.until >= l.clock.due[theSeal] {
+		l.seal()
+	}
+}
+
+// makeUpFor gives hosts back the time of an outage, and leaves them time to return before the next milestone.
+func (l *Ledger) makeUpFor(outage span, next milestone) {
+	c := &l.clock
+	lostMs := max(outage.until-max(outage.since, c.windowAt), 0)
+	backAt := outage.until + min(outage.until-outage.since, longestGraceMs)
+	graceMs := min(max(backAt-c.due[next]-lostMs, 0), longestGraceMs-c.graceMs[next]) // guard: bounded-grace
+	if lostMs+graceMs == 0 {
+		return
+	}
+	c.graceMs[next] += graceMs
+	l.summary.OutageMs += lostMs + graceMs
+	l.putOff(lostMs + graceMs)
+	l.revise()
+}
+
+// spoilsWork reports whether an outage has outlasted both the usual work phase and the work before it. Pace counts all the time
+// since the challenge, so a host whose funds or memory bound its score would lose most of its pay. Work starts again only once.
+func (s *state) spoilsWork(outage span) bool {
+	workAt := s.summary.GetWorkAt()
+	return s.phase() == pb.Phase_PHASE_WORK && s.summary.GetAttempt() == 0 &&
+		outage.until > workAt+s.params().GetWorkMs() && outage.until-outage.since > outage.since-workAt
+}
+
+// NextTick returns the record time at which the log needs an entry of any kind, if it needs one.
 func (v *View) NextTick() (stamp int64, wanted bool) {
 	if v.upgrading {
 		return v.now, v.stopped == nil // the tick stops the epoch
@@ -51,34 +141,29 @@ func (v *View) NextTick() (stamp int64, wanted bool) {
 	if v.phase() == pb.Phase_PHASE_WAITING {
 		return v.summary.GetDueAt(), !v.held()
 	}
-	// A phase that waits for shares needs ticks too. The next begins a round trip before the leader knows of it.
-	stamp = v.now + TickMs(v.params())
-	e, c := v.summary, &v.clock
-	for _, due := range []int64{e.GetSealAt(), e.GetMidpoint() + 1, e.GetDeadline() + 1, e.GetSecondDeadline() + 1, c.abandonAt, c.graceUntil, c.backlogUntil, c.wordUntil} {
-		if due > v.now {
-			stamp = min(stamp, due)
+	for m := theMidpoint; m < milestones; m++ {
+		if v.clock.due[m] <= v.summary.GetServedUntil() && *v.publishedTime(m) >= v.now {
+			return v.now + 1, true // the clock has reached it, and the next stamp passes it
 		}
 	}
-	if due, wanted := v.nextAnnouncement(); wanted {
-		stamp = min(stamp, due)
-	}
-	return stamp, true
+	return v.nextAnnouncement()
 }
 
-// advance moves record time to stamp, and does all that falls due by then.
+// advance moves record time to stamp, and passes the milestones that the clock has reached before it.
 func (l *Ledger) advance(stamp int64) {
-	if from, needed := l.neededSince(); needed && stamp-from > outageTicks*TickMs(l.params()) {
-		l.noteOutage(from, stamp) // guard: note-outage
-	}
+	before := l.now
 	l.now = stamp
+	l.putOff(0)
 	switch l.phase() {
 	case pb.Phase_PHASE_WAITING:
 		l.beginIfDue()
-	case pb.Phase_PHASE_WORK:
-		if l.clock.lostMs > l.params().GetWorkMs()/workLossDivisor {
-			l.restartWork()
-		} else if l.now >= l.summary.GetSealAt() {
-			l.seal()
+		// The record may have been down since the epoch fell due, and hosts then need time to come back.
+		if l.phase() != pb.Phase_PHASE_WAITING && before > 0 {
+			l.startClock(max(before, l.summary.GetDueAt()))
+		}
+	case pb.Phase_PHASE_CHALLENGE:
+		if before == 0 {
+			l.startClock(stamp) // a genesis has no time
 		}
 	case pb.Phase_PHASE_VALIDATION:
 		l.advanceValidation()
@@ -87,45 +172,17 @@ func (l *Ledger) advance(stamp int64) {
 	}
 }
 
-// neededSince returns the time from which a lack of entries shows that the record was down.
-func (s *state) neededSince() (stamp int64, needed bool) {
-	if s.phase() == pb.Phase_PHASE_WAITING {
-		return s.summary.GetDueAt(), !s.held()
-	}
-	return s.now, s.now > 0
-}
-
-// noteOutage sees to it that a time with no record costs no host anything.
-func (l *Ledger) noteOutage(from, to int64) {
-	l.clock.graceUntil = max(l.clock.graceUntil, to+min(to-from, longestGraceMs))
-	switch e := l.summary; l.phase() {
-	case pb.Phase_PHASE_WORK:
-		l.clock.lostMs += to - from
-		if sealAt := to + l.params().GetWorkMs()/workLossDivisor; sealAt > e.GetSealAt() {
-			e.SealAt = sealAt
-			l.revise()
-		}
-	case pb.Phase_PHASE_VALIDATION:
-		e.DutiesExcused = true
-	case pb.Phase_PHASE_ESCALATION:
-		l.clock.abandonAt += to - from
-		e.DutiesExcused = e.GetDutiesExcused() || l.awaitsSecondRound()
-	}
-}
+func (l *Ledger) startClock(stamp int64) { l.clock.startedAt, l.summary.ServedUntil = stamp, stamp }
 
 func (l *Ledger) advanceValidation() {
 	switch {
 	case l.now > l.summary.GetDeadline():
-		// The escalation window runs from this entry, so an outage does not shorten it.
-		l.clock.abandonAt = l.now + l.windows.escalationMs/2
-		l.summary.SecondDeadline = l.clock.abandonAt
+		l.clock.windowAt = l.now
+		l.setDue(theSecondDeadline, l.now+l.windows.escalationMs/2)
 		l.enter(pb.Phase_PHASE_ESCALATION)
 	case l.now > l.summary.GetMidpoint() && !l.clock.pastMidpoint:
 	default:
 		return
-	}
-	if !l.clock.pastMidpoint {
-		l.noteCongestion()
 	}
 	// The early votes that are left are void.
 	l.clock.pastMidpoint = true
@@ -134,10 +191,8 @@ func (l *Ledger) advanceValidation() {
 }
 
 func (l *Ledger) advanceEscalation() {
-	c := &l.clock
-	c.pastSecondDeadline = l.now > l.summary.GetSecondDeadline()
-	if !c.pastAbandon && l.now >= max(c.abandonAt, c.graceUntil, c.backlogUntil) {
-		c.pastAbandon = true
+	if !l.clock.pastSecondDeadline && l.now > l.summary.GetSecondDeadline() {
+		l.clock.pastSecondDeadline = true
 		l.reviewAll()
 	}
 }

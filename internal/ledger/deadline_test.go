@@ -18,38 +18,30 @@ func escalatingTrial(t *testing.T, calledAfterMs int64) *trial {
 	return tr
 }
 
-func TestASecondCommitteeWhoseSlotsAreOwedHasUntilItsDeadline(t *testing.T) {
+func TestASecondCommitteeThatWasNoLongerNeededCostsNoPay(t *testing.T) {
 	tr := escalatingTrial(t, 5000)
 	tr.wantFacts(accepted, undecided, upheld)
-	tr.RunTo(tr.epoch().Summary().GetSecondDeadline() - 2000)
-	tr.Now = tr.epoch().Summary().GetSecondDeadline()
 	busy, _ := tr.checkers()
-	var ballots []*pb.Command
-	for _, s := range busy {
-		ballots = append(ballots, s.BallotCommand(s.BallotOf(second, s.VoteOn(second, s.Place, tr.right()))))
+	for _, s := range busy[:10] {
+		wantFates(t, s.Cast(s.BallotOf(second, s.VoteOn(second, s.Place, tr.right()))), counted)
 	}
-	for _, result := range tr.Log(ballots...) {
-		wantFates(t, result, counted)
-	}
-	e := tr.Settle().Summary()
-	equal(t, "the wait after the second deadline", e.GetSettledAt()-e.GetSecondDeadline(), 1)
-	equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{64, 64})
-}
-
-func TestACallThatIsTooLateToBeOwedDelaysNoSettlement(t *testing.T) {
-	equal(t, "the phase", escalatingTrial(t, window-1000).epoch().Phase(), pb.Phase_PHASE_SETTLED)
-}
-
-func TestAnOutageInEscalationExcusesDutiesOnlyIfVotesAreStillOwed(t *testing.T) {
-	tr := escalatingTrial(t, 5000)
-	tr.outage(6000)
 	tr.Settle()
-	tr.wantSlots(0, 0, tr.validators...)
+	equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{10, 10})
+}
 
-	tr = sealedTrial(t, score)
-	tr.pastDeadline()
-	tr.outage(6000)
-	equal(t, "excused with no second committee", tr.Settle().Summary().GetDutiesExcused(), false)
+func TestASecondCommitteeThatIsNeededToTheEndIsOwedAndMayVoteLate(t *testing.T) {
+	for calledAfterMs, owed := range map[int64]uint64{5000: 64, window - 1000: 2} {
+		tr := calledTrial(t, calledAfterMs)
+		busy, _ := tr.checkers()
+		tr.pastDeadline()
+		for i, fate := range []pb.Fate{counted, pb.Fate_FATE_LATE} {
+			tr.RunTo(tr.epoch().Summary().GetSecondDeadline() + int64(i))
+			wantFates(t, busy[i].Cast(busy[i].BallotOf(second, busy[i].VoteOn(second, busy[i].Place, tr.right()))), fate)
+		}
+		tr.Stalled = false
+		tr.Settle()
+		equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{owed, 2})
+	}
 }
 
 func TestAnOrderThatShortensASealedEpochsWindowsExcusesItsDuties(t *testing.T) {

@@ -149,6 +149,7 @@ func (l *Ledger) checkEntry(entry *Reading) *Skip {
 func (l *Ledger) apply(entry *Reading) (Applied, error) {
 	l.advance(entry.GetStamp())
 	applied := Applied{Results: l.run(entry)}
+	l.hear(entry.GetBatch(), applied.Results)
 	l.announceCalls()
 	if l.readyToSettle() {
 		settled, err := l.settle()
@@ -210,12 +211,12 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planShare(kind.Share)
 	case *pb.Command_Join:
 		return s.planJoin(kind.Join)
-	case *pb.Command_Backlog:
-		return s.planBacklog(kind.Backlog)
 	case *pb.Command_Backup:
 		return s.planBackup(kind.Backup)
 	case *pb.Command_Closing:
 		return nil, nil // earlier rules have ended without it
+	case *pb.Command_Heartbeat:
+		return nil, nil // heartbeats are heard after all else in their entry
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
 	case *pb.Command_OwnerOrder:

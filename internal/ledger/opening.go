@@ -56,8 +56,6 @@ func (l *Ledger) open(index uint32, outputs []byte) {
 	l.counts().Opened++
 	if l.hasCommittee(index) {
 		l.counts().Slots += committee.Slots
-	} else {
-		l.noteLateOpening()
 	}
 	l.touch(index)
 }

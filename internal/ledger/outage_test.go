@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -9,38 +10,127 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// outage lets time pass with no entry, until the record comes back.
-func (tr *trial) outage(ms int64) {
-	tr.Now += ms
-	tr.Log()
+// beat has some keepers say that they have served since a time.
+func beat(n *ledgertest.Net, since int64, keepers ...uint64) {
+	for _, keeper := range keepers {
+		n.LogAs(keeper, ledgertest.Heartbeat(since, n.Now))
+	}
 }
 
-func TestAWorkPhaseThatLosesOverAQuarterStartsAgain(t *testing.T) {
+func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	accept(t, tr.claimant.Claim(score, score))
+	usual := tr.epoch().Summary().GetSealAt()
+	for range 10 {
+		tr.Outage(8000)
+		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
+	}
+	tr.Seal()
+	s := tr.epoch().Summary()
+	if s.GetAttempt() != 0 || s.GetSealedAt() != usual+80_000 || s.GetOutageMs() != 80_000 || protocol.ClaimPace(s, tr.claim()) != score {
+		t.Errorf("after ten outages of 8 s: {%v}", s)
+	}
+}
+
+func TestWorkStartsAgainOnceAfterAnOutageThatOutlastsIt(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	old := tr.claimant.ClaimCommand(tr.claimant.Work(score, score))
 	accept(t, tr.Post(old))
-	tr.outage(8000)
-	equal(t, "attempt after a short outage", tr.epoch().Summary().GetAttempt(), 0)
-	tr.outage(8000)
+	tr.Outage(10 * window)
 	tr.Sign()
 	s := tr.epoch().Summary()
-	if s.GetAttempt() != 1 || bytes.Equal(s.GetChallenge(), old.GetClaim().GetChallenge()) || s.GetSealAt() != tr.Now+s.GetParams().GetWorkMs() {
-		t.Fatalf("after losing 16 of 60 seconds: %v", s)
+	if s.GetAttempt() != 1 || bytes.Equal(s.GetChallenge(), old.GetClaim().GetChallenge()) || s.GetSealAt() != tr.Now+window {
+		t.Fatalf("after an outage of ten phases: %v", s)
 	}
 	equal(t, "refunded balance", tr.Open().Account(tr.claimant.Name).GetBalance(), ledgertest.Funds)
 	wantRefusal(t, tr.Post(old), pb.Reason_REASON_DRIFTED)
+	tr.Outage(10 * window)
+	equal(t, "attempt after a second one", tr.epoch().Summary().GetAttempt(), 1)
+}
+
+func TestAnEpochEndsHoweverOftenTheRecordStalls(t *testing.T) {
+	for _, c := range []struct{ stallMs, restMs int64 }{{6500, 143_500}, {6000, 1000}, {60_000, 5000}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Tune: func(p *pb.Params) { p.WorkMs = 200_000 }})
+		accept(t, n.Hosts[0].Claim(score, score))
+		began, stalledMs := n.Now, int64(0)
+		const usualMs = 200_000 + window + window/2 + 2
+		for n.Open().Number() == 1 {
+			if n.Now-began > usualMs+stalledMs+min(stalledMs, 4*30_000) {
+				t.Fatalf("with %+v, %d ms of stalls hold the epoch for %d", c, stalledMs, n.Now-began)
+			}
+			n.Outage(c.stallMs)
+			stalledMs += c.stallMs
+			n.RunTo(n.Now + c.restMs)
+		}
+		equal(t, "attempt", n.Settled.Summary().GetAttempt(), 0)
+	}
+}
+
+func TestSlowCommitsDelayTheSealOnceAndAreNoOutage(t *testing.T) {
+	const commitMs = 7000
+	tr := newTrial(t, ledgertest.Config{})
+	for range window/commitMs + 2 {
+		tr.Now += commitMs
+		for keeper := range uint64(5) {
+			tr.LogAs(keeper+1, ledgertest.Heartbeat(0, tr.Now-commitMs))
+		}
+	}
+	if s := tr.epoch().Summary(); s.GetSealedAt() != tr.Now || s.GetOutageMs() != 0 {
+		t.Errorf("at %d the epoch is {%v}", tr.Now, s)
+	}
+}
+
+func TestNoWindowClosesWithoutAMajoritysHeartbeats(t *testing.T) {
+	tr := sealedTrial(t, score)
+	tr.Now += 10 * window
+	beat(tr.Net, 0, 1, 2)
+	tr.Now++
+	tr.openWith().cast(tr.validators[:1], first, tr.right())
+	equal(t, "the published deadline", tr.epoch().Summary().GetDeadline(), tr.Now)
+	beat(tr.Net, 0, 3)
+	tr.Now++
+	wantFates(t, tr.validators[1].Cast(tr.ballot(tr.validators[1], first, tr.right())), pb.Fate_FATE_LATE)
+}
+
+func TestOneKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
+	const liar = 1
+	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
+		for turn := range len(others) + 1 {
+			for _, outageMs := range []int64{0, window / 2} {
+				n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+				workAt := n.Now
+				n.Now += window
+				beat(n, workAt+outageMs, others[:turn]...)
+				n.LogAs(liar, ledgertest.Heartbeat(workAt+window/2-outageMs, 1<<62))
+				beat(n, workAt+outageMs, others[turn:]...)
+				equal(t, fmt.Sprintf("beside %v, in turn %d, the added time", others, turn), n.Open().Summary().GetOutageMs(), outageMs)
+			}
+		}
+	}
+}
+
+func TestKeepersThatAreAwayInTurnMakeNoOutage(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	backAt := map[uint64]int64{}
+	for away := range uint64(5) {
+		n.Now += window / 5
+		backAt[away] = n.Now - 1
+		for keeper := range uint64(5) {
+			beat(n, backAt[keeper], keeper+1)
+		}
+	}
+	equal(t, "the phase", n.Open().Phase(), pb.Phase_PHASE_SEALED)
 }
 
 func TestTheSealWaitsForHostsToPostAfterAnOutage(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	tr.RunTo(tr.epoch().Summary().GetSealAt() - 5000)
-	tr.outage(10_000)
-	back := tr.Now
-	equal(t, "published time of the seal", tr.epoch().Summary().GetSealAt()-back, 15_000)
-	equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision(), tr.Open().Index())
+	back := tr.Now + 10_000
+	tr.Outage(10_000)
+	equal(t, "published time of the seal", tr.epoch().Summary().GetSealAt()-back, 10_000)
 	accept(t, tr.claimant.Claim(score, score))
 	tr.Seal()
-	equal(t, "wait for the seal", tr.epoch().Summary().GetSealedAt()-back, 15_000)
+	equal(t, "wait for the seal", tr.epoch().Summary().GetSealedAt()-back, 10_000)
 }
 
 func TestHostsGetTimeToComeBackWhateverThePhaseAndTheWindows(t *testing.T) {
@@ -56,8 +146,7 @@ func TestHostsGetTimeToComeBackWhateverThePhaseAndTheWindows(t *testing.T) {
 				accept(t, h.Claim(score, score))
 				n.RunWhile(func() bool { return n.Open().Phase() < phase })
 			}
-			n.Now += 40_000
-			n.Log()
+			n.Outage(40_000)
 			n.RunTo(n.Now + 29_000)
 			if phase <= pb.Phase_PHASE_WORK {
 				accept(t, h.Claim(score, score))
@@ -92,13 +181,15 @@ func TestAnOutageOverTheWholeWindowCostsNoBondWeightOrReward(t *testing.T) {
 	n.Seal()
 	accept(t, n.Hosts[0].Open())
 	deadline := n.Open().Summary().GetDeadline()
-	n.Now += 3_600_000
+	n.Outage(3_600_000)
 	accept(t, n.Hosts[1].Open())
-	n.Now += 3_600_000
+	n.Outage(3_600_000)
 	accept(t, n.Hosts[2].Open())
+	n.Vote(n.Hosts, first, n.Honest)
 
 	e := n.Settle()
-	equal(t, "deadline", e.Summary().GetDeadline(), deadline)
+	equal(t, "deadline", (e.Summary().GetDeadline()-deadline)/1000, 7200)
+	equal(t, "claims passed", e.Summary().GetCounts().GetPassed(), 3)
 	for _, h := range n.Hosts {
 		p := h.In(e).GetPayout()
 		if p.GetBurnt() != 0 || p.GetNextWeight() != score || p.GetReward() != score*ledgertest.Params().GetRewardPerUnit() {
@@ -110,26 +201,25 @@ func TestAnOutageOverTheWholeWindowCostsNoBondWeightOrReward(t *testing.T) {
 func TestAnOutageBeforeTheSeedLeavesTheWindowWhole(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	tr.RunWhile(func() bool { return tr.epoch().Phase() < pb.Phase_PHASE_SEALED })
-	tr.outage(3_600_000)
+	tr.Outage(3_600_000)
 	tr.Sign()
 	equal(t, "window", tr.epoch().Summary().GetDeadline()-tr.Now, ledgertest.Params().GetValidationMs())
 }
 
-func TestTheShortestOutageInValidationExcusesDuties(t *testing.T) {
-	for gapMs, owed := range map[int64]uint64{5000: 1, 5001: 0} {
-		tr := newTrial(t, ledgertest.Config{Tune: func(p *pb.Params) { p.ValidationMs = 600_000 }}).seal(score).openWith()
-		tr.cast(tr.validators[:1], first, tr.right())
-		tr.outage(gapMs)
-		tr.Settle()
-		tr.wantSlots(1, 1, tr.validators[0])
-		tr.wantSlots(owed, 0, tr.validators[1:]...)
-	}
+func TestAnOutageExcusesNoDuty(t *testing.T) {
+	tr := sealedTrial(t, score).openWith()
+	tr.Outage(2 * window)
+	tr.cast(tr.validators[:1], first, tr.right())
+	tr.Settle()
+	tr.wantSlots(1, 1, tr.validators[0])
+	tr.wantSlots(1, 0, tr.validators[1:]...)
 }
 
 func TestAnOutageInEscalationPutsOffAbandonmentByAsLong(t *testing.T) {
 	tr := sealedTrial(t, score)
 	tr.pastDeadline()
-	tr.outage(6000)
+	due := tr.epoch().Summary().GetSecondDeadline()
+	tr.Outage(6000)
 	tr.Settle()
-	equal(t, "delay", tr.claim().GetResolution().GetStamp()-tr.epoch().Summary().GetSecondDeadline(), 6000)
+	equal(t, "delay", tr.claim().GetResolution().GetStamp()-due, 6001)
 }

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -23,13 +24,13 @@ func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := newChaos(t, seed)
 			for range 3 {
-				start := len(c.entries)
 				e := c.playEpoch()
 				for i := range c.Hosts {
 					c.checkHost(e, i)
 					seen[c.Hosts[i].In(e).GetPayout().GetOffence()]++
 				}
 				if e.Number() > 1 {
+					start := slices.IndexFunc(c.entries, func(entry *pb.Entry) bool { return entry.GetIndex() > e.Before().GetIndex() })
 					c.checkReplay(e, c.entries[start:])
 				}
 				seen[e.Summary().GetTableRule()]++
@@ -155,11 +156,11 @@ func (c *chaos) checkAgainstTwin(seen map[fmt.Stringer]int) {
 		}
 		switch {
 		case applied.Settled != nil:
-			w.follow(before.Summary(), entry, applied.Results, applied.Settled)
+			w.follow(entry, applied.Results, applied.Settled)
 			w.checkSettlement(applied.Settled)
 			w = nil
 		case w != nil:
-			w.follow(before.Summary(), entry, applied.Results, l.View())
+			w.follow(entry, applied.Results, l.View())
 		case l.View().Phase() == pb.Phase_PHASE_VALIDATION:
 			w = newTwin(c.t, l.View())
 		}

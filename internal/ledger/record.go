@@ -140,7 +140,7 @@ func (v *View) Host(position int) *pb.HostRecord {
 		record.Payout = v.payouts[position]
 	}
 	if m.row != absent {
-		record.RefusedVotes = v.voting.voters[m.row].refusedVotes()
+		record.RefusedVotes = v.voting.voters[m.row].refusedMessages()
 	}
 	if m.claim != absent {
 		record.Claim = v.claimRecord(uint32(m.claim), m.holding.Load())

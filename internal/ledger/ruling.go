@@ -134,7 +134,7 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 
 // planGivingUp ends a claim that would keep its epoch open. Until the time of abandonment, other keepers may yet decide it.
 func (s *state) planGivingUp(r *pb.Ruling) change {
-	if !s.clock.pastAbandon {
+	if !s.clock.pastSecondDeadline {
 		return nil
 	}
 	keepers := s.voting.status(r.GetClaim()).givenUpBy

@@ -32,6 +32,7 @@ func (l *Ledger) hold(epoch uint64) {
 
 func (l *Ledger) beginIfDue() {
 	if l.phase() == pb.Phase_PHASE_WAITING && !l.held() && l.now >= l.summary.GetDueAt() {
+		l.startClock(l.now)
 		l.enter(pb.Phase_PHASE_CHALLENGE)
 	}
 }
@@ -79,11 +80,16 @@ func (l *Ledger) shortenWindows(to windows) {
 	switch e, deadline := l.summary, l.now+l.windows.validationMs; l.phase() {
 	case pb.Phase_PHASE_VALIDATION:
 		e.DutiesExcused = e.GetDutiesExcused() || deadline < e.GetDeadline()
-		e.Midpoint = min(e.GetMidpoint(), l.now+l.windows.validationMs/2)
-		e.Deadline = min(e.GetDeadline(), deadline)
+		l.bringForward(theMidpoint, l.now+l.windows.validationMs/2)
+		l.bringForward(theDeadline, deadline)
 	case pb.Phase_PHASE_ESCALATION:
-		l.clock.abandonAt = min(l.clock.abandonAt, l.now+l.windows.escalationMs/2)
-		e.SecondDeadline = min(e.GetSecondDeadline(), l.clock.abandonAt)
+		l.bringForward(theSecondDeadline, l.now+l.windows.escalationMs/2)
 	}
 	l.revise()
+}
+
+func (l *Ledger) bringForward(m milestone, due int64) {
+	if due < l.clock.due[m] {
+		l.setDue(m, due)
+	}
 }

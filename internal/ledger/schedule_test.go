@@ -39,9 +39,8 @@ func TestLaterEpochsCatchUpAnOverrunButNotWholePeriods(t *testing.T) {
 		m := newMarket(t, 1, 1)
 		start := m.Now
 		m.Seal()
-		const late, grace = 90_000, 30_000
-		m.Now = start + missed + period + late - grace
-		m.Log()
+		const late = 90_000
+		m.Outage(start + missed + period + late - window - 1 - m.Now)
 		want := [3]int64{period + late, period + late + 2*window + 1, 3 * period}
 		equal(t, "starts", m.starts(start+missed), want)
 	}

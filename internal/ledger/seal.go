@@ -136,8 +136,9 @@ func (l *Ledger) beginValidation(seed []byte) {
 	seal, window := proto.CloneOf(l.snapshot.seal), l.windows.validationMs
 	seal.Seed = seed
 	seal.Id = protocol.SealID(l.network, seal)
-	l.summary.Seal, l.summary.SeedAt, l.summary.Midpoint, l.summary.Deadline = seal, l.now, l.now+window/2, l.now+window
-	l.clock.lostMs = 0
+	l.summary.Seal, l.summary.SeedAt, l.clock.windowAt = seal, l.now, l.now
+	l.setDue(theMidpoint, l.now+window/2)
+	l.setDue(theDeadline, l.now+window)
 	l.beginVoting()
 	l.enter(pb.Phase_PHASE_VALIDATION)
 }

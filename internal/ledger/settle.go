@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"kestrelgrid.example/assay/committee"
@@ -12,19 +13,13 @@ import (
 // membersAWorker is how many members make a piece of work worth handing to another core.
 const membersAWorker = 256
 
-func (s *state) readyToSettle() bool {
-	return s.phase() == pb.Phase_PHASE_ESCALATION && s.allClosed() && s.hostsHadTheirTime() // guard: all-closed
+func (l *Ledger) readyToSettle() bool {
+	return l.phase() == pb.Phase_PHASE_ESCALATION && l.allClosed() && l.hostsHadTheirTime() // guard: all-closed
 }
 
-func (s *state) hostsHadTheirTime() bool {
-	return s.now >= max(s.clock.graceUntil, s.clock.wordUntil) && !s.awaitsSecondRound()
-}
-
-// awaitsSecondRound reports whether validators may owe second-round votes, and still have time for them.
-func (s *state) awaitsSecondRound() bool {
-	first := s.clock.firstCallAt
-	return first != 0 && first <= protocol.LastOwedCall(s.summary) &&
-		!s.clock.pastSecondDeadline && !s.summary.GetDutiesExcused()
+// hostsHadTheirTime reports whether no late vote is waited for any more.
+func (l *Ledger) hostsHadTheirTime() bool {
+	return l.clock.pastSecondDeadline || l.summary.GetDutiesExcused() || l.allVotesAreIn()
 }
 
 // settle pays and punishes, fixes the next weight table, and opens the next epoch. It returns the settled one.
@@ -75,9 +70,11 @@ func (s *state) keeps(next *pb.Account) bool {
 type due uint8
 
 const (
-	// nothingDue is for a committee that never sat, was called too late, or had a claim that was spoilt or given up.
+	// nothingDue is for a committee that never sat, or had a claim that was spoilt or given up.
 	nothingDue due = iota
 	voteDue
+	// voteWelcome is for a second committee that was called late, or turned out not to be needed. Only the slots that were done are owed.
+	voteWelcome
 	// honestyDue is for a false claim: no vote is owed, but a valid one may be an offence.
 	honestyDue
 )
@@ -88,23 +85,29 @@ func (s *state) dues() (dues [2][]due) {
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.voting.claims))
 	}
-	lastCall := protocol.LastOwedCall(s.summary)
-	for index := range uint32(len(s.voting.claims)) {
-		known, kind := s.voting.status(index), voteDue
-		if known.givenUp || known.spoilt {
-			continue
-		}
-		if known.ruledFalse {
-			kind = honestyDue
-		}
-		if s.hasCommittee(index) {
-			dues[0][index] = kind
-		}
-		if known.second != nil && (known.ruledFalse || known.second.calledAt <= lastCall) {
-			dues[1][index] = kind
+	for i := range dues {
+		for claim := range dues[i] {
+			dues[i][claim] = s.dueOf(uint32(claim), uint32(i+1))
 		}
 	}
 	return dues
+}
+
+// dueOf returns what is due of a claim's committee. For a second one, the claim must be closed.
+func (s *state) dueOf(claim, round uint32) due {
+	known := s.voting.status(claim)
+	sat := round == protocol.FirstRound && s.hasCommittee(claim) || round == protocol.SecondRound && known.second != nil
+	switch {
+	case !sat, known.givenUp, known.spoilt:
+		return nothingDue
+	case known.ruledFalse:
+		return honestyDue
+	case round == protocol.FirstRound:
+		return voteDue
+	case protocol.OwesSecondRound(s.summary, known.second.calledAt, cmp.Or(known.acceptance, known.resolution, known.verdict)):
+		return voteDue
+	}
+	return voteWelcome
 }
 
 // assess returns a member's duties, offence and pace. places is room to work in.
@@ -142,12 +145,11 @@ func (s *state) assessVotes(p *pb.Payout, round *vote.Round, places []committee.
 		checks, isValid := round.Checks(place.Slot, listed), votes.has(round.Position(place.Slot), valid)
 		switch {
 		case checks.Empty():
-		case dues[place.Claim] == voteDue && !isValid && s.excusedAsDelayed(round.Number, place):
+		case dues[place.Claim] != honestyDue && (isValid || s.paidLate(round.Number, place)):
+			p.SlotsOwed++
+			p.SlotsDone++
 		case dues[place.Claim] == voteDue:
 			p.SlotsOwed++
-			if isValid {
-				p.SlotsDone++
-			}
 		case isValid && checks.Has(int(s.voting.status(place.Claim).wrongSample)): // guard: backed-false-claim
 			if p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED || place.Claim < p.GetOffenceClaim() {
 				p.Offence, p.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, place.Claim

@@ -81,7 +81,7 @@ func secondEpoch(t *testing.T) (*ledgertest.Net, ledger.Record, []*pb.Entry) {
 
 func replay(n *ledgertest.Net, from *pb.Checkpoint, entries []*pb.Entry) (settled ledger.Record, err error) {
 	l, err := ledger.New(n.Network, from, ledgertest.Combine)
-	for i := 0; err == nil && i < len(entries); i++ {
+	for i := 0; err == nil && settled == nil && i < len(entries); i++ {
 		var applied ledger.Applied
 		applied, err = l.ApplyRead(n.ReadBy(l.View(), entries[i]))
 		settled = applied.Settled

@@ -24,7 +24,12 @@ func checkShape(cmd *pb.Command) error {
 		return checkKey(kind.Goodbye.GetHost())
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
-	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Backlog, *pb.Command_Closing:
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Closing:
+		return nil
+	case *pb.Command_Heartbeat:
+		if h := kind.Heartbeat; h.GetSince() < 0 || h.GetSince() >= h.GetUntil() {
+			return malformed("a heartbeat from %d to %d spans no time", h.GetSince(), h.GetUntil())
+		}
 		return nil
 	case *pb.Command_Share:
 		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {

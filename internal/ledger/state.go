@@ -53,6 +53,7 @@ type state struct {
 	facts      []*pb.Fact
 	signing    signing
 	clock      clock
+	service    service
 	windows    windows
 
 	// snapshot is nil until the seal, voting until the seed, and payouts until the settlement.

@@ -144,8 +144,7 @@ func TestNewcomersTakeOverATableWhoseHostsNeverCome(t *testing.T) {
 func TestALengthenedWorkPhaseAddsNoWeightAndNoPay(t *testing.T) {
 	m := steadyMarket(t, 1)
 	m.RunTo(m.Open().Summary().GetSealAt() - 1000)
-	m.Now += 6000
-	m.Log()
+	m.Outage(10_500)
 	m.RunTo(m.Open().Summary().GetSealAt() - 2000)
 	m.Now = m.Open().Summary().GetSealAt() - 2
 	p := m.Hosts[0].In(m.playScores(map[*ledgertest.Host]uint64{m.Hosts[0]: score*4/3 + 1})).GetPayout()
@@ -157,7 +156,7 @@ func TestAnOutageCostsAClaimThatWasInByTheUsualTimeNothing(t *testing.T) {
 	early, late := m.Hosts[0], m.Hosts[1]
 	accept(t, early.Claim(score, score))
 	m.RunTo(m.Open().Summary().GetSealAt() - 2000)
-	m.Now += 8000
+	m.Outage(7999)
 	accept(t, late.Claim(11*score/10+1, 11*score/10+1))
 	m.Seal()
 	for _, h := range m.founders() {
@@ -180,7 +179,7 @@ func TestARaiseThatAnOutageHoldsUpLowersNoPace(t *testing.T) {
 	s := m.Open().Summary()
 	usualMs := s.GetParams().GetWorkMs()
 	m.RunTo(s.GetSealAt() - 2000)
-	m.Now += 2000 + usualMs/10
+	m.Outage(1999 + usualMs/10)
 	wantRefusal(t, capped.Claim(score+score/20, score+score/20), pb.Reason_REASON_LIMIT)
 	noisy := uint64(score + score/10 - score/200)
 	accept(t, steady.Claim(noisy, noisy))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -29,10 +30,12 @@ type twin struct {
 	claims       []*twinClaim
 	logged       map[string]bool
 	facts        []twinFact
+	heartbeats   map[uint64][]*pb.Heartbeat
+	deadlineDue  int64
 
-	now                       int64
-	pastMidpoint, pastAbandon bool
-	closed                    [2]bool
+	now          int64
+	pastMidpoint bool
+	closed       [2]bool
 }
 
 type twinFact struct {
@@ -58,6 +61,7 @@ type twinClaim struct {
 	wrongSample int
 
 	accepted            bool
+	acceptedAt          int64
 	verdict, resolution pb.Outcome
 }
 
@@ -69,11 +73,14 @@ type twinPanel struct {
 	listed         vote.Samples
 	support        [puzzle.Samples]int
 	valid, invalid uint32
+	// late lists the slots that have cast a late and valid vote, and held those whose keeper had not served at the deadline.
+	late, held []int
 }
 
 func newTwin(t *testing.T, e *ledger.View) *twin {
 	s := e.Summary()
 	w := &twin{t: t, seal: s.GetSeal(), table: e.Table(), roster: e.Roster(), logged: map[string]bool{}}
+	w.heartbeats, w.deadlineDue = map[uint64][]*pb.Heartbeat{}, s.GetDeadline()
 	w.rounds = [2]*vote.Round{vote.NewRound(s, first), vote.NewRound(s, second)}
 	for index := range s.GetSeal().GetClaims() {
 		c := &twinClaim{index: index}
@@ -88,10 +95,10 @@ func newTwin(t *testing.T, e *ledger.View) *twin {
 	return w
 }
 
-// follow takes one entry, given the epoch before and after it, and fails the test if the ledger did anything else.
-func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result, after ledger.Record) {
-	w.advance(before, entry.GetStamp(), after)
-	commands := entry.GetBatch().GetCommands()
+// follow takes one entry, given the epoch after it, and fails the test if the ledger did anything else.
+func (w *twin) follow(entry *pb.Entry, results []ledger.Result, after ledger.Record) {
+	w.advance(entry.GetStamp(), after.Summary())
+	commands, keeper := entry.GetBatch().GetCommands(), entry.GetBatch().GetKeeper()
 	for i, cmd := range commands {
 		switch changes := results[i].Changes; {
 		case results[i].Err != nil:
@@ -115,8 +122,16 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 		// A ballot is the same whichever key signs it. Any network's ID serves to tell ballots apart.
 		if name := string(protocol.BallotHash(nil, cmd.GetBallot())); results[i].Receipt != nil && !w.logged[name] {
 			w.logged[name] = results[i].Changes
-			wantFates(w.t, results[i], w.cast(cmd.GetBallot())...)
+			wantFates(w.t, results[i], w.cast(cmd.GetBallot(), keeper)...)
 		}
+	}
+	for _, cmd := range commands {
+		if h := cmd.GetHeartbeat(); h != nil {
+			w.heartbeats[keeper] = append(w.heartbeats[keeper], h)
+		}
+	}
+	if view, open := after.(*ledger.View); open && view.Phase() == pb.Phase_PHASE_VALIDATION {
+		w.deadlineDue = view.NextDue(math.MaxInt64)
 	}
 	w.reviewAll()
 	var facts []twinFact
@@ -130,11 +145,9 @@ func (w *twin) follow(before *pb.Epoch, entry *pb.Entry, results []ledger.Result
 	}
 }
 
-func (w *twin) advance(before *pb.Epoch, stamp int64, after ledger.Record) {
-	w.now, w.pastMidpoint = stamp, stamp > before.GetMidpoint()
-	w.closed = [2]bool{stamp > before.GetDeadline(), before.GetSecondDeadline() != 0 && stamp > before.GetSecondDeadline()}
-	// The time of abandonment is not published.
-	w.pastAbandon = after.Summary().GetCounts().GetAbandoned() > 0
+func (w *twin) advance(stamp int64, e *pb.Epoch) {
+	w.now, w.pastMidpoint = stamp, stamp > e.GetMidpoint()
+	w.closed = [2]bool{stamp > e.GetDeadline(), e.GetSecondDeadline() != 0 && stamp > e.GetSecondDeadline()}
 	w.reviewAll()
 }
 
@@ -151,7 +164,7 @@ func (w *twin) checks(c *twinClaim, round uint32, slot int) vote.Samples {
 	return w.rounds[round-1].Checks(uint16(slot), c.panels[round-1].listed)
 }
 
-func (w *twin) mark(c *twinClaim, round uint32, slot int) {
+func (w *twin) rightTag(c *twinClaim, round uint32, slot int) vote.Tag {
 	p := &c.panels[round-1]
 	key := w.rounds[round-1].Key(w.table.Row(int(p.holders[slot])).ID)
 	message := binary.BigEndian.AppendUint32(key[:], c.index*uint32(len(p.marks))+uint32(slot))
@@ -160,7 +173,12 @@ func (w *twin) mark(c *twinClaim, round uint32, slot int) {
 	}
 	sum := sha256.Sum256(message)
 	sum[7] |= 1
-	if p.tags[slot] != vote.Tag(sum[:]) {
+	return vote.Tag(sum[:])
+}
+
+func (w *twin) mark(c *twinClaim, round uint32, slot int) {
+	p := &c.panels[round-1]
+	if p.tags[slot] != w.rightTag(c, round, slot) {
 		p.marks[slot] = protocol.SlotInvalid
 		p.invalid++
 		return
@@ -172,7 +190,7 @@ func (w *twin) mark(c *twinClaim, round uint32, slot int) {
 	}
 }
 
-func (w *twin) cast(b *pb.Ballot) (fates []pb.Fate) {
+func (w *twin) cast(b *pb.Ballot, keeper uint64) (fates []pb.Fate) {
 	round := b.GetRound()
 	size := uint32(w.rounds[round-1].Size())
 	for encoded := range slices.Chunk(b.GetVotes(), vote.Size) {
@@ -193,6 +211,12 @@ func (w *twin) cast(b *pb.Ballot) (fates []pb.Fate) {
 			fate = pb.Fate_FATE_DAMAGED_BRIEF
 		case w.closed[round-1]:
 			fate = pb.Fate_FATE_LATE
+			if tag == w.rightTag(c, round, slot) && !slices.Contains(p.late, slot) {
+				p.late = append(p.late, slot)
+				if !w.servedAtDeadline(keeper) {
+					p.held = append(p.held, slot)
+				}
+			}
 		case c.outputs == nil:
 			p.tags[slot], p.marks[slot] = tag, protocol.SlotEarly
 		default:
@@ -202,6 +226,10 @@ func (w *twin) cast(b *pb.Ballot) (fates []pb.Fate) {
 		fates = append(fates, fate)
 	}
 	return fates
+}
+
+func (w *twin) servedAtDeadline(keeper uint64) bool {
+	return slices.ContainsFunc(w.heartbeats[keeper], func(h *pb.Heartbeat) bool { return h.GetSince() < w.deadlineDue && w.deadlineDue <= h.GetUntil() })
 }
 
 // awaitsCover returns the claim, if a keeper's ruling or call can count on it.
@@ -290,6 +318,9 @@ func (w *twin) reviewAll() {
 			covered++
 		}
 		c.accepted = wasAccepted || covered == puzzle.Samples && !c.isFalse
+		if !wasAccepted {
+			c.acceptedAt = w.now
+		}
 		if c.verdict == none {
 			c.verdict = w.publish(c, first, w.judge(c))
 		}
@@ -333,7 +364,7 @@ func (w *twin) resolve(c *twinClaim) twinFact {
 	switch {
 	case c.isFalse:
 		return twinFact{outcome: rejected, basis: pb.Basis_BASIS_RULING}
-	case c.outputs == nil && w.pastAbandon:
+	case c.outputs == nil && w.closed[1]:
 		return twinFact{outcome: abandoned, basis: pb.Basis_BASIS_UNOPENED}
 	case c.accepted && slices.Max(c.panels[1].support[:]) >= 41:
 		return twinFact{outcome: upheld, basis: pb.Basis_BASIS_SECOND_COMMITTEE}
@@ -351,7 +382,8 @@ func (w *twin) checkSettlement(e ledger.Record) {
 		position, _ := e.Claimant(c.index)
 		record := e.Host(position).GetClaim()
 		for i, recorded := range [][]byte{record.GetFirstVotes(), record.GetSecondVotes()} {
-			p, owed := &c.panels[i], i == 0 && c.hasCommittee || i == 1 && c.calledAt <= lastCall
+			p, owed := &c.panels[i], i == 0 && c.hasCommittee || i == 1 && c.calledAt <= lastCall && c.acceptedAt > s.GetSecondDeadline()
+			costQuorum := i == 0 && p.valid < 86 && int(p.valid)+len(p.late) >= 86
 			if !bytes.Equal(bytes.TrimRight(recorded, "\x00"), bytes.TrimRight(p.marks, "\x00")) {
 				w.t.Fatalf("claim %d has votes %v, want %v", c.index, recorded, p.marks)
 			}
@@ -360,10 +392,10 @@ func (w *twin) checkSettlement(e ledger.Record) {
 				switch {
 				case c.isFalse && valid && checks.Has(c.wrongSample) && payout.GetOffence() == noOffence:
 					payout.Offence, payout.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, c.index
-				case c.isFalse || !owed || checks.Empty():
-				case valid:
+				case c.isFalse || checks.Empty():
+				case valid, slices.Contains(p.held, slot), slices.Contains(p.late, slot) && !costQuorum:
 					payout.SlotsOwed, payout.SlotsDone = payout.GetSlotsOwed()+1, payout.GetSlotsDone()+1
-				case !s.GetDutiesExcused():
+				case owed && !s.GetDutiesExcused():
 					payout.SlotsOwed++
 				}
 			}

@@ -66,7 +66,7 @@ func (s *state) outlook(index uint32, was *status) outlook {
 	o.accepted = was.accepted || sound && !was.hasFailedSample
 	o.spoilt = was.spoilt || sound && was.hasFailedSample
 	// Failed units can be the slowest of all, and cost their claimant nothing. The claim could not be paid, so no epoch waits for them.
-	o.givenUp = was.givenUp || was.hasFailedSample && s.clock.pastAbandon && !o.spoilt && !was.ruledFalse
+	o.givenUp = was.givenUp || was.hasFailedSample && s.clock.pastSecondDeadline && !o.spoilt && !was.ruledFalse
 	return o
 }
 
@@ -162,7 +162,7 @@ func (s *state) resolve(index uint32, known *status) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_RULING}
 	case known.spoilt:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_FAILED_UNIT}
-	case !s.voting.opened(index) && s.clock.pastAbandon:
+	case !s.voting.opened(index) && s.clock.pastSecondDeadline:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
 	case !known.accepted:
 		return conclusion{}

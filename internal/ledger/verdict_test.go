@@ -33,7 +33,10 @@ func TestWith43SilentSlotsAClaimIsUndecidedAndTimeAloneClosesIt(t *testing.T) {
 		tr.Settle()
 		tr.want(undecided, resolution)
 		equal(t, "basis", tr.claim().GetVerdict().GetBasis(), pb.Basis_BASIS_DEADLINE)
-		equal(t, "time of settlement", tr.epoch().Summary().GetSettledAt(), tr.epoch().Summary().GetDeadline()+1)
+		// Late votes are waited for only where they are owed.
+		s := tr.epoch().Summary()
+		last := map[pb.Outcome]int64{upheld: s.GetSecondDeadline(), rejected: s.GetDeadline()}[resolution]
+		equal(t, "time of settlement", s.GetSettledAt(), last+1)
 	}
 }
 
@@ -138,7 +141,7 @@ func TestAnUnopenedClaimIsAbandonedAndCostsNoCheck(t *testing.T) {
 	tr.wantOffence(noOffence, tr.claimant)
 	s := tr.epoch().Summary()
 	equal(t, "keepers' samples", s.GetCounts().GetKeeperSamples(), 0)
-	equal(t, "time of settlement", s.GetSettledAt(), s.GetSecondDeadline())
+	equal(t, "time of settlement", s.GetSettledAt(), s.GetSecondDeadline()+1)
 }
 
 func TestAnAbandonedClaimCannotBeOpened(t *testing.T) {
@@ -146,7 +149,8 @@ func TestAnAbandonedClaimCannotBeOpened(t *testing.T) {
 	tr.pastDeadline()
 	abandonAt := tr.epoch().Summary().GetSecondDeadline()
 	tr.RunTo(abandonAt - 2000)
-	tr.Now = abandonAt
+	tr.GoTo(abandonAt)
+	tr.Now++
 	wantRefusal(t, tr.claimant.Open(), pb.Reason_REASON_TOO_LATE)
 	tr.wantFacts(undecided, abandoned)
 }

@@ -20,11 +20,6 @@ func (v *View) Index() uint64 { return v.index }
 // Now returns the stamp of the last entry applied.
 func (v *View) Now() int64 { return v.now }
 
-// LastWait returns when the last of the waits ends that can keep an epoch in escalation. Outages and late openings move it.
-func (v *View) LastWait() int64 {
-	return max(v.clock.abandonAt, v.clock.graceUntil, v.clock.backlogUntil)
-}
-
 // Roster returns the current keepers.
 func (v *View) Roster() *pb.Roster { return v.roster }
 
@@ -166,7 +161,7 @@ func (v *View) Cover(claim uint32, keeper uint64) Cover {
 		GaveUp: slices.Contains(known.givenUpBy, keeper) && len(v.roster.GetKeepers()) > 1,
 		Valid:  t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
 		Callable:  known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
-		Contested: known.contested(), Overdue: v.clock.pastAbandon,
+		Contested: known.contested(), Overdue: v.clock.pastSecondDeadline,
 	}
 }
 

@@ -172,7 +172,9 @@ func TestWhenEachKindOfClaimIsBriefed(t *testing.T) {
 	want("after the midpoint", votes, nothing, votes, votes, zero)
 	equal(t, "need of an unopened claim's second committee", n.Open().Need(index(absent), second), wait)
 	n.RunTo(n.Open().Summary().GetDeadline() + 1)
-	want("after the deadline", nothing, nothing, nothing, nothing, nothing)
+	want("after the deadline", votes, nothing, votes, votes, nothing)
+	n.RunTo(n.Open().Summary().GetSecondDeadline() + 1)
+	want("after the second deadline", nothing, nothing, nothing, nothing, nothing)
 }
 
 func TestAKnownHostThatMissedTheLastEpochIsNotBriefedBeforeItOpens(t *testing.T) {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"math/bits"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -26,8 +25,10 @@ type voting struct {
 	// voters is by row of the weight table.
 	voters  []voter
 	ballots loggedBallots
-	// delayed holds a mark for each lateSlot that has voted in a backlog.
-	delayed sync.Map
+	// late is by claim.
+	late []lateVotes
+	// complete is how many of the first claims are known to lack no owed vote. It is for Apply alone.
+	complete uint32
 }
 
 // claim is the part of a claim that votes touch. It fills one cache line.
@@ -58,6 +59,8 @@ type secondCommittee struct {
 	calledIn uint64
 	listed   vote.Samples
 	votes    [marks * committee.SecondSlots / 64]atomic.Uint64
+	// lateValid is a slotSet.
+	lateValid [committee.SecondSlots / 64]atomic.Uint64
 }
 
 // untouched is the status of a claim to which nothing has happened.
@@ -69,6 +72,7 @@ func (l *Ledger) beginVoting() {
 		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
 		claims: makeWritten[claim](claims), outputs: slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims), statuses: makeWritten[atomic.Pointer[status]](claims),
 		openedBits: make([]atomic.Uint64, claims/64+1), voters: makeWritten[voter](l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
+		late:  make([]lateVotes, claims),
 		early: earlyVotes{byClaim: makeWritten[atomic.Pointer[earlyPanel]](claims), keys: makeWritten[vote.Key](l.table.Len())},
 	}
 }

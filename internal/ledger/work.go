@@ -8,9 +8,9 @@ import (
 )
 
 func (l *Ledger) beginWork(challenge []byte) {
-	l.clock.lostMs = 0
 	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
-	l.summary.SealAt = max(l.now+l.params().GetWorkMs(), l.clock.graceUntil)
+	l.clock.windowAt = l.now
+	l.setDue(theSeal, l.now+l.params().GetWorkMs())
 	l.placeInPeriod()
 	l.enter(pb.Phase_PHASE_WORK)
 }
@@ -24,6 +24,7 @@ func (l *Ledger) restartWork() {
 	}
 	l.counts().Claims = 0
 	l.summary.Attempt++
+	l.clock.due[theSeal] = 0
 	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt = nil, 0, 0
 	l.enter(pb.Phase_PHASE_CHALLENGE)
 }

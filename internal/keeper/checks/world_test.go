@@ -123,7 +123,10 @@ func (w *world) step() {
 		event()
 	}
 	delete(w.events, w.now)
-	if tick, _ := w.Open().NextTick(); len(w.batch) > 0 || w.Now >= tick {
+	if tick, _ := w.NextTick(); w.Now >= tick {
+		w.Tick()
+	}
+	if len(w.batch) > 0 {
 		w.Log(w.batch...)
 	}
 	for _, done := range w.applied {

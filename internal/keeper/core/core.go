@@ -59,6 +59,8 @@ type Moment struct {
 	Now time.Duration
 	// Record is the best estimate of record time, in Unix milliseconds.
 	Record int64
+	// OutOfService is set while the server around the core refuses posts.
+	OutOfService bool
 }
 
 // Ready reports whether the keeper is caught up and has a leader.
@@ -83,9 +85,8 @@ type Core struct {
 	ticker  ticker
 	sharing sharing
 	// joining is set while this keeper's Join is under way.
-	joining atomic.Bool
-	// reporting is set while its Backlog is.
-	reporting atomic.Bool
+	joining   atomic.Bool
+	pulse     pulse
 	refill    refill
 	gathering gathering
 }

@@ -25,7 +25,7 @@ const (
 var ErrShareRejected = errors.New("this keeper's share reached the log damaged, and is sent again")
 
 // Step sends proofs to other keepers, and proposes all that is due: the leader's
-// ticks, this keeper's shares, submitted commands and rulings, and batches that may
+// ticks, this keeper's shares and heartbeats, submitted commands and rulings, and batches that may
 // have been lost. Call it after Apply, Submit, a ruling, a change of leader or the
 // proof store's Wake, and at the latest when pause has passed. An error is no reason
 // to halt: Step tries again later.
@@ -36,6 +36,7 @@ func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Dur
 		pause, err = min(pause, tickPause), errors.Join(tickErr, c.queueShare(now))
 		c.queueJoin(now)
 	}
+	pause = min(pause, c.beat(now, c.View()))
 	flushPause, flushErr := c.outbox.flush(now, slack(now, c.View()), propose)
 	return min(pause, flushPause), errors.Join(err, flushErr)
 }

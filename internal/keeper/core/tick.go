@@ -10,9 +10,7 @@ import (
 // tickGap paces ticks whose stamps fall just short of the time wanted.
 const tickGap = 5 * time.Millisecond
 
-// ticker proposes the leader's empty batches, which move record time. A gap in
-// the log counts as an outage, so a tick does not wait for the one before: keepers
-// may be further apart than ticks are. One that is lost is not sent again.
+// ticker proposes the leader's empty batches, which move record time. One that is not applied is followed by another.
 type ticker struct {
 	// unapplied is the nonce of the last tick until that is applied, and then 0.
 	unapplied atomic.Uint64
@@ -26,8 +24,7 @@ type ticker struct {
 // an epoch waits, but the end of a keeper's log must show the operator when that keeper stopped.
 const IdleTick = 5 * time.Second
 
-// stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks. If most
-// keepers are stuck the replica stamps nothing, and ticks would pile up before it.
+// stuckAfter is how long a keeper may apply none of the committed entries before it stops proposing ticks, which would only pile up.
 const stuckAfter = 2 * time.Second
 
 func (t *ticker) noteProgress(now Moment) {
@@ -48,9 +45,9 @@ func (c *Core) tick(now Moment, view *ledger.View, propose func([]byte) error) (
 	}
 	gap := tickGap
 	if c.ticker.unapplied.Load() != 0 {
-		gap = time.Duration(ledger.TickMs(view.Summary().GetParams())) * time.Millisecond
+		gap = millis(ledger.TickMs(view.Summary().GetParams()))
 	}
-	untilDue := time.Duration(min(stamp-now.Record, MaxPause.Milliseconds())) * time.Millisecond
+	untilDue := millis(min(stamp-now.Record, MaxPause.Milliseconds()))
 	if wait := max(untilDue, c.ticker.sentAt+gap-now.Now); wait > 0 {
 		return wait, nil
 	}

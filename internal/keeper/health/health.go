@@ -74,7 +74,7 @@ func New(r Replica, c Ledger, record *latest.Record, log *slog.Logger) *Monitor 
 
 // Moment returns what the replica and the clocks say now.
 func (m *Monitor) Moment() core.Moment {
-	return core.Moment{Status: m.replica.Status(), Now: time.Since(m.started), Record: m.replica.Now()}
+	return core.Moment{Status: m.replica.Status(), Now: time.Since(m.started), Record: m.replica.Now(), OutOfService: !m.inService.active()}
 }
 
 // Check says why the keeper is not ready, or returns nil. /readyz, GetStatus and the metrics all give this answer.

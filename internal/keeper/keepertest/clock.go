@@ -1,6 +1,80 @@
 package keepertest
 
-import "time"
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// stepMs is well short of the jump that breaks a keeper's service.
+	stepMs = 3500
+	// readingErrorMs is how far a keeper's record time may be from the clock.
+	readingErrorMs = 100
+)
 
 // Advance moves the clock in one step. That is an outage, unless the open epoch is waiting.
 func (c *Cluster) Advance(by time.Duration) { c.wallMs.Add(by.Milliseconds()) }
+
+// runUntil moves the clock, with no outage, until the leader's status meets a condition.
+func (c *Cluster) runUntil(what string, holds func(leader *pb.GetStatusResponse) bool) {
+	c.t.Helper()
+	c.Until(what, func() bool {
+		// This comes first, so that the status shows all that the last step has brought about.
+		mayStep := c.catchUp()
+		leader := c.Leader()
+		if holds(leader) {
+			return true
+		}
+		// Signing takes no record time, and the phase that follows it must get all of its own.
+		if p := leader.GetEpoch().GetPhase(); mayStep && p != pb.Phase_PHASE_CHALLENGE && p != pb.Phase_PHASE_SEALED {
+			c.wallMs.Add(stepMs)
+		}
+		return false
+	})
+}
+
+func (c *Cluster) catchUp() bool {
+	var running []*keeper.Keeper
+	for _, m := range c.members {
+		if m.ended != nil && !m.ignored {
+			running = append(running, m.keeper)
+		}
+	}
+	return CatchUp(&c.wallMs, running)
+}
+
+// CatchUp reports whether some keepers have done all that is due by their clock, which a test moves by hand.
+// If not it adds a millisecond, since after an outage they have no service to report until time passes.
+func CatchUp(wallMs *atomic.Int64, keepers []*keeper.Keeper) bool {
+	for _, k := range keepers {
+		if !k.KeptUpWith(wallMs.Load() - readingErrorMs) {
+			wallMs.Add(1)
+			return false
+		}
+	}
+	return true
+}
+
+// RunTo moves the clock, with no outage, until an epoch has reached a phase.
+// It returns the open epoch.
+func (c *Cluster) RunTo(epoch uint64, phase pb.Phase) (open *pb.Epoch) {
+	c.t.Helper()
+	c.runUntil(fmt.Sprintf("epoch %d reaches %v", epoch, phase), func(leader *pb.GetStatusResponse) bool {
+		open = leader.GetEpoch()
+		return open.GetNumber() > epoch || open.GetNumber() == epoch && open.GetPhase() >= phase
+	})
+	return open
+}
+
+// RunPast moves the clock, with no outage, until the record's time has passed a stamp.
+func (c *Cluster) RunPast(stamp int64) {
+	c.t.Helper()
+	c.runUntil(fmt.Sprint("the record passes ", stamp), func(leader *pb.GetStatusResponse) bool {
+		// A window closes one entry after the heartbeats that reach its end.
+		return leader.GetAppliedAt() > stamp+stepMs
+	})
+}

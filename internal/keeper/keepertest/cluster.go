@@ -30,8 +30,6 @@ const (
 	// patience only turns a hang into a failure.
 	patience = 2 * time.Minute
 	phaseMs  = 40_000
-	// stepMs is well short of the gap that counts as an outage.
-	stepMs = 3500
 )
 
 // Options describes a cluster.
@@ -73,7 +71,8 @@ type member struct {
 	// stop ends the keeper or, while that is down, what turns callers away in its place.
 	stop func()
 	// ended is nil while the keeper is down.
-	ended chan error
+	ended  chan error
+	keeper *keeper.Keeper
 	// ignored is set if Leader does not wait for it.
 	ignored bool
 }
@@ -199,7 +198,7 @@ func (c *Cluster) Start(id uint64) {
 	api, peers := c.listen(m.api), c.listen(m.peer)
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
-	m.stop, m.ended = stop, ended
+	m.stop, m.ended, m.keeper = stop, ended, k
 	go func() { ended <- k.Run(ctx, api, peers) }()
 }
 
@@ -306,37 +305,6 @@ func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
 	return leader
 }
 
-// RunTo moves the clock, with no outage, until an epoch has reached a phase.
-// It returns the open epoch.
-func (c *Cluster) RunTo(epoch uint64, phase pb.Phase) (open *pb.Epoch) {
-	c.t.Helper()
-	c.Until(fmt.Sprintf("epoch %d reaches %v", epoch, phase), func() bool {
-		leader := c.Leader()
-		open = leader.GetEpoch()
-		if open.GetNumber() > epoch || open.GetNumber() == epoch && open.GetPhase() >= phase {
-			return true
-		}
-		// Signing takes no record time, and the phase that follows it must get all of its own.
-		if p := open.GetPhase(); p != pb.Phase_PHASE_CHALLENGE && p != pb.Phase_PHASE_SEALED {
-			c.wallMs.Store(max(c.wallMs.Load(), leader.GetAppliedAt()+stepMs))
-		}
-		return false
-	})
-	return open
-}
-
-// RunPast moves the clock, with no outage, until the record's time has passed a stamp.
-func (c *Cluster) RunPast(stamp int64) {
-	c.t.Helper()
-	c.Until(fmt.Sprint("the record passes ", stamp), func() bool {
-		applied := c.Leader().GetAppliedAt()
-		if applied <= stamp {
-			c.wallMs.Store(max(c.wallMs.Load(), applied+stepMs))
-		}
-		return applied > stamp
-	})
-}
-
 // Epoch returns the open epoch as a quorum has it.
 func (c *Cluster) Epoch() *pb.Epoch {
 	c.t.Helper()
@@ -348,6 +316,8 @@ func (c *Cluster) Epoch() *pb.Epoch {
 // Seal has the hosts claim in the open epoch, and runs to its validation.
 func (c *Cluster) Seal(hosts ...*Host) *pb.Epoch {
 	c.t.Helper()
+	c.Leader()
+	c.Until("any outage is on the record", c.catchUp)
 	e := c.RunTo(c.Epoch().GetNumber(), pb.Phase_PHASE_WORK)
 	for _, h := range hosts {
 		_, err := c.Client.PostClaim(c.t.Context(), h.Claim(e))

@@ -130,7 +130,12 @@ func epochGauges(s *Sources) []gauge {
 		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
 		{"seal_seconds", "When its work phase ends, or 0.", func() float64 { return seconds(open().GetSealAt()) }},
 		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
-		{"last_wait_seconds", "When its last wait for hosts ends, or 0.", func() float64 { return seconds(s.Core.View().LastWait()) }},
+		{"last_wait_seconds", "When its last wait for hosts ends, or 0.", func() float64 { return seconds(open().GetSecondDeadline()) }},
+		{"served_until_seconds", "How far its clock has come.", func() float64 { return seconds(open().GetServedUntil()) }},
+		{"outage_seconds", "What outages have added to its windows.", func() float64 { return seconds(open().GetOutageMs()) }},
+		{"overdue_seconds", "How long ago its phase should have ended, or 0.", func() float64 {
+			return seconds(protocol.OverdueMs(open(), s.Health.Moment().Record))
+		}},
 		{"held", "1 if the operator's hold covers it.", func() float64 { return one(protocol.Held(open())) }},
 		{"epoch_length_seconds", "Its three windows together.", func() float64 {
 			p := open().GetParams()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -39,14 +40,15 @@ const (
 var (
 	errKeyBusy = serve.Overloaded(100*time.Millisecond, "this key has too many posts under way")
 	// The wait is a small part of the queue's, so that the keeper is not left idle if it becomes faster.
-	errQueueFull = serve.Overloaded(3*time.Second, "this keeper has more posts waiting than it can finish soon")
+	errQueueFull = serve.Overloaded(core.RetryWhenFull, "this keeper has more posts waiting than it can finish soon")
 )
 
 // Core is the part of a keeper's core that takes posts.
 type Core interface {
 	View() *ledger.View
 	Submit(command ledger.Verified, done func(ledger.Result))
-	ReportBacklog()
+	Queued() (left func())
+	Refused()
 	LoggedBallot(epoch uint64, hash [32]byte) (ledger.LoggedBallot, error)
 }
 
@@ -71,7 +73,6 @@ type Intake struct {
 	verifier ledger.Verifier
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
-	flow     flow
 	// readers bounds the ballots of settled epochs that are looked up at once.
 	readers *admit.Gate
 	// unbacked is the last entry for whose backup a post waited in vain. Repeats do not wait for it again.
@@ -113,13 +114,13 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		s.queue.Finish(ticket)
 		ticket.Item.finish()
 	}
-	view, taken := s.Core.View(), s.flow.read()
-	// These are counted last, as the sound ones are.
-	defer s.flow.taken.Add(int64(len(batch)))
+	defer s.Submitted()
+	view := s.Core.View()
 	var worthy []*admit.Ticket[*post]
 	var commands []*pb.Command
 	for _, ticket := range batch {
-		ticket.Item.taken = taken
+		// It is read now, as a post that is finished may be queued again.
+		defer ticket.Item.left()
 		ticket.Item.preview(view)
 		if p := ticket.Item; p.stale || p.result.Err != nil && !p.result.Voids {
 			finish(ticket)
@@ -143,7 +144,6 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 			s.submit(p, verified[i], view, func() { finish(ticket) })
 		}
 	}
-	s.Submitted()
 }
 
 // preview turns away what cannot count, before it costs a signature check or a log entry.
@@ -174,11 +174,7 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 		finish()
 		return
 	}
-	s.flow.submitted.Add(1)
 	s.Core.Submit(verified, func(result ledger.Result) {
-		if s.flow.showsBacklog(p) {
-			s.Core.ReportBacklog()
-		}
 		lastApplied.Store(s.Core.View().Index())
 		s.underWay.Return(who)
 		p.result = result

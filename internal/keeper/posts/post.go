@@ -45,10 +45,8 @@ type post struct {
 	class  admit.Class
 	// confirmed is set once a quorum read has followed its arrival. Until then, a preview that changes nothing may be stale.
 	confirmed bool
-	// arrived is when it came, and taken when a worker last took it.
-	arrived, taken reading
-	// overdue is set for a ballot that the record no longer waited for when it came.
-	overdue bool
+	// left lets the heartbeats go on that wait behind it in the queue.
+	left func()
 
 	// A worker sets result, or else stale, and then counts the post off its group.
 	result ledger.Result
@@ -132,13 +130,15 @@ func (s *Intake) process(ctx context.Context, posts []*post) error {
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
 		p.group = all
+		if p.class != admit.Newcomer {
+			p.left = s.Core.Queued()
+		}
 		ticket := s.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)
 			continue
 		}
-		p.result.Err = errQueueFull
-		p.finish()
+		s.refuse(p)
 	}
 	if len(tickets) == 0 {
 		return nil
@@ -150,7 +150,10 @@ func (s *Intake) process(ctx context.Context, posts []*post) error {
 	}
 	if err != nil {
 		for _, ticket := range tickets {
-			s.queue.Withdraw(ticket)
+			withdrawn := s.queue.Withdraw(ticket)
+			if withdrawn {
+				ticket.Item.left()
+			}
 		}
 	}
 	return err
@@ -165,15 +168,23 @@ func (s *Intake) refuseUntaken(tickets []*admit.Ticket[*post]) {
 		}
 		withdrawn := s.queue.Withdraw(ticket)
 		if withdrawn {
-			p.result.Err = errQueueFull
-			p.finish()
+			s.refuse(p)
 		}
 	}
 }
 
+// refuse turns away a post for which the queue has no room.
+func (s *Intake) refuse(p *post) {
+	if p.class != admit.Newcomer {
+		s.Core.Refused()
+	}
+	p.left()
+	p.result.Err = errQueueFull
+	p.finish()
+}
+
 func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {
-	p := &post{command: command, arrived: s.flow.read()}
-	p.overdue = command.GetBallot() != nil && !view.Awaits(command.GetBallot().GetRound())
+	p := &post{command: command, left: func() {}}
 	signer, ok := s.signerOf(command)
 	if !ok {
 		// An empty command is refused.

@@ -10,10 +10,11 @@ import (
 )
 
 // onlyProperVotesCount checks the part of P2 that is about no single claim: no vote counts
-// on a committee that does not exist, and the deadlines never move once they are published.
+// on a committee that does not exist, and a published deadline moves only later, and only as the heartbeats say.
 func onlyProperVotesCount(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkDeadlinesStay(rec, result)
+		checkTimes(rec, result)
 		checkFates(r, rec, result)
 		for _, b := range rec.Ballots {
 			round := rec.round(b.GetRound())
@@ -28,6 +29,19 @@ func onlyProperVotesCount(r *run, result *Result) {
 			}
 		}
 	}
+}
+
+// checkTimes holds the record's midpoint and deadlines against the heartbeats in the log. No rig cuts a window short by an order.
+func checkTimes(rec *record, result *Result) {
+	if rec.log == nil || !rec.hasServiceClock() {
+		return
+	}
+	var due [milestones]int64
+	for which, m := range rec.log.clock.times {
+		due[which] = m.published
+	}
+	got := [milestones]int64{rec.summary.GetMidpoint(), rec.summary.GetDeadline(), rec.summary.GetSecondDeadline()}
+	result.expect(got == due, "epoch %d has the midpoint and deadlines %d, and its heartbeats give %d", rec.Number, got, due)
 }
 
 // checkFates holds each receipt against the recount. One that the log does not bear out at all is for P5 to report.
@@ -68,7 +82,7 @@ func checkDeadlinesStay(rec *record, result *Result) {
 				{seen.GetDeadline(), rec.summary.GetDeadline()},
 				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
 			} {
-				if d.shown != 0 && d.shown != d.final && d.final != rec.summary.GetClosedOutAt() {
+				if moved := d.shown > d.final || d.shown != 0 && d.shown < d.final && !rec.hasServiceClock(); moved && d.final != rec.summary.GetClosedOutAt() {
 					result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", e.GetKeeper(), d.shown, d.final)
 				}
 			}

@@ -63,10 +63,11 @@ func (h *hearing) unearned(round int, fact *pb.Fact) string {
 	return ""
 }
 
+func overTwoThirds(slots int) bool { return 3*slots > 2*committee.Slots }
+
 // requirement returns what an outcome must rest on, and whether it does.
 func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool) {
 	c, outcome := h.claim, fact.GetOutcome()
-	overTwoThirds := func(slots int) bool { return 3*slots > 2*committee.Slots }
 	switch {
 	case fact.GetBasis() == pb.Basis_BASIS_FAILED_UNIT:
 		_, bare := h.uncoveredAt(fact.GetStamp())

@@ -11,51 +11,138 @@ import (
 // noticeDivisor is the part of the validation window that must be left at a call, for the second committee's slots to be owed.
 const noticeDivisor = 4
 
-// duties counts the slots that one validator owed, and those of them that voted valid.
+// duties counts the slots that one validator owed, and those of them that it did.
 type duties struct {
 	owed, done atomic.Uint32
-	// delayed counts those that it did not do, but for which it sent a valid vote that may have been late in a backlog.
-	delayed atomic.Uint32
+	// Without the log, it can be unknown whether a late vote is paid. Such a slot counts in one of these.
+	maybeDone, maybeOwedAndDone atomic.Uint32
 	// backed says that it voted valid over the wrong sample of a false claim.
 	backed atomic.Bool
 }
 
+// certainty is how well the history shows something.
+type certainty byte
+
+const (
+	no certainty = iota
+	maybe
+	yes
+)
+
+func (d *duties) add(owedIfUndone bool, done certainty) {
+	if owedIfUndone || done == yes {
+		d.owed.Add(1)
+	}
+	switch {
+	case done == yes:
+		d.done.Add(1)
+	case done == maybe && owedIfUndone:
+		d.maybeDone.Add(1)
+	case done == maybe:
+		d.maybeOwedAndDone.Add(1)
+	}
+}
+
+// nearest returns the counts that the history allows, and that come closest to a payout's.
+func (d *duties) nearest(p *pb.Payout) (owed, done uint64) {
+	owed, done = uint64(d.owed.Load()), uint64(d.done.Load())
+	both := min(max(p.GetSlotsOwed(), owed)-owed, uint64(d.maybeOwedAndDone.Load()))
+	owed, done = owed+both, done+both
+	return owed, min(max(p.GetSlotsDone(), done), done+uint64(d.maybeDone.Load()))
+}
+
 // countDuties adds a claim's slots to their holders' duties.
 func (h *hearing) countDuties() {
-	notice := h.summary.GetParams().GetValidationMs() / noticeDivisor
 	for _, s := range h.sittings {
-		calledLate := h.claim.GetCalledAt() == 0 || h.claim.GetCalledAt() > h.summary.GetDeadline()-notice
 		if h.claim.GetRuledFalse() {
 			h.noteBackers(s)
 			continue
 		}
-		if !s.marked || h.givenUp() || spoilt(h.claim) || s.Number == protocol.SecondRound && calledLate {
+		if !s.marked || h.givenUp() || spoilt(h.claim) {
 			continue
 		}
-		for slot, row := range s.rows {
-			valid := s.mark(slot) == protocol.SlotValid
-			if valid {
-				h.duties[row].done.Add(1)
-			}
-			delayed := h.summary.GetBackloggedAt() != 0 && slot < len(s.logged) && s.logged[slot].lateValid
-			if valid || !delayed && !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty() {
-				h.duties[row].owed.Add(1)
-			}
+		if !h.hasServiceClock() {
+			h.countDutiesOfRules4(s)
+			continue
 		}
-		if h.log == nil && h.summary.GetBackloggedAt() != 0 && !h.summary.GetDutiesExcused() {
-			h.countDelayed(s)
+		// A second committee is not needed once the claim is accepted.
+		needed := s.Number == protocol.FirstRound || h.calledInTime() && protocol.FinalFact(h.claim).GetStamp() > s.deadline
+		for slot, done := range h.slotsDone(s) {
+			h.duties[s.rows[slot]].add(needed && h.checksAnything(s, slot), done)
 		}
 	}
 }
 
-func (h *hearing) countDelayed(s *sitting) {
-	delayed := map[uint16]bool{}
-	for _, v := range s.votes {
-		late := v.fate == pb.Fate_FATE_LATE || v.fate == pb.Fate_FATE_UNSPECIFIED
-		if late && v.holder && v.due == protocol.SlotValid && s.mark(int(v.Slot)) == protocol.SlotSilent && !delayed[v.Slot] {
-			delayed[v.Slot] = true
-			h.duties[s.rows[v.Slot]].delayed.Add(1)
+func (h *hearing) calledInTime() bool {
+	notice := h.summary.GetParams().GetValidationMs() / noticeDivisor
+	return h.claim.GetCalledAt() != 0 && h.claim.GetCalledAt() <= h.summary.GetDeadline()-notice
+}
+
+// checksAnything reports whether a slot has samples, and is not excused from them.
+func (h *hearing) checksAnything(s *sitting, slot int) bool {
+	return !h.summary.GetDutiesExcused() && !s.Checks(uint16(slot), s.listed).Empty()
+}
+
+// slotsDone says which slots voted valid. A late vote is as good, unless its sender's lateness cost the claim its quorum.
+func (h *hearing) slotsDone(s *sitting) []certainty {
+	done := h.lateValid(s)
+	late := len(done) - count(done, no)
+	valid := tallyOf(s.marks).valid
+	blocked := s.Number == protocol.FirstRound && !overTwoThirds(valid) && overTwoThirds(valid+late)
+	for slot := range done {
+		switch {
+		case s.mark(slot) == protocol.SlotValid:
+			done[slot] = yes
+		case !blocked || done[slot] == no:
+		case h.log == nil:
+			done[slot] = maybe
+		case !s.logged[slot].held:
+			done[slot] = no
 		}
+	}
+	return done
+}
+
+func count(all []certainty, of certainty) (n int) {
+	for _, c := range all {
+		if c == of {
+			n++
+		}
+	}
+	return n
+}
+
+// lateValid says in which slots a valid vote was logged too late.
+func (h *hearing) lateValid(s *sitting) []certainty {
+	late := make([]certainty, len(s.rows))
+	for slot, v := range s.logged {
+		if v.lateValid {
+			late[slot] = yes
+		}
+	}
+	for _, v := range s.votes {
+		switch {
+		case h.log != nil || !v.holder || v.due != protocol.SlotValid || s.mark(int(v.Slot)) != protocol.SlotSilent:
+		case v.fate == pb.Fate_FATE_LATE && v.stamp != 0:
+			late[v.Slot] = yes
+		case v.fate == pb.Fate_FATE_UNSPECIFIED:
+			late[v.Slot] = max(late[v.Slot], maybe)
+		}
+	}
+	return late
+}
+
+// countDutiesOfRules4 is for the epochs before an upgrade, in which a backlog excused late votes. It needs their logs.
+func (h *hearing) countDutiesOfRules4(s *sitting) {
+	if s.Number == protocol.SecondRound && !h.calledInTime() {
+		return
+	}
+	for slot, late := range h.lateValid(s) {
+		done, excused := no, late == yes && h.summary.GetBackloggedAt() != 0
+		if s.mark(slot) == protocol.SlotValid {
+			done = yes
+		}
+		h.duties[s.rows[slot]].add(!excused && h.checksAnything(s, slot), done)
 	}
 }
 
@@ -93,9 +180,9 @@ func checkOvertime(r *run, rec *record, result *Result) {
 	sealAt, usualSeal := rec.summary.GetSealAt(), rec.summary.GetWorkAt()+rec.summary.GetParams().GetWorkMs()
 	for _, h := range rec.claims {
 		unused := h.GetClaim().GetUnusedOvertimeMs()
-		follows := rec.log == nil || rec.summary.GetVersion() < protocol.Version4 || sealAt <= usualSeal ||
+		follows := rec.log == nil || rec.summary.GetVersion() < protocol.Version4 ||
 			unused == sealAt-max(rec.log.sealedClaimAt(h), usualSeal)
-		if unused < 0 || unused > max(sealAt-usualSeal, 0) || !follows {
+		if unused < sealAt-rec.summary.GetSealedAt() || unused > max(sealAt-usualSeal, 0) || !follows {
 			result.broken(rec.Number, "%s is said to have left %d ms of overtime unused", r.label(h.GetKey()), unused)
 		}
 	}
@@ -108,9 +195,7 @@ func checkRewards(r *run, rec *record, result *Result) {
 		payout, pace := h.GetPayout(), rec.pace(h)
 		var owed, done uint64
 		if row, seated := rec.table.Find(h.GetKey()); seated {
-			owed, done = uint64(rec.duties[row].owed.Load()), uint64(rec.duties[row].done.Load())
-			// A host may lack the receipt that would say whether such a vote was logged.
-			owed = min(max(payout.GetSlotsOwed(), owed-min(owed, uint64(rec.duties[row].delayed.Load()))), owed)
+			owed, done = rec.duties[row].nearest(payout)
 		}
 		forChecks := rate * min(payout.GetWeight(), pace)
 		if owed > 0 {

@@ -174,8 +174,8 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 		{"on no claim", "no such committee", func(p patient) { p.resend().Votes[0] = 0xff }},
 		{"refused but recorded", "turned down", func(p patient) { p.refuseFirstVote(pb.Fate_FATE_LATE) }},
 		{"never sent", "never sent", func(p patient) { p.Ballots = p.Ballots[1:] }},
-		{"under a deadline that moved", "and it moved to", func(p patient) {
-			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - 1}
+		{"under a deadline that moved earlier", "and it moved to", func(p patient) {
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() + 1}
 		}},
 		{"a guessed tag", "an unchecked vote counts as valid", func(p patient) { p.spoilTag() }},
 		{"a lazy host's right tag", "its host is lazy", func(p patient) { p.Roles[2].Behaviour = "lazy" }},

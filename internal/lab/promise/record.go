@@ -170,6 +170,9 @@ func (rec *record) hasFirstCommittee(c *pb.ClaimRecord) bool {
 	return c.GetOpenedAt() != 0 && c.GetOpenedAt() <= rec.summary.GetMidpoint()
 }
 
+// hasServiceClock is false for an epoch of rules 4 or earlier, as a run with an upgrade has.
+func (rec *record) hasServiceClock() bool { return rec.summary.GetVersion() > protocol.Version4 }
+
 // openedWrongly reports whether a claim is known to have opened a wrong output.
 func (rec *record) openedWrongly(claim int) bool {
 	return rec.claims[claim].GetClaim().GetOpenedAt() != 0 && rec.right[claim] != nil && !bytes.Equal(rec.opened[claim], rec.right[claim])

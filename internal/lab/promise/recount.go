@@ -28,6 +28,7 @@ type recount struct {
 
 	// The rest is the state after the entries that have been read.
 	rosters
+	clock           serviceClock
 	stopped         bool
 	signers         map[string]string
 	sealedSigners   map[string]string
@@ -67,6 +68,7 @@ type loggedRuling struct {
 func (rec *record) readLog(log *history.Log) *recount {
 	l := &recount{
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
+		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}},
 		claimedAt: map[claimPost]int64{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}
@@ -80,6 +82,7 @@ func (rec *record) readLog(log *history.Log) *recount {
 			l.readClosingEntry(entry)
 			continue
 		}
+		l.clock.moveTo(entry.GetStamp())
 		for _, command := range commands {
 			l.read(entry, command)
 		}
@@ -89,6 +92,7 @@ func (rec *record) readLog(log *history.Log) *recount {
 				l.readBallot(entry, ballot)
 			}
 		}
+		l.clock.hear(entry, l.keepers)
 	}
 	return l
 }

@@ -20,8 +20,10 @@ type loggedSlot struct {
 	mark  byte
 	tag   vote.Tag
 	stamp int64
-	// late says that a vote came late, and lateValid that the first such was valid.
-	late, lateValid bool
+	// lateValid says that a valid vote came late, and held that the keeper which logged it was not serving at the deadline.
+	lateValid, held bool
+	// hadLate says that no other late vote matters. Under rules 4 only the first did.
+	hadLate bool
 }
 
 // slot draws the committee when it is first needed.
@@ -100,11 +102,13 @@ func (l *recount) note(entry *pb.Entry, r *round, key vote.Key, v vote.Vote, fat
 	case fate == pb.Fate_FATE_COUNTED:
 		// It is marked once the whole log is read, since its claim may not be opened yet.
 		slot.mark, slot.tag, slot.stamp = protocol.SlotEarly, v.Tag, entry.GetStamp()
-	case slot.late:
+	case slot.hadLate:
 		return false
 	default:
-		slot.late = true
 		slot.lateValid = r.follows(key, v, l.listed(r, v.Claim), l.rec.opened[v.Claim])
+		slot.held = !l.clock.servedAt(entry.GetBatch().GetKeeper(), l.clock.times[deadline].due)
+		slot.hadLate = slot.lateValid || !l.rec.hasServiceClock()
+		return slot.hadLate
 	}
 	return true
 }

@@ -31,8 +31,6 @@ type auditor struct {
 	proposedMs map[batchName]int64
 	// proofs holds those of the open epoch's openings.
 	proofs []loggedProof
-	// sinceOutage holds the latest entries that follow each other with no outage, oldest first.
-	sinceOutage []entryTimes
 }
 
 type logged struct {
@@ -115,7 +113,6 @@ func (a *auditor) extend(e replica.Entry) {
 	entry, forged := ledger.DecodeEntry(e.Index, e.Stamp, e.Data), a.forgeries[string(e.Data)]
 	if !forged {
 		a.checkStamp(entry)
-		a.checkOutageShows(entry)
 	}
 	before := a.ledger.View()
 	applied, err := a.ledger.Apply(entry)
@@ -166,27 +163,4 @@ func (a *auditor) checkStamp(e *pb.Entry) {
 	if e.GetStamp() < proposed-slack || e.GetStamp() > a.w.trueMs()+a.w.leadMs+slack {
 		a.w.fail("time", "entry %d was proposed at %d ms and is stamped %d ms", e.GetIndex(), proposed-startMs, e.GetStamp()-startMs)
 	}
-}
-
-// entryTimes is when an entry was stamped, and when it was first applied.
-type entryTimes struct{ stamp, appliedMs int64 }
-
-// checkOutageShows checks that a long time in which nothing commits leaves a gap in the stamps.
-// The rules know of an outage only by that, and would otherwise charge it to the hosts.
-func (a *auditor) checkOutageShows(e *pb.Entry) {
-	const (
-		outageTicks = 5
-		// longMs is over what a leader may stamp ahead, with the slowest round trip and the clocks' error.
-		longMs = 3000
-	)
-	view := a.ledger.View()
-	if e.GetStamp()-view.Now() > outageTicks*ledger.TickMs(view.Summary().GetParams()) {
-		a.sinceOutage = nil
-	}
-	for ; len(a.sinceOutage) > 0 && e.GetStamp()-a.sinceOutage[0].stamp > longMs; a.sinceOutage = a.sinceOutage[1:] {
-		if a.sinceOutage[0].appliedMs > e.GetStamp() {
-			a.w.fail("time", "nothing was committed for %d ms before entry %d was stamped, yet the log shows no outage", longMs, e.GetIndex())
-		}
-	}
-	a.sinceOutage = append(a.sinceOutage, entryTimes{e.GetStamp(), a.w.trueMs()})
 }

@@ -34,14 +34,14 @@ type charter struct {
 func (w *world) trueMs() int64 { return startMs + w.now.Milliseconds() }
 
 // found draws a network and starts its keepers and clients.
-func (w *world) found() (err error) {
+func (w *world) found(window time.Duration) (err error) {
 	for id := range pick[uint64](w, 1, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 7) {
 		w.founders = append(w.founders, id+1)
 	}
 	params := protocol.DefaultParams()
 	params.Cost, params.MinScore = 1, 128
 	params.Fee = protocol.DefaultFee(params)
-	params.WorkMs, params.ValidationMs, params.EscalationMs = phase.Milliseconds(), phase.Milliseconds(), phase.Milliseconds()
+	params.WorkMs, params.ValidationMs, params.EscalationMs = window.Milliseconds(), window.Milliseconds(), window.Milliseconds()
 	roster := newRoster(1, w.founders)
 	if w.genesis, err = ledger.Genesis(params, roster, w.populate(), 0); err != nil {
 		return err
@@ -67,7 +67,7 @@ func (w *world) found() (err error) {
 		w.after(w.between(0, 100*time.Millisecond), k.start)
 	}
 	for _, h := range w.hosts {
-		w.every(pollInterval, h.poll)
+		w.every(max(pollInterval, window/mostPollsAWindow), h.poll)
 	}
 	w.every(readInterval, w.read)
 	w.every(pollInterval, w.operate)

@@ -14,6 +14,10 @@ func (w *world) planFaults() {
 		w.planGrayFault()
 		return
 	}
+	if w.chance(chronicSchedules) {
+		w.planChronicFault()
+		return
+	}
 	var faults []func()
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
@@ -29,7 +33,7 @@ func (w *world) planFaults() {
 		faults = append(faults, w.runAhead)
 	}
 	w.every(2*time.Second, func() { w.backUp(w.keepers...) })
-	// A storm keeps restarting the work phase, so most begin in a later one.
+	// A storm prolongs the phase in which it begins, so most begin after the first.
 	w.after(w.between(0, 5*phase/2), func() {
 		w.every(pick(w, 200*time.Millisecond, 600*time.Millisecond, 1500*time.Millisecond), func() {
 			if !w.calm {
@@ -46,7 +50,7 @@ func (w *world) heal() {
 	w.operator.calmAt, w.operator.goal = w.now, w.auditor.ledger.View().Number()
 	w.net = network{delay: w.net.delay}
 	for _, k := range w.keepers {
-		k.syncMax = usualSync
+		k.syncMax, k.slowSync = usualSync, 0
 		if k.failing { // or the fault might strike in the calm
 			k.stop(w.chance(0.5), w.span())
 		}

@@ -12,7 +12,10 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
-const pollInterval = 200 * time.Millisecond
+const (
+	pollInterval     = 200 * time.Millisecond
+	mostPollsAWindow = 200
+)
 
 // manner is how a host behaves. All but fake claim and check honestly.
 type manner int

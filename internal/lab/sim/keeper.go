@@ -40,8 +40,10 @@ type keeper struct {
 	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
 	lostProofs, everDamaged bool
 	// failing is set while the disk is meant to give errors.
-	failing   bool
-	syncMax   time.Duration
+	failing bool
+	syncMax time.Duration
+	// slowSync is added to every sync.
+	slowSync  time.Duration
 	skewMs    int64
 	hungUntil hangs
 }

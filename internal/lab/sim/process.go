@@ -86,7 +86,7 @@ func (p *process) dispatch() {
 	p.writes = append(p.writes, out.Writes...)
 	if len(p.writes) > 0 && !p.writing {
 		p.writing = true
-		p.later(p.w.takes(p.syncMax, p.hungUntil.log), p.persist)
+		p.later(syncsAWrite*p.slowSync+p.w.takes(p.syncMax, p.hungUntil.log), p.persist)
 	}
 	if len(out.Batches) > 0 && len(p.batches) == 0 {
 		p.later(p.w.takes(time.Millisecond, p.hungUntil.apply), p.apply)

@@ -43,6 +43,7 @@ func (p *process) sendProofs(to uint64, data []byte, urgent bool) bool {
 		if q := target.process; q != nil {
 			q.do(func() {
 				q.proofs.Deliver(p.id, data)
+				q.awaitSlowSync(data)
 				q.storeProofsSoon()
 			})
 		}
@@ -70,6 +71,10 @@ func (p *process) storeProofsSoon() {
 	p.storing = true
 	p.later(p.w.takes(p.syncMax, p.hungUntil.proofs), func() {
 		p.storing = false
+		if p.w.now < p.hungUntil.proofs {
+			p.storeProofsSoon()
+			return
+		}
 		if err := p.storeProofs(); err != nil {
 			p.halt(err)
 		}

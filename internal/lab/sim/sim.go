@@ -47,12 +47,17 @@ type Result struct {
 // Run plays the schedule of a seed, and returns a *Violation if it breaks a
 // promise. If trace is not nil, it gets a line for all that happens.
 func Run(seed uint64, trace io.Writer) (Result, error) {
+	return run(seed, trace, phase, (*world).planFaults)
+}
+
+// run plays some faults on a network whose windows each have the given length.
+func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world)) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
 	w.parts = &history.Parts{Write: w.record}
-	if err := w.found(); err != nil {
+	if err := w.found(window); err != nil {
 		return Result{}, err
 	}
-	w.planFaults()
+	plan(w)
 	for w.failure == nil && !w.finished {
 		next := heap.Pop(&w.events).(*event)
 		w.now = next.at

@@ -97,7 +97,7 @@ func TestSchedules(t *testing.T) {
 		"rollback", "wipe", "halt", "skew", "all clocks ahead", "burst", "snapshot transfer", "keepers changed", "await newcomers", "undo the change", "quorum read",
 		"vote acknowledged", "proof exported", "second committee", "proofs handed over",
 		"forgery skipped", "crippled", "flipped message taken", "slow link", "jammed link", "hung disk", "all stop applying", "all stop storing proofs",
-		"FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
+		"stall", "slow syncs", "FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
 	} {
 		if total.counts[kind] == 0 {
 			t.Errorf("no schedule had any %s", kind)

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// tickMs is how often keepers log an entry at production settings.
-	tickMs = 1000
-	// stepMs is how far time moves at once while nothing is due: the longest gap that is no outage.
-	stepMs = shortOutageMs - 1
+	// tickMs is how far time moves at once while keepers have samples to run, and stepMs while they have none.
+	tickMs, stepMs = 1000, 5000
 )
 
 // playEpoch plays the open epoch until the next has its challenge, and returns it.
@@ -87,6 +85,7 @@ func (m *match) reach(sealed *pb.Epoch, moment Moment) bool {
 		AtMidpoint:    sealed.GetMidpoint(),
 		PastMidpoint:  sealed.GetMidpoint() + 1,
 		AtDeadline:    sealed.GetDeadline(),
+		PastDeadline:  sealed.GetDeadline() + 1,
 		AtAbandonment: sealed.GetDeadline() + sealed.GetParams().GetEscalationMs()/2,
 	}[moment])
 	return m.unsettled()
@@ -102,12 +101,11 @@ func (m *match) runTo(stamp int64) {
 // step moves time towards a stamp, and has keepers and hosts do what they can meanwhile.
 func (m *match) step(towards int64) {
 	from := m.Now
-	m.Now = min(towards, from+stepMs)
-	due, wanted := m.Open().NextTick()
+	due, wanted := m.NextTick()
 	if wanted && (len(m.keepers.pending) > 0 || due < from+tickMs) {
-		m.Now = min(m.Now, due)
+		towards = min(towards, due)
 	}
-	m.Log()
+	m.GoTo(min(towards, from+stepMs))
 	m.castChecked()
 	newDuties := m.rule(time.Duration(m.Now-from) * time.Millisecond)
 	if newDuties {

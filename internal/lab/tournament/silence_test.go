@@ -54,7 +54,7 @@ func (q *quiet) playEpoch() ledger.Record {
 	e := q.Settle()
 	s := e.Summary()
 	deadline := s.GetDeadline()
-	if s.GetCounts().GetCalled() > 0 {
+	if c := s.GetCounts(); c.GetSlotsVoted() < c.GetSlots() {
 		deadline = s.GetSecondDeadline()
 	}
 	if c := s.GetCounts(); int(c.GetPassed()+c.GetUpheld()) != len(q.Hosts) || s.GetSettledAt() != deadline+1 {

@@ -81,6 +81,8 @@ func votes() []Strategy {
 		{Name: "copying the record, with bait", Colludes: true, OnOthers: copyRecord, VotesAt: AtDeadline, Bait: true},
 		{Name: "sharing its own outputs", Colludes: true, Expect: Ties},
 		{Name: "voting at the deadline", VotesAt: AtDeadline, Expect: Ties},
+		{Name: "voting just after the deadline", VotesAt: PastDeadline},
+		{Name: "guessing just after the deadline", Colludes: true, OnOthers: guess, VotesAt: PastDeadline},
 	}
 }
 

@@ -71,7 +71,7 @@ type Events struct {
 	PuzzleChangesIn int
 	// SecondCommittees has keepers call every claim that its first committee leaves uncovered. Otherwise they call none.
 	SecondCommittees bool
-	// In OutagesIn, each work phase has this many short outages, each just before the seal would come.
+	// In OutagesIn, each work phase has this many outages of a quarter of its length, each just before the seal would come.
 	Outages   int
 	OutagesIn Epochs
 }
@@ -166,6 +166,7 @@ const (
 	AtMidpoint
 	PastMidpoint
 	AtDeadline
+	PastDeadline
 	// AtAbandonment is the last moment for an opening.
 	AtAbandonment
 	Never

@@ -41,16 +41,9 @@ func (m *match) vote() {
 	slices.SortStableFunc(m.ballots, func(a, b pendingBallot) int { return cmp.Compare(a.readyAt, b.readyAt) })
 }
 
-// votingIn reports whether a vote in a round can count.
+// votingIn reports whether a vote in a round can count, or be paid.
 func (m *match) votingIn(round uint32) bool {
-	e := m.Open().Summary()
-	switch {
-	case !m.unsettled():
-		return false
-	case round == protocol.FirstRound:
-		return e.GetPhase() == pb.Phase_PHASE_VALIDATION
-	}
-	return e.GetCounts().GetCalled() > 0 && (e.GetPhase() == pb.Phase_PHASE_VALIDATION || m.Now <= e.GetSecondDeadline())
+	return m.unsettled() && (round == protocol.FirstRound || m.Open().Summary().GetCounts().GetCalled() > 0)
 }
 
 func (m *match) voteForCartel(p *player, round uint32) {

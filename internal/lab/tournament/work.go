@@ -10,8 +10,8 @@ import (
 const (
 	// A host has a claim in after this percentage of the work phase, and raises last this long before the seal.
 	firstClaimPercent, marginMs = 30, 1000
-	// shortOutageMs is the shortest gap in the log that is an outage.
-	shortOutageMs = 5001
+	// An outage lasts this part of the work phase.
+	outageDivisor = 4
 	// A unit of the second puzzle takes this part of the time of one of the first. The ledger does not know it.
 	secondPuzzleTime = 0.3
 
@@ -47,14 +47,11 @@ func (m *match) work() {
 	m.Seal()
 }
 
-// sufferOutages stops the record just before the seal, which puts that off by a quarter of the work phase.
+// sufferOutages stops the record just before the seal, each time that it is due.
 func (m *match) sufferOutages(outages int, start *pb.Epoch) {
-	sealAt := start.GetSealAt()
 	for range outages {
-		m.runTo(sealAt - 1)
-		m.Now += shortOutageMs
-		m.Log()
-		sealAt = m.Now + start.GetParams().GetWorkMs()/4
+		m.runTo(m.Open().Summary().GetSealAt() - 1)
+		m.Outage(start.GetParams().GetWorkMs() / outageDivisor)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -28,7 +29,7 @@ import (
 const (
 	// patience only turns a hang into a failure.
 	patience = 3 * time.Minute
-	// stepMs is short of the gap that counts as an outage, with the fixtures' windows.
+	// stepMs is short of the jump that counts as an outage, with the fixtures' windows.
 	stepMs = 600
 )
 
@@ -40,10 +41,11 @@ var scores = map[string]uint64{"alice": 1600, "bob": 1200, "carol": 800, "dave":
 // when the test moves it, so a slow machine changes no outcome.
 type network struct {
 	*pb.Network
-	t      *testing.T
-	layout setup.Layout
-	client *client.Client
-	wallMs atomic.Int64
+	t       *testing.T
+	layout  setup.Layout
+	client  *client.Client
+	wallMs  atomic.Int64
+	keepers []*keeper.Keeper
 
 	ctx     context.Context
 	cancel  func()
@@ -79,6 +81,7 @@ func startKeepers(t *testing.T, layout setup.Layout, wallMs int64, tune ...func(
 		}
 		k, err := keeper.Open(config)
 		check(t, err)
+		n.keepers = append(n.keepers, k)
 		n.run(fmt.Sprint("keeper ", id), func() error { return k.Run(n.ctx, api, peers[id]) })
 	}
 	n.client = n.connect()
@@ -186,10 +189,21 @@ func (n *network) settle(number uint64) {
 		if e := s.GetEpoch(); e.GetPhase() == pb.Phase_PHASE_WAITING {
 			n.wallMs.Store(max(n.wallMs.Load(), e.GetDueAt()))
 		} else if n.waitsForTime(e) {
-			n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs))
+			n.step(s)
 		}
 		return false
 	})
+}
+
+// step moves the clock on, if the keepers have kept up with it and a status still shows their phase.
+func (n *network) step(s *pb.GetStatusResponse) {
+	if !keepertest.CatchUp(&n.wallMs, n.keepers) {
+		return
+	}
+	now, err := n.client.GetEpoch(n.ctx, new(pb.GetEpochRequest))
+	if err == nil && now.GetEpoch().GetPhase() == s.GetEpoch().GetPhase() {
+		n.wallMs.Add(stepMs)
+	}
 }
 
 func (n *network) waitsForTime(e *pb.Epoch) bool {

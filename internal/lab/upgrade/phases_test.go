@@ -148,7 +148,7 @@ func settleAlone(t *testing.T, format uint32, fixture string) (n *network, numbe
 
 func (n *network) settleWithoutHosts(number uint64) {
 	n.await("the epoch settles", func(s *pb.GetStatusResponse) bool {
-		n.wallMs.Store(max(n.wallMs.Load(), s.GetAppliedAt()+stepMs/2))
+		n.step(s)
 		return s.GetEpoch().GetNumber() > number
 	})
 }

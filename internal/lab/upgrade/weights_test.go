@@ -30,7 +30,7 @@ func TestAnUpgradeFromRules1TakesAFifthOfAnAbsentHostsWeight(t *testing.T) {
 		if e.GetPhase() == pb.Phase_PHASE_WAITING {
 			n.wallMs.Store(max(n.wallMs.Load(), e.GetDueAt()))
 		} else if e.GetPhase() == pb.Phase_PHASE_WORK && e.GetCounts().GetClaims() > 0 {
-			n.wallMs.Store(max(n.wallMs.Load(), status.GetAppliedAt()+stepMs))
+			n.step(status)
 		}
 		return e.GetCounts().GetOpened() > 0
 	})

@@ -59,6 +59,8 @@ type Net struct {
 	proofs map[string][]byte
 	// sealed is worked out once for each seal.
 	sealed *sealed
+	// servingSince is when the last outage ended.
+	servingSince int64
 }
 
 // Params returns production settings with the cheapest puzzle and phases of a minute.
@@ -224,9 +226,8 @@ func (n *Net) RunWhile(condition func() bool) {
 		if !n.Stalled {
 			n.Rule()
 		}
-		if stamp, wanted := n.Open().NextTick(); wanted && condition() {
-			n.Now = max(n.Now, stamp)
-			n.Log()
+		if condition() {
+			n.Tick()
 		}
 	}
 }

@@ -201,7 +201,7 @@ func TestKeepersCannotAlterAWeight(t *testing.T) {
 
 	w, both := forged(t, func(_ *world, f *file) {
 		raise(f)
-		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil })
+		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil })
 	})
 	expect(t, Options{}, both, "but epoch 1 ends in")
 	expect(t, Options{Receipts: []*pb.Receipt{w.receipts["host-1"]}}, both[1:], "does not hold that ballot")
@@ -218,7 +218,7 @@ func TestSharesOfAnotherGroupKeyAreRefused(t *testing.T) {
 	w, both := forged(t, func(w *world, f *file) {
 		group, shares := deal(2)
 		f.before.Roster.Commits, w.shares = group.Commits, shares
-		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil })
+		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil })
 	})
 	expect(t, Options{Network: w.Network}, both[1:], "not of the network's group key")
 }

@@ -69,7 +69,9 @@ func isClaim(c *pb.Command) bool  { return c.GetClaim() != nil }
 func isBallot(c *pb.Command) bool { return c.GetBallot() != nil }
 
 // startAnew drops all that hosts signed for the true first checkpoint.
-func (f *forger) startAnew() { f.drop(func(c *pb.Command) bool { return c.GetShare() == nil }) }
+func (f *forger) startAnew() {
+	f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil })
+}
 
 func (f *forger) dropOf(host int, part func(*pb.Command) []byte) {
 	f.drop(func(c *pb.Command) bool { return bytes.Equal(part(c), f.Hosts[host].Public()) })
@@ -149,7 +151,7 @@ var forgeries = map[string]forgery{
 		claim := proto.CloneOf(first(f.file, (*pb.Command).GetClaim))
 		claim.Host = f.Hosts[1].Public()
 		claim.Score++
-		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && !isClaim(c) })
+		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil && !isClaim(c) })
 		f.log(isClaim, &pb.Command{Kind: &pb.Command_Claim{Claim: claim}})
 	}, func(f *forger) bool { return f.host(1).GetClaim().GetScore() == score+1 }, prunedExport, "signature"},
 	"an opening that its host did not sign": {func(f *forger) {
@@ -170,7 +172,7 @@ var forgeries = map[string]forgery{
 	}, func(f *forger) bool { return f.host(faker).GetPayout().GetReward() > 0 }, prunedExport, "re-run finds it wrong"},
 	"a false ruling that does not count": {func(f *forger) {
 		last := f.file.entries[len(f.file.entries)-2].GetBatch()
-		last.Commands = append(last.Commands, accusation(f.file, 1))
+		last.Commands = append(last.Commands, accusation(f.file, last.GetKeeper()))
 	}, func(f *forger) bool { return proto.Equal(f.after, f.honest.after) }, prunedExport, "re-run finds it right"},
 	"a ruling on outputs that were altered to fit it": {func(f *forger) {
 		vote.Opened(f.openingOf(1).GetOutputs()).At(3)[0] ^= 1
@@ -220,7 +222,7 @@ var forgeries = map[string]forgery{
 	"an acknowledged vote made late": {func(f *forger) {
 		entry, last := f.file.entries[f.receipts["host-1"].GetIndex()-f.before.GetIndex()-1], f.file.entries[len(f.file.entries)-1]
 		last.Batch.Commands, entry.Batch.Commands = append(last.Batch.Commands, entry.Batch.Commands...), nil
-	}, paidLess, receipts, "with index as"},
+	}, func(f *forger) bool { return len(f.host(1).GetRefusedVotes()) > 0 }, receipts, "with index as"},
 	"an opening dropped with votes that have a receipt": {func(f *forger) {
 		f.dropOf(1, func(c *pb.Command) []byte { return c.GetOpening().GetHost() })
 		f.drop(isBallot)
@@ -243,11 +245,16 @@ var unseen = map[string]forgery{
 	}},
 	"a claim dropped before the seal": {plant: func(f *forger) {
 		f.dropOf(1, func(c *pb.Command) []byte { return c.GetClaim().GetHost() })
-		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && !isClaim(c) })
+		f.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil && !isClaim(c) })
 	}, took: func(f *forger) bool { return f.host(1).GetClaim() == nil }},
 	"stamps": {plant: func(f *forger) {
 		for _, entry := range f.file.entries {
 			entry.Stamp++
+		}
+		for _, command := range f.commands() {
+			if h := command.GetHeartbeat(); h != nil {
+				h.Until++
+			}
 		}
 	}, took: func(f *forger) bool { return f.summary.GetSettledAt() > f.honest.summary.GetSettledAt() }},
 }

@@ -38,7 +38,7 @@ func FuzzForgedExport(f *testing.F) {
 			return
 		}
 		if len(checkpoint) > 0 {
-			forged.drop(func(c *pb.Command) bool { return c.GetShare() == nil })
+			forged.drop(func(c *pb.Command) bool { return c.GetShare() == nil && c.GetHeartbeat() == nil })
 		}
 		// Whether or not the rules accept the change, the audit must cope with it.
 		_ = w.reforge(forged)

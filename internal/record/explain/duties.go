@@ -99,8 +99,13 @@ func fate(epoch *pb.Epoch, f pb.Fate) string {
 	if f == pb.Fate_FATE_DAMAGED_BRIEF && hasWindows(epoch) {
 		return "it called the claim false, and keepers had not found it so, which carries no penalty"
 	}
+	if f == pb.Fate_FATE_LATE && paysLateVotes(epoch) {
+		return fates[f] + ". If valid it is paid all the same, unless late votes cost the claim its quorum and no keeper had held this one up"
+	}
 	return fates[f]
 }
+
+func paysLateVotes(epoch *pb.Epoch) bool { return protocol.RulesOf(epoch) > protocol.Version4 }
 
 // conduct says how the validator's slots voted.
 func (d duty) conduct() string {
@@ -126,7 +131,9 @@ func (d duty) sequel(epoch *pb.Epoch) string {
 		return ending + " Slots on a false claim are neither owed nor paid."
 	case windows && Outcome(c) == pb.Outcome_OUTCOME_ABANDONED:
 		return ending + " Slots on an abandoned claim are neither owed nor paid."
-	case windows && d.round == protocol.SecondRound && c.GetCalledAt() > protocol.LastOwedCall(epoch):
+	case paysLateVotes(epoch) && d.wasNotNeeded(epoch):
+		return ending + " The claim was accepted in time or called late, so slots that were not done cost nothing."
+	case windows && !paysLateVotes(epoch) && d.round == protocol.SecondRound && c.GetCalledAt() > protocol.LastOwedCall(epoch):
 		return ending + " That committee was called too late for its slots to be owed or paid."
 	case windows && d.votes[protocol.SlotInvalid] > 0 && epoch.GetDutiesExcused():
 		return ending + " An invalid vote does not match the opening. It is no offence, and its slot is excused."
@@ -141,6 +148,13 @@ func (d duty) sequel(epoch *pb.Epoch) string {
 		return ending + " Silence on a second committee costs nothing."
 	}
 	return ending
+}
+
+// wasNotNeeded reports whether the duty is on a second committee, of which only the slots that were done are owed.
+func (d duty) wasNotNeeded(epoch *pb.Epoch) bool {
+	c := d.claimant.GetClaim()
+	accepting := cmp.Or(c.GetAcceptance(), c.GetResolution(), c.GetVerdict())
+	return d.round == protocol.SecondRound && protocol.Accepted(Outcome(c)) && !protocol.OwesSecondRound(epoch, c.GetCalledAt(), accepting)
 }
 
 // findDuties returns a seat's duties in order of round and claim.

@@ -94,8 +94,8 @@ func TestEachRoleIsToldWhatHappenedAndWhy(t *testing.T) {
 		"failed.", "sits on no committee", fmt.Sprintf("bond of %d was burnt", faker.In(e).GetClaim().GetBond()), "weight in epoch 2 is 0")
 	wantSaid(t, e, honest, "passed.", "sat on 5 committees, and its vote counted on 5", "neither owed nor paid",
 		"pace of 256 earns 2560 in full", "/ 5 = 2560", "in this one it was 8000")
-	wantSaid(t, e, guesser, "no offence, but its slot is not paid", "It lost no bond", "It did 0 of the", "/ 5 = 2048")
-	wantSaid(t, e, tardy, "counted on 0", "after the deadline", "that it did not do cost it")
+	wantSaid(t, e, guesser, "no offence, but its slot is not paid", "It lost no bond", "It did 0 of the", "that it did not do cost it", "/ 5 = 2048")
+	wantSaid(t, e, tardy, "counted on 0", "after the deadline", "late votes are among those done", "slots that were not done cost nothing")
 	wantSaid(t, e, slow, "past the midpoint", "undecided. It was not opened by the midpoint", "for samples 2 to 127",
 		"second committee's votes cover samples 2 to 127", "upheld by the second committee", "weight of 0 is still catching up with its pace, which cost it 512")
 	wantSaid(t, e, absent, "did not open", "abandoned.", "fee of 25600", "a tenth of what its score would earn", "no offence", "lost no bond")
@@ -104,7 +104,7 @@ func TestEachRoleIsToldWhatHappenedAndWhy(t *testing.T) {
 	}
 
 	// The slots found from the seat alone are those that the settlement charged.
-	said := regexp.MustCompile(`(?m)^.*false claim.*$`).ReplaceAllString(story(t, e, tardy), "")
+	said := regexp.MustCompile(`(?m)^.*(false claim|cost nothing).*$`).ReplaceAllString(story(t, e, tardy), "")
 	if slots, owed := sum(said, `committee, (\d+) slot`), tardy.In(e).GetPayout().GetSlotsOwed(); slots != owed || owed == 0 {
 		t.Errorf("its duties add up to %d slots, and it owed %d", slots, owed)
 	}

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"fmt"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -108,6 +109,10 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	} else {
 		t.say("It did %d of the %s that it owed.", done, count(owed, "slot"))
 	}
+	isLate := func(r *pb.RefusedVote) bool { return r.GetFate() == pb.Fate_FATE_LATE }
+	if paysLateVotes(epoch) && slices.ContainsFunc(host.GetRefusedVotes(), isLate) {
+		t.say("Its late votes are among those done if they were valid, unless their lateness left a claim undecided.")
+	}
 	t.excuse(epoch)
 	allDone, due := protocol.Reward(rate, pace, weight, owed, owed), protocol.Reward(rate, pace, weight, done, owed)
 	t.say("Its pay is rate × (4 × pace + min(weight, pace) × share of slots done) / 5 = %d × (4 × %d + %d%s) / 5 = %d, rounded down.",
@@ -131,7 +136,11 @@ func (t *text) workShortfall(rate, pace, weight uint64) {
 }
 
 func (t *text) excuse(epoch *pb.Epoch) {
-	if epoch.GetDutiesExcused() {
+	switch {
+	case !epoch.GetDutiesExcused():
+	case paysLateVotes(epoch):
+		t.say("Any duties that it did not do were excused, since the operator cut a window short.")
+	default:
 		t.say("Any duties that it did not do were excused, since an outage, an overload, an upgrade or the operator cut into the window.")
 	}
 }

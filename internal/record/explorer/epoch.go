@@ -150,7 +150,7 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	case pb.Phase_PHASE_SEALED:
 		return "Keepers are signing the seed", 0
 	case pb.Phase_PHASE_VALIDATION:
-		return until(e.GetDeadline(), "to the deadline", "Voting is closed")
+		return until(e.GetDeadline(), "to the deadline", "Voting is about to close")
 	case pb.Phase_PHASE_ESCALATION:
 		return awaitedInEscalation(e, now)
 	}
@@ -161,12 +161,12 @@ func awaitedInEscalation(e *pb.Epoch, now int64) (what string, leftMs int64) {
 	n := e.GetCounts()
 	open := n.GetClaims() - n.GetPassed() - n.GetUpheld() - refused(n)
 	switch {
-	case n.GetCalled() > 0 && e.GetSecondDeadline() > now && (open > 0 || !e.GetDutiesExcused()):
+	case n.GetCalled() > 0 && e.GetSecondDeadline() > now && open > 0:
 		return "at most for second committees", e.GetSecondDeadline() - now
 	case open > 0:
 		return count(open, "claim") + " still to be opened or checked", 0
 	}
-	return "Every claim is decided. After an outage, the settlement gives hosts time to come back", 0
+	return "at most for late votes, as every claim is decided", max(e.GetSecondDeadline()-now, 1)
 }
 
 // resultsAt adds to the results what can change without a new fact or census.

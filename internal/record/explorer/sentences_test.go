@@ -90,9 +90,9 @@ func TestAnOwnersRowsAddUpToWhatIsLocked(t *testing.T) {
 
 func TestEscalationSaysWhatItWaitsFor(t *testing.T) {
 	for want, counts := range map[string]*pb.Counts{
-		"Every claim is decided":  {Claims: 4, Passed: 4},
+		"at most for late votes":  {Claims: 4, Passed: 4},
 		"1 claim still to be":     {Claims: 4, Passed: 3, Undecided: 1},
-		"at most for second comm": {Claims: 4, Passed: 3, Undecided: 1, Upheld: 1, Called: 1},
+		"at most for second comm": {Claims: 4, Passed: 3, Undecided: 1, Called: 1},
 	} {
 		if said, _ := awaited(&pb.Epoch{Phase: pb.Phase_PHASE_ESCALATION, SecondDeadline: 2, Counts: counts}, 1); !strings.HasPrefix(said, want) {
 			t.Errorf("with %v it says %q", counts, said)

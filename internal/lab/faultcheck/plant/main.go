@@ -23,7 +23,7 @@ var bugs = map[string][]bt.Mutation{
 	"slow-samples":    {slowSamples},
 	"burns-abandoned": {bt.Rewrite("bad-claim", "$known.ruledFalse", "$0 || !$known.accepted")},
 	"forgets-orders":  {bt.Rewrite("remember-order", "$add($id, $past)", "if $1.GetSkipShort() { $0 }")},
-	"ignores-outages": {bt.Drop("note-outage")},
+	"ignores-outages": {bt.Drop("make-up-outage")},
 	"small-quorum":    {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},
 	// An epoch settles at its deadline, though the claim of a host that has vanished is still open.
 	"settles-open-claims": {bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase")},

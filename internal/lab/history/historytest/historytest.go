@@ -306,6 +306,9 @@ func (w *writer) owe(round uint32, from, to int) {
 	for claim := from; claim < to; claim++ {
 		voted := (claim == Upheld) == (round == protocol.SecondRound)
 		for _, row := range draw.Committee(w.table, claim) {
+			if row == Silent && round == protocol.SecondRound {
+				continue // the claim is accepted without it
+			}
 			w.hosts[row].Payout.SlotsOwed++
 			if voted && row != Silent {
 				w.hosts[row].Payout.SlotsDone++

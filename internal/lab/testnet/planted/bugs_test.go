@@ -114,7 +114,7 @@ var bugs = []struct {
 	}},
 	{"backers keep their bonds", captured, "P8", "where OFFENCE_BACKED_FALSE_CLAIM is due", []bt.Mutation{bt.Never("backed-false-claim")}},
 	{"an epoch settles with a claim open", rogues, "P9", "still open", []bt.Mutation{
-		bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase && $due"),
+		bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase"),
 	}},
 	{"abandonment burns the bond", absent, "P10", "burnt for OFFENCE_BAD_CLAIM (its claim: OUTCOME_ABANDONED)", []bt.Mutation{
 		bt.Rewrite("bad-claim", "$a", "!${accepted-claim}"),

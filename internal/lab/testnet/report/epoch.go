@@ -12,6 +12,8 @@ import (
 // Epoch is the figures of one settled epoch.
 type Epoch struct {
 	Epoch uint64 `json:"epoch"`
+	// OutageS is what outages added to its windows.
+	OutageS float64 `json:"outage_s"`
 	// Attempts is above 1 if outages made the work phase start again.
 	Attempts int `json:"attempts"`
 	// Honest claims are those whose work was done, whatever their hosts do as validators.
@@ -84,7 +86,7 @@ type settled struct {
 
 func (s settled) sumUp() Epoch {
 	e := Epoch{
-		Epoch: s.events.Number, Attempts: int(s.summary.GetAttempt()) + 1,
+		Epoch: s.events.Number, Attempts: int(s.summary.GetAttempt()) + 1, OutageS: float64(s.summary.GetOutageMs()) / 1000,
 		Honest: Claims{ResolvedBy: map[string]int{}}, Fake: Claims{ResolvedBy: map[string]int{}},
 		ValidatorChecks: s.events.Checks, ValidatorSamples: s.events.Samples, KeeperSamples: s.summary.GetCounts().GetKeeperSamples(),
 		AttackerWeightShare: s.share(s.colludes),

@@ -42,7 +42,7 @@ func TestStarvingAndAnOutagePastBothWindowsCostNoHonestClaim(t *testing.T) {
 	if accepted(e) != 30 {
 		t.Errorf("of 30 claims: %+v", e.Honest)
 	}
-	if !e.DutiesExcused && e.Attempts == 1 {
+	if e.OutageS == 0 && e.Attempts == 1 {
 		t.Error("the record noticed no outage")
 	}
 }

@@ -1,0 +1,202 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A keeper notes when it serves hosts, and tells the record in heartbeats. Each follows the
+// posts that came before it: through their queue, the store of proofs and the log.
+
+const (
+	// Heartbeats are this part of the time to the next deadline apart, but at least a tick and at most longestBeatGapMs.
+	beatGapDivisor   = 4
+	longestBeatGapMs = 15_000
+	slackTicks       = 5
+	// A keeper that stands still for longer than a hitch, which is at most this, has broken its service.
+	longestHitch = 2 * time.Second
+	// Hosts plan by how long their posts take, so a log that is slow all the time still serves them.
+	// A heartbeat may take a hitch more than slowdown times what the last one took.
+	slowdown = 2
+	// RetryWhenFull is how long a host stays away after its post has found no room.
+	RetryWhenFull = 3 * time.Second
+	// Anyone can overload a keeper, so that prolongs an epoch by at most this many of its validation and escalation windows.
+	overloadWindows = 2
+)
+
+// pulse is what a keeper knows of its own service. All but the fences and the atomic values belong to Step.
+type pulse struct {
+	// queued has the known hosts' posts that are not submitted yet, and saving the openings whose proofs are being stored.
+	queued, saving fence
+	// refused is set when a known host's post finds no room. The keeper is then full until fullUntil.
+	refused   atomic.Bool
+	fullUntil time.Duration
+	// spans are its latest times of service, oldest first. The last grows while serving is set.
+	spans   []span
+	serving bool
+	// lookedAt is the moment of the last Step, and sawTime its record time.
+	lookedAt time.Duration
+	sawTime  atomic.Int64
+	// underWay holds the heartbeats that have not been applied, oldest first.
+	underWay []*beat
+	sentAt   time.Duration
+	// lastTook is how long the last one took from the end of the queue until it was applied.
+	lastTook time.Duration
+}
+
+// span is in record time.
+type span struct{ since, until int64 }
+
+// beat is a heartbeat on its way to the log.
+type beat struct {
+	until int64
+	// dequeuedAt is when Step first saw that it had left the queue.
+	dequeuedAt                time.Duration
+	dequeued, logged, givenUp atomic.Bool
+}
+
+// Queued notes that a known host's post waits to be submitted. No later heartbeat passes it until left is called, which must happen once.
+func (c *Core) Queued() (left func()) { return c.pulse.queued.enter() }
+
+// Refused notes that a known host's post has found no room.
+func (c *Core) Refused() { c.pulse.refused.Store(true) }
+
+// slackOf returns how much time hosts are sure to leave before a deadline.
+func slackOf(view *ledger.View) time.Duration {
+	return slackTicks * millis(ledger.TickMs(view.Summary().GetParams()))
+}
+
+func hitch(view *ledger.View) time.Duration { return min(slackOf(view), longestHitch) }
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// beat notes whether this keeper serves, sends a heartbeat if one is due, and returns how long the next can wait.
+func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
+	p, heard := &c.pulse, view.Heard(c.config.ID)
+	p.noteLandings(now.Now, heard)
+	p.noteService(now, c.serves(now, view), view) // guard: note-service
+	reported := heard
+	for _, b := range p.underWay {
+		reported = max(reported, b.until)
+		if b.givenUp.Swap(false) {
+			c.send(b, heard)
+		}
+	}
+	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), c.config.ID) != nil
+	if !inRoster || view.Upgrading() || view.Phase() == pb.Phase_PHASE_WAITING || p.servedUntil() <= reported {
+		return MaxPause
+	}
+	untilDue := millis(min(nextBeat(view, reported)-now.Record, MaxPause.Milliseconds()))
+	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 {
+		return wait
+	}
+	b := &beat{until: p.servedUntil()}
+	p.underWay, p.sentAt = append(p.underWay, b), now.Now
+	c.send(b, heard)
+	return tickGap
+}
+
+// nextBeat returns the record time of the heartbeat that follows one. One falls on each deadline.
+func nextBeat(view *ledger.View, last int64) int64 {
+	due := cmp.Or(view.NextDue(last), view.Summary().GetServedUntil())
+	gap := max(due-last, last-due) / beatGapDivisor
+	next := last + min(max(gap, ledger.TickMs(view.Summary().GetParams())), longestBeatGapMs)
+	if last < due {
+		return min(next, due)
+	}
+	return next
+}
+
+// serves reports whether a known host's post that came now would be taken to the log in its usual time.
+func (c *Core) serves(now Moment, view *ledger.View) bool {
+	p := &c.pulse
+	if p.refused.Swap(false) && mayProlong(view.Summary(), now.Record) {
+		p.fullUntil = now.Now + RetryWhenFull
+	}
+	patience := hitch(view) + slowdown*min(p.lastTook, submitLife)
+	overdue := func(b *beat) bool { return b.dequeuedAt != 0 && now.Now-b.dequeuedAt > patience }
+	return now.Ready() && !now.Lagging && !now.OutOfService && !c.config.Proofs.Stalled() &&
+		now.Now >= p.fullUntil && now.Now-c.ticker.movedAt <= patience && !slices.ContainsFunc(p.underWay, overdue)
+}
+
+// mayProlong reports whether overload may still add to an epoch.
+func mayProlong(e *pb.Epoch, now int64) bool {
+	addedMs := e.GetOutageMs() + now - e.GetServedUntil()
+	return addedMs < overloadWindows*(e.GetParams().GetValidationMs()+e.GetParams().GetEscalationMs())
+}
+
+// noteLandings forgets the heartbeats that the record has, and times them.
+func (p *pulse) noteLandings(now time.Duration, heard int64) {
+	p.underWay = slices.DeleteFunc(p.underWay, func(b *beat) bool {
+		if !b.dequeued.Load() {
+			return false
+		}
+		b.dequeuedAt = cmp.Or(b.dequeuedAt, now)
+		landed := b.logged.Load() || b.until <= heard
+		if landed {
+			p.lastTook = now - b.dequeuedAt
+		}
+		return landed
+	})
+}
+
+// noteService takes in one look at the keeper. Its service is also broken if the process was paused since the last, or record time has jumped.
+func (p *pulse) noteService(now Moment, serving bool, view *ledger.View) {
+	paused, jumped := now.Now-p.lookedAt > hitch(view), millis(now.Record-p.servedUntil()).Abs() > slackOf(view)
+	switch {
+	case !serving:
+	case p.serving && !paused && !jumped:
+		p.spans[len(p.spans)-1].until = max(p.servedUntil(), now.Record)
+	default:
+		p.spans = slices.DeleteFunc(p.spans, func(s span) bool { return s.until > now.Record || s.until == s.since })
+		p.spans = append(p.spans[max(len(p.spans)+1-ledger.KeptSpans, 0):], span{now.Record, now.Record})
+	}
+	p.serving, p.lookedAt = serving, now.Now
+	p.sawTime.Store(now.Record)
+}
+
+// KeptUpWith reports whether Step has seen a record time, and the record has done all that is due by then.
+// A test that moves the keepers' clocks by hand waits for that, or it would make an outage or skip a phase.
+func (c *Core) KeptUpWith(stamp int64) bool {
+	view, now := c.View(), c.pulse.sawTime.Load()
+	tick, wanted := view.NextTick()
+	served := view.Summary().GetServedUntil()
+	due := view.NextDue(served)
+	return now >= stamp && (!wanted || tick > now) && (due <= served || due > now)
+}
+
+func (p *pulse) servedUntil() int64 {
+	if len(p.spans) == 0 {
+		return 0
+	}
+	return p.spans[len(p.spans)-1].until
+}
+
+// send queues a command for each span that the record has not heard whole, so that a lost heartbeat leaves no hole.
+func (c *Core) send(b *beat, heard int64) {
+	var commands []*pb.Command
+	for _, s := range c.pulse.spans {
+		if until := min(s.until, b.until); until > max(s.since, heard) {
+			commands = append(commands, &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: &pb.Heartbeat{Since: s.since, Until: until}}})
+		}
+	}
+	b.logged.Store(len(commands) == 0)
+	landed := func(result ledger.Result) {
+		b.logged.Store(isLogged(result))
+		b.givenUp.Store(!isLogged(result))
+	}
+	c.pulse.queued.after(func() {
+		b.dequeued.Store(true)
+		c.pulse.saving.after(func() {
+			for _, command := range commands {
+				c.outbox.add(command, landed)
+			}
+		})
+	})
+}

@@ -1,0 +1,143 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// rig runs a sole keeper in virtual time, on a log that stamps at once and applies after a delay.
+type rig struct {
+	keeper
+	now   core.Moment
+	log   []replica.Entry
+	delay time.Duration
+	// each is called before every step, if it is set.
+	each func()
+}
+
+const rigStep = 10 * time.Millisecond
+
+// newRig returns a rig whose work phase has just begun.
+func newRig(window, delay time.Duration) *rig {
+	params := ledgertest.Params()
+	params.WorkMs, params.ValidationMs, params.EscalationMs = window.Milliseconds(), window.Milliseconds(), window.Milliseconds()
+	r := &rig{keeper: newSoleKeeper(params, func([]byte) {}), now: leading, delay: delay}
+	r.runUntil(pb.Phase_PHASE_WORK, time.Minute)
+	return r
+}
+
+func (r *rig) step() {
+	r.now.Now += rigStep
+	r.now.Record = r.now.Now.Milliseconds()
+	for ; int(r.now.Applied) < len(r.log) && r.log[r.now.Applied].Stamp+r.delay.Milliseconds() <= r.now.Record; r.now.Applied++ {
+		get(0, r.Apply(r.log[r.now.Applied]))
+	}
+	r.now.Commit = r.now.Applied
+	get(0, r.proofs.Write())
+	if r.each != nil {
+		r.each()
+	}
+	get(r.Step(r.now, func(data []byte) error {
+		r.log = append(r.log, replica.Entry{Index: uint64(len(r.log) + 1), Stamp: r.now.Record, Data: data})
+		return nil
+	}))
+}
+
+// runUntil stops at a phase, or after a time.
+func (r *rig) runUntil(phase pb.Phase, limit time.Duration) {
+	for end := r.now.Now + limit; r.View().Phase() != phase && r.now.Now < end; {
+		r.step()
+	}
+}
+
+func (r *rig) work(length time.Duration) { r.runUntil(pb.Phase_PHASE_SEALED, length) }
+
+// wantSealLate wants the seal to come between two times after the usual one.
+func (r *rig) wantSealLate(t *testing.T, least, most time.Duration) {
+	t.Helper()
+	r.work(10 * time.Minute)
+	e := r.View().Summary()
+	late := time.Duration(e.GetSealedAt()-e.GetWorkAt()-e.GetParams().GetWorkMs()) * time.Millisecond
+	if late < least || late > most || e.GetAttempt() > 0 {
+		t.Errorf("the seal is %v late, want %v to %v: {%v}", late, least, most, e)
+	}
+}
+
+func TestALogThatStaysSlowCountsAsAnOutageOnlyAtFirst(t *testing.T) {
+	for window, delay := range map[time.Duration]time.Duration{2 * time.Second: 400 * time.Millisecond, 5 * time.Minute: 12 * time.Second} {
+		newRig(window, delay).wantSealLate(t, 0, delay)
+	}
+}
+
+func TestHostsGetBackTheTimeInWhichAKeeperDidNotServe(t *testing.T) {
+	const length = 20 * time.Second
+	for name, fault := range map[string]func(*rig){
+		"a pause": func(r *rig) { r.now.Now += length },
+		"no leader": func(r *rig) {
+			r.now.Leader = 0
+			r.work(length)
+			r.now.Leader = 1
+		},
+		"out of service": func(r *rig) {
+			r.now.OutOfService = true
+			r.work(length)
+			r.now.OutOfService = false
+		},
+		"a hung log": func(r *rig) {
+			r.delay = time.Hour
+			r.work(length)
+			r.delay = 0
+		},
+		"a full queue": func(r *rig) {
+			r.each = r.Refused
+			r.work(length - core.RetryWhenFull)
+			r.each = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(time.Minute, 0)
+			r.work(55 * time.Second)
+			fault(r)
+			// The fault ends 15 s after the usual seal, and hosts get about as long to come back as it lasted.
+			r.wantSealLate(t, 30*time.Second, 2*length)
+		})
+	}
+}
+
+func TestNoWindowClosesAheadOfAPostThatCameInTime(t *testing.T) {
+	r := newRig(time.Minute, 0)
+	r.work(time.Minute - time.Second/2)
+	left := r.Queued()
+	r.work(10*time.Second + time.Second/2)
+	r.Queued() // this one came too late to hold anything up
+	left()
+	r.wantSealLate(t, 10*time.Second, 11*time.Second)
+}
+
+func TestOverloadProlongsAnEpochOnlySoFar(t *testing.T) {
+	r := newRig(10*time.Second, 0)
+	r.runUntil(pb.Phase_PHASE_VALIDATION, time.Minute)
+	r.each = r.Refused
+	r.work(39 * time.Second)
+	if r.View().Number() != 1 {
+		t.Error("the epoch did not wait")
+	}
+	r.work(45 * time.Second)
+	if r.View().Number() == 1 {
+		t.Errorf("the epoch still waits: {%v}", r.View().Summary())
+	}
+}
+
+func TestAnIdleEpochHasFewEntries(t *testing.T) {
+	r := newRig(10*time.Minute, 0)
+	r.runUntil(pb.Phase_PHASE_CHALLENGE, time.Hour)
+	t.Logf("%d entries", len(r.log))
+	if most := int(30*time.Minute/core.IdleTick) + 100; r.View().Number() != 2 || len(r.log) > most {
+		t.Errorf("epoch %d begins after %d entries, want at most %d", r.View().Number(), len(r.log), most)
+	}
+}
