@@ -71,7 +71,7 @@ func (k *keeper) openLog() error {
 		return err
 	}
 	// Small sizes make segments roll over and reads miss the cache.
-	log, err := wal.Open(folder, wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10})
+	log, err := wal.Open(folder, wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, PageBytes: 64})
 	if err == nil {
 		k.log = log
 	}
