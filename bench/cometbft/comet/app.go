@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
@@ -94,18 +95,34 @@ func (l *Log) applyBlocks(ctx context.Context) error {
 }
 
 func (l *Log) applyBlock(b block) error {
-	if err := l.deliver(tickOf(b.height, b.stamp)); err != nil {
-		return err
+	l.applied.Store(uint64(b.height) << positionBits)
+	entries := make([]func() replica.Entry, len(b.checks))
+	for position, c := range b.checks {
+		if c != nil && c.tx.format() == formatBatch {
+			entries[position] = l.readAhead(replica.Entry{Index: indexOf(b.height, position), Stamp: b.stamp, Data: c.tx.payload()})
+		}
 	}
 	for position, c := range b.checks {
-		if err := l.apply(indexOf(b.height, position), b.stamp, c); err != nil {
+		if err := l.apply(indexOf(b.height, position), c, entries[position]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Log) apply(index uint64, stamp int64, c *check) error {
+// readAhead starts to read an entry on another core. Its result waits for that.
+func (l *Log) readAhead(entry replica.Entry) func() replica.Entry {
+	read := sync.OnceValue(func() replica.Entry {
+		if l.config.ReadAhead != nil {
+			entry.Read = l.config.ReadAhead(entry)
+		}
+		return entry
+	})
+	go read()
+	return read
+}
+
+func (l *Log) apply(index uint64, c *check, entry func() replica.Entry) error {
 	if c == nil {
 		return nil
 	}
@@ -119,7 +136,7 @@ func (l *Log) apply(index uint64, stamp int64, c *check) error {
 		l.barriers.land(c.tx)
 		return nil
 	}
-	return l.deliver(replica.Entry{Index: index, Stamp: stamp, Data: c.tx.payload()})
+	return l.deliver(entry())
 }
 
 func (l *Log) deliver(entry replica.Entry) error {

@@ -15,7 +15,6 @@ import (
 	"github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -30,7 +29,7 @@ const (
 	positionBits = 24
 )
 
-// Config is what a Log needs. Of replica.Config it uses ID, Members, Machine and Logger.
+// Config is what a Log needs. Of replica.Config it uses ID, Members, Machine, ReadAhead and Logger.
 type Config struct {
 	replica.Config
 	Network *pb.Network
@@ -66,7 +65,7 @@ type Log struct {
 // New returns a log that does nothing until Run.
 func New(config Config) *Log {
 	return &Log{
-		config: config, verifier: newVerifier(config.Network, config.Settings.App.TrustKeepers),
+		config: config, verifier: newVerifier(config.Network),
 		presence: newPresence(config.Network.GetKeepers()), barriers: barriers{wanted: make(chan struct{}, 1)},
 		opened: make(chan struct{}), stopped: make(chan struct{}),
 		proposals: make(chan []byte, maxQueuedProposals), decided: make(chan block, maxUnapplied),
@@ -136,19 +135,9 @@ func indexOf(height int64, position int) uint64 {
 	return uint64(height)<<positionBits + 1 + uint64(position)
 }
 
-// emptyBatch is a pb.Batch with only its version, whose encoding cannot fail.
-var emptyBatch, _ = proto.Marshal(&pb.Batch{Version: protocol.Version})
-
-// tickOf returns the entry that comes before a block's transactions. A tick
-// sent as a transaction waits for its keeper's turn to propose, and with one
-// validator down the ledger takes that wait for an outage.
-func tickOf(height, stamp int64) replica.Entry {
-	return replica.Entry{Index: uint64(height) << positionBits, Stamp: stamp, Data: emptyBatch}
-}
-
 // entriesOf returns the entries of a block that has been applied.
 func (l *Log) entriesOf(b *types.Block) []replica.Entry {
-	entries := []replica.Entry{tickOf(b.Height, b.Time.UnixMilli())}
+	var entries []replica.Entry
 	for position, data := range b.Txs {
 		index := indexOf(b.Height, position)
 		t, err := parseTx(data)

@@ -16,14 +16,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // patience is how long a test waits before it fails.
 const patience = 2 * time.Minute
 
-func isTick(e replica.Entry) bool { return bytes.Equal(e.Data, emptyBatch) }
-
-// recorder is a machine that keeps its entries, apart from ticks.
+// recorder is a machine that keeps its entries.
 type recorder struct {
 	replica.Machine
 	mu      sync.Mutex
@@ -33,9 +32,7 @@ type recorder struct {
 func (r *recorder) Apply(e replica.Entry) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !isTick(e) {
-		r.entries = append(r.entries, e)
-	}
+	r.entries = append(r.entries, e)
 	return nil
 }
 
@@ -110,10 +107,10 @@ func (m member) read(t *testing.T) []replica.Entry {
 }
 
 // post sends a batch as a lying keeper could: without having verified it.
-func (m member) post(t *testing.T, batch []byte) {
+func (m member) post(t *testing.T, signer protocol.Signer, batch []byte) {
 	t.Helper()
 	m.read(t)
-	posted := newTx(m.config.Signer, formatBatch, m.config.ID, batch)
+	posted := newTx(signer, formatBatch, m.config.ID, batch)
 	if err := m.node.Mempool().CheckTx([]byte(posted), nil, mempool.TxInfo{}); err != nil {
 		t.Fatal(err)
 	}
@@ -124,9 +121,9 @@ func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
 	chain := startChain(t)
 	var want [][]byte
 	for _, m := range chain {
-		want = append(want, batchOf(t, m.config.ID, 1, claim(0)))
-		m.post(t, want[len(want)-1])
-		m.post(t, batchOf(t, m.config.ID, 2, claim(1)))
+		want = append(want, batchOf(t, m.config.ID, 1, claim()))
+		m.post(t, m.config.Signer, want[len(want)-1])
+		m.post(t, signerOf(9), batchOf(t, m.config.ID, 2, claim()))
 	}
 	first := chain[0].read(t)
 	if !slices.EqualFunc(first, want, func(e replica.Entry, data []byte) bool { return bytes.Equal(e.Data, data) }) {
@@ -144,7 +141,7 @@ func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
 		}
 		stored = append(stored, entry)
 	}
-	if !reflect.DeepEqual(slices.DeleteFunc(stored, isTick), first[1:]) {
+	if !reflect.DeepEqual(stored, first[1:]) {
 		t.Errorf("the block store gave %d entries, which are not the %d applied after the first", len(stored), len(first)-1)
 	}
 	// A stopped node can leave connections open, which its peers take for the

@@ -23,9 +23,6 @@ type Settings struct {
 type App struct {
 	// BlockBytes is the size at which a proposer stops adding transactions.
 	BlockBytes int `mapstructure:"block_bytes"`
-	// TrustKeepers takes a keeper's word that it verified the commands in its
-	// batches, as Assay does. It shows what repeating those checks costs.
-	TrustKeepers bool `mapstructure:"trust_keepers"`
 }
 
 // NewSettings returns CometBFT's defaults, overlaid by tuned.toml and then by

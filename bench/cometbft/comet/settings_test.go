@@ -10,8 +10,8 @@ func TestChangesOverlayTheTunedSettings(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if s.Consensus.TimeoutCommit != 70*time.Millisecond || s.TxIndex.Indexer != "null" || s.App.TrustKeepers {
-		t.Errorf("got timeout_commit %v, indexer %q and trust_keepers %v", s.Consensus.TimeoutCommit, s.TxIndex.Indexer, s.App.TrustKeepers)
+	if s.Consensus.TimeoutCommit != 70*time.Millisecond || s.TxIndex.Indexer != "null" {
+		t.Errorf("got timeout_commit %v and indexer %q", s.Consensus.TimeoutCommit, s.TxIndex.Indexer)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/vote"
 )
 
 // The fewest validators that survive the loss of one.
@@ -41,33 +40,20 @@ func batchOf(t testing.TB, keeper, nonce uint64, commands ...*pb.Command) []byte
 	return data
 }
 
-// claim returns a host's signed claim, with its score raised afterwards by so much.
-func claim(raise uint64) *pb.Command {
+// claim returns a host's signed claim.
+func claim() *pb.Command {
 	host := signerOf(99)
 	c := host.Claim(&pb.Claim{Epoch: 1, Host: host.Public(), Score: 256, Root: make([]byte, 32)})
-	c.Score += raise
 	return &pb.Command{Kind: &pb.Command_Claim{Claim: c}}
 }
 
-func TestValidatorsRefuseWhatAKeeperMadeUp(t *testing.T) {
-	ruling := func(keeper uint64) *pb.Command {
-		return &pb.Command{Kind: &pb.Command_Ruling{Ruling: &pb.Ruling{Keeper: keeper, Clean: vote.Spot().Append(nil)}}}
-	}
-	share := &pb.Command{Kind: &pb.Command_Share{Share: &pb.Share{Keeper: 2, Purpose: pb.Purpose_PURPOSE_SEED}}}
-	call := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Keeper: 2}}}
-	byFirst := func(payload []byte) tx { return newTx(signerOf(1), formatBatch, 1, payload) }
-	honest := byFirst(batchOf(t, 1, 0, claim(0), ruling(1)))
-	v := newVerifier(testNetwork(), false)
+func TestValidatorsRefuseWhatNoKeeperSigned(t *testing.T) {
+	honest := newTx(signerOf(1), formatBatch, 1, batchOf(t, 1, 0, claim()))
+	v := newVerifier(testNetwork())
 	if err := v.begin(honest).result(); err != nil {
 		t.Fatalf("an honest batch was refused: %v", err)
 	}
 	for name, forged := range map[string]tx{
-		"a changed claim":                  byFirst(batchOf(t, 1, 0, claim(1))),
-		"another keeper's ruling":          byFirst(batchOf(t, 1, 0, ruling(2))),
-		"another keeper's share":           byFirst(batchOf(t, 1, 0, share)),
-		"another keeper's call":            byFirst(batchOf(t, 1, 0, call)),
-		"another keeper's batch":           byFirst(batchOf(t, 2, 0)),
-		"bytes that are no batch":          byFirst([]byte{0xff}),
 		"another keeper's signature":       newTx(signerOf(1), formatBatch, 2, batchOf(t, 2, 0)),
 		"a stranger":                       newTx(signerOf(9), formatBatch, 9, batchOf(t, 9, 0)),
 		"a signature that was seen before": slices.Concat(honest[:payloadAt], batchOf(t, 1, 7)),
@@ -79,9 +65,9 @@ func TestValidatorsRefuseWhatAKeeperMadeUp(t *testing.T) {
 }
 
 func FuzzTransaction(f *testing.F) {
-	honest := newTx(signerOf(1), formatBatch, 1, batchOf(f, 1, 0, claim(0)))
+	honest := newTx(signerOf(1), formatBatch, 1, batchOf(f, 1, 0, claim()))
 	f.Add([]byte(honest))
-	v := newVerifier(testNetwork(), false)
+	v := newVerifier(testNetwork())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseTx(data); err == nil && v.verify(parsed) == nil && !bytes.Equal(data, honest) {
 			t.Errorf("accepted %x, which no keeper signed", data)
