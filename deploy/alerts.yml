@@ -99,6 +99,15 @@ groups:
           or assay_keeper_damaged_shares_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} made a bad partial signature. Test its memory."}
+      - alert: AssayKeeperFaulty
+        expr: >-
+          count by (faulty_keeper) (
+            assay_keeper_skipped_entries_total
+            unless assay_keeper_skipped_entries_total{faulty_keeper="unknown"}
+            unless assay_keeper_skipped_entries_total == assay_keeper_skipped_entries_total offset 1h
+          ) >= 2
+        labels: {severity: page}
+        annotations: {summary: "Keeper {{ $labels.faulty_keeper }} signed a false batch. Replace it."}
       - alert: AssayKeeperHasNoShare
         expr: assay_keeper_holds_share == 0 and assay_keeper_ready == 1 unless assay_keeper_removed == 1
         for: 5m

@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // faults are what a test can do to a running keeper.
@@ -30,6 +31,8 @@ type faults struct {
 	// mute drops all that it proposes, dropRulings only rulings, and damageShare changes the next share.
 	mute, dropRulings, damageShare atomic.Bool
 	skewMs                         atomic.Int64
+	// impersonate makes its next batch speak for another keeper.
+	impersonate atomic.Bool
 	// stalls makes its log say that it commits nothing.
 	stalls atomic.Bool
 	// accuses makes its log say that keeper 2 has signed two histories, and is deposed.
@@ -44,7 +47,8 @@ func (f *faults) configure(_ uint64, config *keeper.Config) {
 	config.Data = faultyDisk{config.Data, f}
 	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
 		runner, err := replica.NewRunner(settings)
-		return faultyLog{runner, f}, err
+		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
+		return faultyLog{runner, f, signer}, err
 	}
 }
 
@@ -58,6 +62,7 @@ func (f *faults) moveClock(n *network, by time.Duration) {
 type faultyLog struct {
 	keeper.Replica
 	*faults
+	signer protocol.Signer
 }
 
 func (l faultyLog) Status() replica.Status {
@@ -85,6 +90,10 @@ func (l faultyLog) Propose(data []byte) error {
 			share.Partial[len(share.GetPartial())-1] ^= 1
 		}
 	}
+	if l.impersonate.Swap(false) {
+		batch.Commands = append(batch.Commands, &pb.Command{Kind: &pb.Command_Join{Join: &pb.Join{Keeper: batch.GetKeeper() + 1}}})
+	}
+	get(0, l.signer.SignBatch(batch))
 	return l.Replica.Propose(get(proto.Marshal(batch)))
 }
 
@@ -221,6 +230,27 @@ func TestAShareDamagedBeforeTheFirstScrapeAlerts(t *testing.T) {
 	n.await(n.nodes[0], "assay_keeper_damaged_shares_total", 1)
 	p := n.prometheus()
 	p.scrape(1).wantFiring("AssayKeeperDamagedShare")
+	p.scrape(61).wantFiring()
+}
+
+func TestAKeeperThatSignsAFalseBatchAlerts(t *testing.T) {
+	t.Parallel()
+	var f faults
+	f.impersonate.Store(true)
+	n := newNetwork(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if id == 2 {
+			f.configure(id, config)
+		}
+	}})
+	n.Until("keeper 2 has logged a batch", func() bool {
+		_, err := n.Client.At(2).PostClaim(t.Context(), n.Hosts[0].Claim(n.Epoch()))
+		return err == nil
+	})
+	for _, node := range n.nodes[:3] {
+		n.await(node, "assay_keeper_skipped_entries_total", 1)
+	}
+	p := n.prometheus()
+	p.scrape(1).wantFiring("AssayKeeperFaulty")
 	p.scrape(61).wantFiring()
 }
 

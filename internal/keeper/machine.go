@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -39,7 +40,7 @@ func (m machine) Apply(entry replica.Entry) error {
 
 // reportSkipped tells the operator of an entry that the rules skipped, and of any keeper that it proves faulty.
 func (k *Keeper) reportSkipped(entry *pb.Entry, skip ledger.Skip) {
-	faulty := "unknown"
+	faulty := metrics.UnknownKeeper
 	if skip.Faulty != 0 {
 		faulty = strconv.FormatUint(skip.Faulty, 10)
 	}

@@ -48,19 +48,24 @@ type Sources struct {
 	Clock func() time.Time
 }
 
+// UnknownKeeper labels a skipped entry that proves no keeper faulty.
+const UnknownKeeper = "unknown"
+
 // New registers the counters.
 func New() *Metrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	prefixed := prometheus.WrapRegistererWithPrefix("assay_keeper_", registry)
 	with := promauto.With(prefixed)
+	skipped := with.NewCounterVec(counter("skipped_entries_total", "Unsound log entries, by the keeper that they prove faulty."), []string{"faulty_keeper"})
+	skipped.WithLabelValues(UnknownKeeper)
 	return &Metrics{
 		Registry:       registry,
 		Prefixed:       prefixed,
 		Reruns:         with.NewCounter(counter("reruns_total", "Rulings that this keeper worked out.")),
 		ProposalErrors: with.NewCounter(counter("proposal_errors_total", "Failed tries to propose.")),
 		DamagedShares:  with.NewCounter(counter("damaged_shares_total", "Its partial signatures that did not verify.")),
-		SkippedEntries: with.NewCounterVec(counter("skipped_entries_total", "Unsound log entries, by the keeper that they prove faulty."), []string{"faulty_keeper"}),
+		SkippedEntries: skipped,
 		ModuleFails:    with.NewGauge(prometheus.GaugeOpts{Name: "module_fails", Help: "1 if the open epoch's module failed when it was tried here."}),
 	}
 }
