@@ -88,7 +88,7 @@ func (g Group) Combine(message []byte, partials map[uint64][]byte) ([]byte, erro
 	}
 	hashed := hashToCurve(message)
 
-	// Keepers do not lie, so one check of the result nearly always does.
+	// Bad partials are rare, so one check of the result nearly always does.
 	first := g.choose(partials, func(uint64, bls.G1Affine) bool { return true })
 	if sig := interpolate(first); signs(key, hashed, sig) {
 		return encodeSignature(sig), nil

@@ -208,6 +208,23 @@ func TestOneFaultyBitOfABatchHaltsAndAccusesNoOtherKeeper(t *testing.T) {
 	}
 }
 
+// Hosts and a witness may sign whatever a faulty keeper asks them to. Here no signature is checked at all.
+func TestOneFaultyKeeperWithAnySignaturesHaltsNobody(t *testing.T) {
+	n, sound := busyBatch(t)
+	n.Unsigned = true
+	data, err := proto.Marshal(sound)
+	accept(t, ledger.Result{Err: err})
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		n.Log(slices.DeleteFunc(ledger.DecodeEntry(0, 0, damaged).GetBatch().GetCommands(), func(cmd *pb.Command) bool {
+			keeper, names := ledger.Speaker(cmd)
+			return names && keeper != faultyKeeper
+		})...)
+	}
+	equal(t, "the settled epoch", n.Settle().Number(), 1)
+}
+
 // BenchmarkTrust times the checks that keep one keeper from being believed. Each batch has 128 commands.
 func BenchmarkTrust(b *testing.B) {
 	const hosts = 128

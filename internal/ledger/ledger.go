@@ -138,7 +138,7 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 // checkEntry returns nil if the next entry is sound.
 func (l *Ledger) checkEntry(entry *Reading) *Skip {
 	switch last := l.View(); {
-	case entry.GetStamp() < l.now: // guard: falling-stamp
+	case entry.GetStamp() < l.now:
 		return &Skip{Err: malformed("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)}
 	case entry.signers != nil && entry.signers != last.signers:
 		return last.checkBatch(entry.GetBatch())

@@ -35,7 +35,7 @@ func (p *Planner) listen(view *ledger.View, now Moment) {
 	votes, openings := counts.GetSlotsVoted()-e.counted.GetSlotsVoted(), counts.GetOpened()-e.counted.GetOpened()
 	// A committee has as many slots as a claim has samples.
 	voteWorth := max(voteTime, e.usualSampleTime()/time.Duration(e.workers*max(len(now.Live), 1)))
-	worth := time.Duration(votes)*voteWorth + time.Duration(openings)*openingTime // guard: posts-stop-silence
+	worth := time.Duration(votes)*voteWorth + time.Duration(openings)*openingTime
 	// What a burst leaves over bridges the gap to the next, but must add little to the wait after the last.
 	longestGap := (now.Now - e.seedSeen) / leastQuietDivisor
 	e.busyUntil = min(max(e.busyUntil, e.lastAsked)+worth, now.Now+longestGap)

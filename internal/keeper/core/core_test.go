@@ -239,7 +239,7 @@ func TestSeedShareIsProposedOnlyAfterTheSealAndOnlyWhenCaughtUp(t *testing.T) {
 	}
 }
 
-// FuzzLog gives a keeper any bytes as an entry or a snapshot. It may refuse them, but not panic.
+// FuzzLog gives a keeper any bytes as an entry, signed by another keeper or not, or as a snapshot. No entry may halt it.
 func FuzzLog(f *testing.F) {
 	r := newRecord(f)
 	entries := slices.DeleteFunc(slices.Clone(r.entries), func(e *pb.Entry) bool { return len(e.GetBatch().GetCommands()) == 0 })
@@ -254,7 +254,12 @@ func FuzzLog(f *testing.F) {
 		for entry, err := range r.Entries(0, next.GetIndex()-1) {
 			get(0, c.Apply(get(entry, err)))
 		}
-		_ = c.Apply(replica.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data})
+		get(0, c.Apply(replica.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data}))
+		if batch := ledger.DecodeEntry(0, 0, data).GetBatch(); batch != nil {
+			batch.Keeper = min(batch.GetKeeper(), protocol.MaxKeepers)
+			get(0, ledgertest.SignBatch(r.net.Operator.Network, r.start.GetRoster(), batch))
+			get(0, c.Apply(replica.Entry{Index: next.GetIndex() + 1, Stamp: next.GetStamp(), Data: get(proto.Marshal(batch))}))
+		}
 		restoreErr := c.Restore(r.settled.After().GetIndex(), data)
 		if got, err := core.DecodeSnapshot(data); restoreErr == nil && (err != nil || got.GetEpoch() != c.LastArchived().GetEpoch()) {
 			t.Errorf("a snapshot that restores starts epoch %d (%v)", got.GetEpoch(), err)

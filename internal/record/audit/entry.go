@@ -42,7 +42,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 	if err != nil {
 		return discrepancy("entry %d: %v", entry.GetIndex(), err)
 	}
-	if applied.Skipped != nil { // guard: audit-skipped
+	if applied.Skipped != nil {
 		return discrepancy("entry %d is one that keepers skip: %v", entry.GetIndex(), applied.Skipped.Err)
 	}
 	r.tally.Entries++

@@ -40,7 +40,7 @@ func (s *Store) checkDeliveries(deliveries []delivery) {
 // otherwise take the place of a sound proof.
 func (s *Store) check(d *delivery) {
 	openings, paired := pairOpenings(d.message)
-	if !paired || !matchDigests(d.body) || len(openings) > 0 && s.config.VerifyOpenings(openings) != nil { // guard: witness-checks
+	if !paired || !matchDigests(d.body) || len(openings) > 0 && s.config.VerifyOpenings(openings) != nil {
 		d.body, d.rejected = nil, true
 		return
 	}
@@ -82,7 +82,7 @@ func (b *batch) signedFor(network []byte, keeper *pb.Keeper, signature []byte) b
 	witness := protocol.NewWitness(network, keeper.GetId(), b.openings)
 	witness.Signature = signature
 	// Every keeper would skip a log entry with a false witness, and blame its proposer.
-	if protocol.CheckSignature(keeper.GetKey(), protocol.WitnessHash(network, witness), signature) != nil { // guard: check-witness-answer
+	if protocol.CheckSignature(keeper.GetKey(), protocol.WitnessHash(network, witness), signature) != nil {
 		return false
 	}
 	b.witness = witness
