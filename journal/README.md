@@ -10,6 +10,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | --- | --- |
 | [Cover](cover.md) | Each slot checks 9 samples and proves it with a tag. 7 of 9 against 5 of 6, and what changed from the starting design. |
 | [What keepers check](keeper-checks.md) | When a tally counts as stalled, and when second committees are called. |
+| [Load is no silence](load-is-no-silence.md) | Votes that flow stop the clock of silence: 9 samples a claim in place of 113. |
+| [No keeper's word alone](keepers-check-each-other.md) | Signed batches, witnesses of openings and stripes, and what each check costs. |
 | [The odds of cover](cover-odds.md) | Exact for one committee. With a second, a proven bound, for which it needs 41 of 64. |
 | [The odds of cover, measured](cover-measured.md) | 6.8 million padded claims on the real ledger agree with the computed odds. |
 | [The compact opening](compact-opening.md) | 4-byte outputs and salted 16-byte nodes: 40% fewer bytes, and why that is safe. |

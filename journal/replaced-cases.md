@@ -80,3 +80,18 @@ None of these has yet been read by a model that did not write it.
 | `TestWorkFillsEveryCoreAndADevice` counts the units of all 8 s | It read the last step's pace, which a runner no longer has. The bound of 90% is the same. |
 | `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate` tell the work how long its phase is | Requests are sized by that. No bound is lower, and most are higher. |
 | `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bug-77-a-hosts-past.md), so no host could pass both. |
+## Tests changed for signed batches and stripes
+
+None has yet been read by another.
+
+| test | change |
+| --- | --- |
+| `TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther` | If two of three keepers have no result, the honest claim is now abandoned, where one keeper upheld it. Two cases that must be upheld were added: one of three, and three of five. |
+| `wantNoSampleTwice` | The stripe of a keeper that has failed may be run twice, and nothing else. |
+| `TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers` | Stricter: exactly two. |
+| `TestTheCommandsOfAnOlderBatchAreRefused` | Replaced by `TestOneFaultyKeepersVersionOrStampHaltsNobody`: the batch is skipped. |
+| Tests in which one keeper covered samples or gave a claim up | Two do. Each keeper's words have an entry of their own. |
+| The audit's forgeries | The forger signs each batch again, and its ledger applies forged commands. The same discrepancies must be named. |
+| The alerts' faulty log | It signs a batch again after damaging it, or the batch would only be skipped. |
+| The simulation | It has one more kind of fault, so each seed draws another schedule. A burst's large command is a call, since a malformed claim is now skipped. |
+| The CometBFT peer's refusals of forged commands | Removed with its own copy of those checks. The ledger's `TestOneFaulty` tests have them. |
