@@ -116,7 +116,7 @@ export class Books {
     );
     this.roster = roster;
     this.nextRoster = next;
-    this.resetSigners();
+    this.addSigners();
     this.backups = new Map(start.backups.map((backup) => [backup.id, backup]));
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
@@ -168,15 +168,9 @@ export class Books {
     return this.roster.keepers.some((keeper) => keeper.id === id);
   }
 
-  /** Leaves only the keepers of the roster and the next one as signers. */
-  resetSigners(): void {
-    this.signers.clear();
-    this.addSigners(this.roster);
-    if (this.nextRoster) this.addSigners(this.nextRoster);
-  }
-
-  addSigners({ keepers }: pb.Roster): void {
-    for (const { id, key } of keepers) this.signers.set(id, key);
+  /** Makes signers of the keepers of the roster and the next one. */
+  addSigners(): void {
+    for (const { id, key } of [...this.roster.keepers, ...(this.nextRoster?.keepers ?? [])]) this.signers.set(id, key);
   }
 
   /** Makes the next fact, at the present stamp. */

@@ -19,7 +19,7 @@ export function checkProof(books: Books, version: number, opening: Opening, mayB
   demand(proofDigest.length === (hasDigest ? HASH_BYTES : 0), `its proof's digest has ${proofDigest.length} bytes`);
   const compact = hasDigest && outputs.length === SAMPLES * SHORT_BYTES;
   demand(
-    compact || isWide(opening) || (!hasDigest && outputs.length === 0),
+    compact || (version < 5 && isWide(opening)) || (!hasDigest && outputs.length === 0),
     `it has ${outputs.length} bytes of outputs`,
   );
   // One that came after its epoch had settled counts for nothing, and its proof is not kept.

@@ -103,6 +103,7 @@ export class Replay {
     const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
     for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
+    books.addSigners();
     const court = this.stage.phase === "court" ? this.stage.court : undefined;
     if (court instanceof Court) court.endEntry();
     if (this.closeOut) return this.upgradeToRules5(this.closeOut);
@@ -117,7 +118,6 @@ export class Replay {
       demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
       return;
     }
-    if (rules < SIGNED_BATCHES) this.books.resetSigners();
     checkOrigin(networkId, signers, batch);
     checkWords(networkId, signers, roster.keepers.length, batch);
   }

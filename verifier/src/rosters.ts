@@ -37,7 +37,6 @@ function isSmallChange(from: pb.Roster, to: pb.Roster): boolean {
 /** Enters the roster of an order that is carried out. */
 export function enterRoster(books: Books, roster: pb.Roster): void {
   if (isProposal(roster)) return;
-  books.addSigners(roster);
   if (roster.generation === books.roster.generation) {
     books.roster = roster;
     books.nextRoster &&= create(pb.RosterSchema, { generation: books.nextRoster.generation });

@@ -108,7 +108,6 @@ export class Invention {
     const { books, dice } = scene;
     const version = (scene.version = this.nextVersion());
     const signed = version >= SIGNED_BATCHES;
-    if (signed && books.rules < SIGNED_BATCHES) books.resetSigners();
     if (signed) scene.keeper = someSigner(scene);
     const commands = this.commands();
     // An order with no time before it meets the phase that it was made in.
