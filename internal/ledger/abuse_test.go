@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -110,7 +111,7 @@ func TestVotesOnUnopenedClaimsAreJunkOnlyOnceEachSlotIsCast(t *testing.T) {
 	n.RunTo(n.Open().Summary().GetMidpoint() + 1)
 	var owed, needless []vote.Vote
 	for _, p := range voter.Places(first) {
-		if n.Open().Need(p.Claim, first) == ledger.NeedNothing {
+		if n.Open().Need(p.Claim, first) == court.NeedNothing {
 			needless = append(needless, vote.Vote{Place: p})
 		} else {
 			owed = append(owed, voter.VoteOn(first, p, n.Right(p.Claim)))

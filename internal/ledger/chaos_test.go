@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -217,7 +218,7 @@ func (c *chaos) keeperStep() {
 
 // mistake is any error that the rules claim to survive. A clean ruling on a wrong
 // sample of its own stripe is not one: that is taken on its word.
-func (c *chaos) mistake(claim uint32, cover ledger.Cover) *pb.Command {
+func (c *chaos) mistake(claim uint32, cover court.Cover) *pb.Command {
 	r := &pb.Ruling{Epoch: c.Open().Number(), Claim: claim, Keeper: faultyKeeper, Clean: cover.Awaited.Append(nil)}
 	if cover.Awaited.Empty() {
 		r.Wrong, r.Sample = true, c.rng.Uint32N(puzzle.Samples)

@@ -184,15 +184,13 @@ func (l *Ledger) advanceValidation() {
 	default:
 		return
 	}
-	// The early votes that are left are void.
 	l.clock.pastMidpoint = true
-	l.voting.early.drop()
-	l.reviewAll()
+	l.sitting().PassMilestone()
 }
 
 func (l *Ledger) advanceEscalation() {
 	if !l.clock.pastSecondDeadline && l.now > l.summary.GetSecondDeadline() {
 		l.clock.pastSecondDeadline = true
-		l.reviewAll()
+		l.sitting().PassMilestone()
 	}
 }

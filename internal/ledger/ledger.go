@@ -33,8 +33,6 @@ type Ledger struct {
 	// cutoffs lists those that have been set, in order. A subject's last is the one in force.
 	cutoffs   []*pb.Cutoff
 	factsHash []byte
-	// touched lists the claims that commands other than ballots have changed in the entry being applied.
-	touched []uint32
 	// fault is set if the entry being applied shows that the ledger cannot go on.
 	fault error
 }
@@ -162,8 +160,8 @@ func (l *Ledger) apply(entry *Reading) (Applied, error) {
 func (l *Ledger) run(entry *Reading) []Result {
 	commands := entry.GetBatch().GetCommands()
 	results := make([]Result, len(commands))
-	if l.voting != nil && l.voting == entry.voting {
-		l.voting.fetchFound(entry.found)
+	if l.court != nil && l.court == entry.court {
+		l.court.Fetch(entry.opened, entry.ballots)
 	}
 	var ballots []int
 	for i, cmd := range commands {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,24 +37,6 @@ func (s *state) planOpening(o *pb.Opening, a *account) (_ change, err error) {
 	if err := a.checkSigner(o.GetSigner()); err != nil {
 		return nil, err
 	}
-	index := uint32(a.claim)
-	switch {
-	case s.voting.opened(index):
-		return nil, nil
-	case s.voting.status(index).closed():
-		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the claim stayed unopened for too long, and is abandoned")
-	}
-	return func(l *Ledger) { l.open(index, o.GetOutputs()) }, nil
-}
-
-func (l *Ledger) open(index uint32, outputs []byte) {
-	l.voting.open(index, outputs, l.now)
-	if protocol.FailedSamples(l.summary, outputs) > 0 {
-		l.voting.change(index, func(to *status) { to.hasFailedSample = true })
-	}
-	l.counts().Opened++
-	if l.hasCommittee(index) {
-		l.counts().Slots += committee.Slots
-	}
-	l.touch(index)
+	planned, err := s.sitting().PlanOpening(uint32(a.claim), o.GetOutputs())
+	return inCourt(planned), err
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -15,7 +16,7 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 		next.Balance += p.GetReward()
 		next.WeightedEpoch = l.number() + 1
 	}
-	if p.GetNextWeight() > 0 && a.claim != absent && l.voting.status(uint32(a.claim)).spoilt {
+	if p.GetNextWeight() > 0 && l.endOf(a) == court.Spoilt {
 		next.WeightedEpoch = l.number() + 1
 	}
 	next.Weight = p.GetNextWeight()
@@ -31,7 +32,7 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 	var claimBond uint64
 	if a.claim != absent {
 		claimBond = protocol.Bond(l.params(), a.read().score)
-		p.Fee = l.feeOf(uint32(a.claim), next.GetStaked()-claimBond) // guard: fee
+		p.Fee = l.feeOf(l.endOf(a), next.GetStaked()-claimBond) // guard: fee
 	}
 	weightBond := a.bond
 	switch p.GetOffence() {
@@ -55,14 +56,13 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 }
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.
-func (s *state) feeOf(claim uint32, staked uint64) uint64 {
-	switch known := s.voting.status(claim); {
-	case known.spoilt:
+func (s *state) feeOf(end court.End, staked uint64) uint64 {
+	switch end {
+	case court.Spoilt:
 		return 0
-	case known.givenUp && known.hasFailedSample && !s.hasCommittee(claim):
-		return staked // or a fake would add zeros, and open too late to be checked
-	case s.voting.opened(claim):
+	case court.Withheld:
+		return staked
+	default:
 		return s.params().GetFee()
 	}
-	return staked
 }

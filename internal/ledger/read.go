@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"sync"
-
+	"kestrelgrid.example/assay/internal/ledger/court"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // commandsAWorker is how many commands make a piece of reading worth handing to another core.
@@ -14,10 +13,13 @@ const commandsAWorker = 64
 // openings. That is most of an entry's cost, and many entries can be read at once. It can be applied once.
 type Reading struct {
 	*pb.Entry
-	// voting stands for the seal under which it was read. Under any other, found is of no use.
-	voting *voting
-	// found has an item for each command, unless voting is nil.
+	// court stands for the seal under which it was read. Under any other, found is of no use.
+	court *court.Court
+	// found has an item for each command, unless court is nil.
 	found []found
+	// These are the claims that it opens, and its ballots, as far as they were found.
+	opened  []uint32
+	ballots []*court.Ballot
 	// skip is set if the batch is unsound under signers. Those are nil if it is taken on trust.
 	skip    *Skip
 	signers *signers
@@ -25,12 +27,10 @@ type Reading struct {
 
 // found is what reading has shown of a command. It is empty if the command was refused, or is of another kind.
 type found struct {
-	ballot *ballot
-	// opener is the account of an opening's host.
-	opener *account
+	ballot *court.Ballot
+	// These are the accounts of a ballot's validator, and of an opening's host.
+	validator, opener *account
 }
-
-var markerPool = sync.Pool{New: func() any { return new(marker) }}
 
 // Read prepares an entry for ApplyRead. Which View reads it has no effect on the outcome, but a later one leaves less to do.
 func (v *View) Read(entry *pb.Entry) *Reading {
@@ -44,40 +44,49 @@ func (v *View) Read(entry *pb.Entry) *Reading {
 
 // ReadUnchecked is Read for an entry that is taken to be sound, signed or not. It is for games, in which no keeper forges.
 func (v *View) ReadUnchecked(entry *pb.Entry) *Reading {
-	r, commands := &Reading{Entry: entry, voting: v.voting}, entry.GetBatch().GetCommands()
-	if v.voting == nil {
+	r, commands := &Reading{Entry: entry, court: v.court}, entry.GetBatch().GetCommands()
+	if v.court == nil {
 		return r
 	}
 	r.found = make([]found, len(commands))
-	inParallel(len(commands), commandsAWorker, func(from, to int) {
-		m := markerPool.Get().(*marker)
+	parallel.Runs(len(commands), commandsAWorker, func(from, to int) {
 		for i := from; i < to; i++ {
-			r.found[i] = v.readCommand(commands[i], m)
+			r.found[i] = v.readCommand(commands[i])
 		}
-		m.flush(v.voting)
-		markerPool.Put(m)
+		_, ballots := split(r.found[from:to])
+		v.court.MarkAhead(ballots)
 	})
+	r.opened, r.ballots = split(r.found)
 	return r
 }
 
+// split returns the claims of the openings that were found, and the ballots.
+func split(all []found) (opened []uint32, ballots []*court.Ballot) {
+	for _, f := range all {
+		if f.opener != nil {
+			opened = append(opened, uint32(f.opener.claim))
+		}
+		if f.ballot != nil {
+			ballots = append(ballots, f.ballot)
+		}
+	}
+	return opened, ballots
+}
+
 // readCommand drops refusals, because only the state in which the entry is applied can give the right one.
-func (v *View) readCommand(cmd *pb.Command, m *marker) (f found) {
+func (v *View) readCommand(cmd *pb.Command) (f found) {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Opening:
 		f.opener, _ = v.readOpening(kind.Opening)
 	case *pb.Command_Ballot:
-		f.ballot, _ = v.readBallotToCount(kind.Ballot)
-		// What a second committee checks depends on a call, which may be yet to come.
-		if f.ballot != nil && f.ballot.round.Number == protocol.FirstRound {
-			m.addBallot(v.voting, f.ballot)
-		}
+		f, _ = v.readBallot(kind.Ballot)
 	}
 	return f
 }
 
 // foundIn returns what has been read of an entry's i-th command, if that holds under the seal of the moment.
 func (s *state) foundIn(r *Reading, i int) found {
-	if s.voting == nil || s.voting != r.voting {
+	if s.court == nil || s.court != r.court {
 		return found{}
 	}
 	return r.found[i]

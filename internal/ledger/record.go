@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -56,9 +57,9 @@ type Details interface {
 	// Brief returns a sealed claim's brief in a round.
 	Brief(claim, round uint32) vote.Brief
 	// LoggedBallot returns what the epoch knows of the ballot with a hash, or nil if it has none.
-	LoggedBallot(hash [32]byte) LoggedBallot
+	LoggedBallot(hash [32]byte) court.LoggedBallot
 	// LoggedBallots yields a settled epoch's ballots in order of hash.
-	LoggedBallots() iter.Seq2[[]byte, LoggedBallot]
+	LoggedBallots() iter.Seq2[[]byte, court.LoggedBallot]
 	// Module returns the module with the given name, if it is this or the next epoch's puzzle.
 	Module(kind string) []byte
 }
@@ -85,7 +86,7 @@ func (v *View) Facts() []*pb.Fact { return slices.Clip(v.facts) }
 func (v *View) Table() *committee.Table { return v.table }
 
 func (v *View) members() []member {
-	if v.voting == nil {
+	if v.court == nil {
 		return nil
 	}
 	return v.snapshot.members
@@ -97,7 +98,7 @@ func (v *View) Hosts() int { return len(v.members()) }
 // Find is part of Record.
 func (v *View) Find(host string) (position int, ok bool) {
 	a := v.bank.find(host)
-	if a == nil || v.voting == nil || a.position == absent {
+	if a == nil || v.court == nil || a.position == absent {
 		return 0, false
 	}
 	_, isKey := protocol.ParseKey(host)
@@ -112,10 +113,10 @@ func (v *View) Seek(key []byte) int {
 
 // Claimant is part of Record.
 func (v *View) Claimant(claim uint32) (position int, ok bool) {
-	if v.voting == nil || int(claim) >= len(v.snapshot.claims) {
+	if v.court == nil || int(claim) >= len(v.snapshot.claims) {
 		return 0, false
 	}
-	return int(v.snapshot.claims[claim].position), true
+	return int(v.snapshot.claimants[claim]), true
 }
 
 // Key is part of Record.
@@ -123,7 +124,7 @@ func (v *View) Key(position int) []byte { return v.snapshot.members[position].ke
 
 // Name is part of Record.
 func (v *View) Name(key []byte) string {
-	if checkKey(key) != nil || v.voting == nil {
+	if checkKey(key) != nil || v.court == nil {
 		return ""
 	}
 	if a := v.bank.of(key); a != nil && a.position != absent {
@@ -140,50 +141,14 @@ func (v *View) Host(position int) *pb.HostRecord {
 		record.Payout = v.payouts[position]
 	}
 	if m.row != absent {
-		record.RefusedVotes = v.voting.voters[m.row].refusedMessages()
+		record.RefusedVotes = v.court.RefusedVotes(m.row)
 	}
 	if m.claim != absent {
-		record.Claim = v.claimRecord(uint32(m.claim), m.holding.Load())
+		h, c := m.holding.Load(), v.sitting().ClaimRecord(uint32(m.claim))
+		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], protocol.Bond(v.params(), h.score), v.unusedOvertime(h)
+		record.Claim = c
 	}
 	return record
-}
-
-func (v *View) claimRecord(index uint32, h *holding) *pb.ClaimRecord {
-	// The status comes first, so that the votes are no older than the facts that rest on them.
-	known := v.voting.status(index)
-	record := &pb.ClaimRecord{
-		Index: index, Score: h.score, Root: h.root[:], Bond: protocol.Bond(v.params(), h.score), UnusedOvertimeMs: v.unusedOvertime(h),
-		OpenedAt: v.voting.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
-		Acceptance: v.published(known.acceptance), Verdict: v.published(known.verdict), Resolution: v.published(known.resolution),
-		Finding: v.finding(index, known), // guard: claim-record
-	}
-	if lacking := known.lacksSecond(); !lacking.Empty() {
-		record.Unseconded = lacking.Append(nil)
-	}
-	if first, _ := v.voting.panel(index, protocol.FirstRound); v.hasCommittee(index) || first.count(unmarked) > 0 {
-		record.FirstVotes = first.recorded(v.voting.rounds[0])
-	}
-	if second := known.second; second != nil {
-		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
-		record.SecondVotes = panel(second.votes[:]).recorded(v.voting.rounds[1])
-	}
-	return record
-}
-
-// published returns a fact if it is one of this View's, so that whoever is shown one can also be given its proof.
-func (v *View) published(f *pb.Fact) *pb.Fact {
-	if f == nil || f.GetSeq() >= v.nextFact() {
-		return nil
-	}
-	return f
-}
-
-// finding returns the wrong sample of a false claim, which is the only opened output that is public before settlement.
-func (v *View) finding(index uint32, known *status) *pb.Finding {
-	if !known.ruledFalse {
-		return nil
-	}
-	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: v.voting.outputs[index].At(int(known.wrongSample))}
 }
 
 func (s *state) seatOf(a *account) *pb.Seat {

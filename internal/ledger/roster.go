@@ -85,7 +85,9 @@ func (l *Ledger) putInForce(r *pb.Roster) {
 	l.roster, l.nextRoster = r, nil
 	// Shares of two generations do not combine, so any signing starts again.
 	l.signing = signing{}
-	l.restartDisputes()
+	if l.court != nil {
+		l.sitting().RestartDisputes()
+	}
 	l.revise()
 }
 

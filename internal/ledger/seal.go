@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/vote"
 )
 
 // openPlaceDivisor is the part of all places that goes by score alone, so that
@@ -21,19 +21,11 @@ const openPlaceDivisor = 16
 type snapshot struct {
 	// seal lacks the seed and the ID.
 	seal   *pb.Seal
-	claims []sealedClaim
+	claims []court.Claim
+	// claimants has the position of each claim's host among the members.
+	claimants []int32
 	// members has every claimant and validator in order of key.
 	members []member
-}
-
-// sealedClaim is an item of the sealed list.
-type sealedClaim struct {
-	host  protocol.Key
-	score uint64
-	// position is its host's among the members.
-	position int32
-	// expected is set if its host was accepted in the last epoch, so that validators need not wait for its opening.
-	expected bool
 }
 
 // member is a host that takes part in a sealed epoch, under the name that it had at the seal.
@@ -41,11 +33,6 @@ type member struct {
 	*account
 	name     string
 	earnings uint64
-}
-
-func (s *snapshot) brief(claim uint32, listed vote.Samples) vote.Brief {
-	c := &s.claims[claim]
-	return vote.Brief{Claim: claim, Host: c.host, Score: c.score, Listed: listed}
 }
 
 func (s *state) known(a *account) bool { return protocol.Known(a.weightedEpoch, s.number()) }
@@ -80,10 +67,11 @@ func (l *Ledger) freeze() {
 	}
 	count := len(known) + len(newcomers)
 	list, items := make([]*pb.Claim, count), make([]pb.Claim, count)
-	s.claims = make([]sealedClaim, count)
+	s.claims, s.claimants = make([]court.Claim, count), make([]int32, count)
 	for i, a := range slices.Concat(known, newcomers) {
 		h := a.holding.Load()
-		a.claim, s.claims[i] = int32(i), sealedClaim{a.key, h.score, a.position, a.weightedEpoch == l.number()}
+		a.claim, s.claimants[i] = int32(i), a.position
+		s.claims[i] = court.Claim{Host: a.key, Score: h.score, Expected: a.weightedEpoch == l.number()}
 		list[i] = &items[i]
 		list[i].Host, list[i].Score, list[i].Root = a.key[:], h.score, h.root[:]
 	}
@@ -139,7 +127,7 @@ func (l *Ledger) beginValidation(seed []byte) {
 	l.summary.Seal, l.summary.SeedAt, l.clock.windowAt = seal, l.now, l.now
 	l.setDue(theMidpoint, l.now+window/2)
 	l.setDue(theDeadline, l.now+window)
-	l.beginVoting()
+	l.openCourt()
 	l.enter(pb.Phase_PHASE_VALIDATION)
 }
 
@@ -155,7 +143,7 @@ func (s *state) needSeal(epoch uint64, sealID []byte) error {
 }
 
 func (s *state) needSeed() error {
-	if s.voting == nil {
+	if s.court == nil {
 		return pb.Refuse(pb.Reason_REASON_NOT_SEALED, "epoch %d is not sealed yet", s.number())
 	}
 	return nil

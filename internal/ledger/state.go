@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -56,10 +57,11 @@ type state struct {
 	service    service
 	windows    windows
 
-	// snapshot is nil until the seal, voting until the seed, and payouts until the settlement.
-	snapshot *snapshot
-	voting   *voting
-	payouts  []*pb.Payout
+	// snapshot is nil until the seal, court until the seed, and the other two until the settlement.
+	snapshot  *snapshot
+	court     *court.Court
+	judgement court.Judgement
+	payouts   []*pb.Payout
 	// settlementLines are those that the settlement booked after its payouts.
 	settlementLines map[protocol.Key][]*pb.Line
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -53,7 +54,7 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 			carried = 0
 		}
 		pace := p.GetPace()
-		if a := l.snapshot.members[i].account; a.claim != absent && l.voting.status(uint32(a.claim)).spoilt {
+		if a := l.snapshot.members[i].account; l.endOf(a) == court.Spoilt {
 			pace = protocol.SpoiltPace(l.paceOf(a.holding.Load()), p.GetWeight())
 		}
 		switch next := protocol.NextWeight(carried, protocol.CountedPace(e, pace, p.GetWeight())); {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -92,7 +93,7 @@ func (v Verifier) verifyLogged(commands []*pb.Command) error {
 		}
 	}
 	errs := make([]error, len(others)/signaturesAWorker+1)
-	inParallel(len(others), signaturesAWorker, func(from, to int) {
+	parallel.Runs(len(others), signaturesAWorker, func(from, to int) {
 		errs[from/signaturesAWorker] = v.verifyTogether(others[from:to]) // guard: verify-logged
 	})
 	return cmp.Or(errs...)
@@ -186,7 +187,7 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 func checkCredited(transfers []*pb.Transfer) error {
 	const keysAWorker = 256
 	errs := make([]error, len(transfers))
-	inParallel(len(transfers), keysAWorker, func(from, to int) {
+	parallel.Runs(len(transfers), keysAWorker, func(from, to int) {
 		for i, t := range transfers[from:to] {
 			if t.GetCredit() > 0 {
 				errs[from+i] = protocol.CheckKey(t.GetHost())

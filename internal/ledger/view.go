@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/vote"
 )
 
 // View is the ledger after one entry. Any number of goroutines may read it, with no
@@ -68,11 +66,11 @@ func (v *View) Standing(key []byte) *pb.Standing {
 	if h.score > 0 && v.phase() == pb.Phase_PHASE_WORK {
 		s.Pace = v.paceOf(&h)
 	}
-	if v.voting != nil {
+	if v.court != nil {
 		s.Seat = v.seatOf(a)
 	}
-	if v.voting != nil && a != nil && a.claim != absent {
-		s.ClaimIndex, s.Opened = uint32(a.claim), v.voting.opened(uint32(a.claim))
+	if v.court != nil && a != nil && a.claim != absent {
+		s.ClaimIndex, s.Opened = uint32(a.claim), v.court.IsOpened(uint32(a.claim))
 	}
 	return s
 }
@@ -117,67 +115,4 @@ func (v *View) checkNewNames(cmd *pb.Command) error {
 		}
 	}
 	return check(cmd.GetOwnerOrder().GetMachine(), cmd.GetOwnerOrder().GetName())
-}
-
-// Cover is what keepers need to know of a claim to choose the samples that they run.
-type Cover struct {
-	// Final is set once the claim needs nothing more from keepers. The other fields are then empty.
-	Final bool
-	// OpenedAt is 0 while it is unopened. The fields below are then empty.
-	OpenedAt int64
-	// Uncovered includes Disputed. Awaited holds the disputed samples on which the keeper has not ruled.
-	Uncovered, Disputed, Awaited vote.Samples
-	// Wanted holds the other uncovered samples on which the keeper's word would count.
-	Wanted vote.Samples
-	// Valid and Invalid count its first committee's votes, and ToCome those that may still come.
-	Valid, Invalid, ToCome int
-	// Called is set once it is before its second committee, and Callable while it can be put there.
-	Called, Callable bool
-	// Contested is set if keepers have contradicted each other on a disputed sample.
-	Contested bool
-	// Overdue is set once the time of abandonment has passed, so that keepers may give it up. GaveUp is set once this one has.
-	Overdue, GaveUp bool
-}
-
-// Cover returns the cover of a sealed claim, as one keeper needs it. The seed must exist.
-func (v *View) Cover(claim uint32, keeper uint64) Cover {
-	known, openedAt := v.voting.status(claim), v.voting.claims[claim].openedAt.Load()
-	if known.final() || openedAt == 0 {
-		return Cover{Final: known.final()}
-	}
-	t := v.tally(claim, protocol.FirstRound)
-	if !v.hasCommittee(claim) {
-		t.toCome = 0
-	}
-	uncovered := v.uncovered(claim, known)
-	wanted := uncovered.Without(known.disputed)
-	if vouched, _ := known.vouched(keeper); !vouched.Empty() {
-		// A change of keepers may have moved some into its stripe.
-		wanted = wanted.Without(vouched.Without(v.stripe(claim, keeper)))
-	}
-	return Cover{
-		OpenedAt: openedAt, Uncovered: uncovered, Disputed: known.disputed, Awaited: known.awaited(keeper), Wanted: wanted,
-		// A keeper that is left alone must say it again.
-		GaveUp: slices.Contains(known.givenUpBy, keeper) && len(v.roster.GetKeepers()) > 1,
-		Valid:  t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
-		Callable:  known.second == nil && v.voting.rounds[1] != nil && !v.votingClosed(protocol.SecondRound),
-		Contested: known.contested(), Overdue: v.clock.pastSecondDeadline,
-	}
-}
-
-// SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
-func (v *View) SecondReach(claim uint32) vote.Samples {
-	round := v.voting.rounds[1]
-	votes := make([]byte, round.Size())
-	for slot, row := range round.Committee(v.table, int(claim)) {
-		if v.voting.voters[row].present.Load() {
-			votes[slot] = protocol.SlotValid
-		}
-	}
-	return round.CoveredBy(votes, vote.All())
-}
-
-// Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
-func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
-	return v.snapshot.brief(claim, vote.All()), v.voting.outputs[claim]
 }

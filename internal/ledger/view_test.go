@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -146,17 +147,17 @@ func TestWhenEachKindOfClaimIsBriefed(t *testing.T) {
 	}
 	n.Seal()
 	index := func(host int) uint32 { return n.Hosts[host].In(n.Open()).GetClaim().GetIndex() }
-	want := func(when string, needs ...ledger.Need) {
+	want := func(when string, needs ...court.Need) {
 		t.Helper()
 		for host, need := range needs {
 			equal(t, fmt.Sprint("need of claim ", host, " ", when), n.Open().Need(index(host), first), need)
 			a, err := n.Open().Briefs(&pb.GetBriefsRequest{Round: first, Claims: []uint32{index(host)}})
 			accept(t, ledger.Result{Err: err})
 			equal(t, "brief, unopened, finding and done", [4]bool{len(a.GetBriefs()) > 0, len(a.GetUnopened()) > 0, len(a.GetFindings()) > 0, len(a.GetDone()) > 0},
-				[4]bool{need != ledger.NeedWait && need != ledger.NeedNothing, need == ledger.NeedEarlyVotes, need == ledger.NeedZeroVotes, need == ledger.NeedNothing})
+				[4]bool{need != court.NeedWait && need != court.NeedNothing, need == court.NeedEarlyVotes, need == court.NeedZeroVotes, need == court.NeedNothing})
 		}
 	}
-	const early, wait, votes, zero, nothing = ledger.NeedEarlyVotes, ledger.NeedWait, ledger.NeedVotes, ledger.NeedZeroVotes, ledger.NeedNothing
+	const early, wait, votes, zero, nothing = court.NeedEarlyVotes, court.NeedWait, court.NeedVotes, court.NeedZeroVotes, court.NeedNothing
 	want("at the seed", early, early, wait, wait, wait)
 	for _, host := range []int{regular, newcomer, slow, fake} {
 		accept(t, n.Hosts[host].Open())
@@ -183,7 +184,7 @@ func TestAKnownHostThatMissedTheLastEpochIsNotBriefedBeforeItOpens(t *testing.T)
 	accept(t, m.Hosts[1].Claim(score, score))
 	m.Seal()
 	equal(t, "known claims", m.Open().Summary().GetSeal().GetKnownClaims(), 1)
-	equal(t, "need", m.Open().Need(0, first), ledger.NeedWait)
+	equal(t, "need", m.Open().Need(0, first), court.NeedWait)
 }
 
 func TestBriefsTellAValidatorWhatItHasVotedOn(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -20,7 +21,7 @@ const (
 )
 
 // worthRunning returns those of a claim's due samples that may still decide it.
-func (c *claim) worthRunning(samples vote.Samples, cover ledger.Cover, now time.Duration) vote.Samples {
+func (c *claim) worthRunning(samples vote.Samples, cover court.Cover, now time.Duration) vote.Samples {
 	if now >= c.rerunAt {
 		c.reran, c.rerunAt = vote.Samples{}, now+rerunGap
 	}
@@ -31,13 +32,13 @@ func (c *claim) worthRunning(samples vote.Samples, cover ledger.Cover, now time.
 	return samples.Within(cover.Wanted.Union(cover.Awaited)).Without(c.noResult).Without(c.reran)
 }
 
-func (c *claim) lacksResult(cover ledger.Cover) bool {
+func (c *claim) lacksResult(cover court.Cover) bool {
 	return !c.noResult.Within(cover.Uncovered).Empty()
 }
 
 // giveUpIfStuck ends a claim that would keep the epoch open for good: this keeper has
 // no result for one of its samples, or it is among a majority that can do no more. It takes two keepers.
-func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover ledger.Cover) {
+func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover court.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	if !c.stuck {
 		c.stuckSince = e.listened
@@ -56,7 +57,7 @@ func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover ledger.Co
 }
 
 // canDoNoMore reports whether the keeper that has this cover has said all that it can on the claim.
-func canDoNoMore(view *ledger.View, cover ledger.Cover) bool {
+func canDoNoMore(view *ledger.View, cover court.Cover) bool {
 	if cover.Disputed.Empty() {
 		return cover.GaveUp || cover.Wanted.Empty()
 	}

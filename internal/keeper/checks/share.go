@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -13,7 +14,7 @@ const takeover = time.Second
 
 // share returns the samples of a claim that are this keeper's to run at once, and those that others have left for too long.
 // Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
-func (p *Planner) share(view *ledger.View, live []uint64, index uint32, cover ledger.Cover, waited time.Duration) (own, overdue vote.Samples) {
+func (p *Planner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, waited time.Duration) (own, overdue vote.Samples) {
 	take := func(samples vote.Samples, rank int) {
 		if rank == 0 {
 			own = own.Union(samples)

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -47,7 +48,7 @@ func (p *Planner) listen(view *ledger.View, now Moment) {
 
 // stalled reports whether keepers should stop waiting for a claim's first committee. The fewer have voted, the
 // longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
-func (e *epoch) stalled(view *ledger.View, c *claim, cover ledger.Cover) bool {
+func (e *epoch) stalled(view *ledger.View, c *claim, cover court.Cover) bool {
 	window := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond
 	quiet := e.listened - c.silentSince
 	switch {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -62,7 +63,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 }
 
 // follow notes what has happened to an opened claim, and queues what this keeper should run of it.
-func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover ledger.Cover) {
+func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover court.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
 	isKnown := index < view.Summary().GetSeal().GetKnownClaims()
@@ -104,7 +105,7 @@ func (e *epoch) enqueue(t task) {
 }
 
 // note records a claim's opening, new votes and new cover.
-func (e *epoch) note(c *claim, cover ledger.Cover, now time.Duration) {
+func (e *epoch) note(c *claim, cover court.Cover, now time.Duration) {
 	if !c.opened {
 		c.opened, c.openedSeen, c.silentSince = true, e.listened, e.listened
 	}

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -44,7 +45,7 @@ func (c *Core) InMemory(number uint64) ledger.Record {
 }
 
 // LoggedBallot returns what a settled epoch knows of the ballot with a hash, or nil if it has none.
-func (c *Core) LoggedBallot(number uint64, hash [32]byte) (ledger.LoggedBallot, error) {
+func (c *Core) LoggedBallot(number uint64, hash [32]byte) (court.LoggedBallot, error) {
 	if view, ok := c.InMemory(number).(ledger.Details); ok {
 		return view.LoggedBallot(hash), nil
 	}

@@ -25,7 +25,7 @@ import (
 // openings stream, in the same order, and so are their outputs in an epoch of rules
 // 1 or 2. Later batches hold digests, which are the keys of the epoch's proofs.
 const (
-	sectionBallots   = 'b' // from rules 4 on, ballot hash: ledger.LoggedBallot
+	sectionBallots   = 'b' // from rules 4 on, ballot hash: court.LoggedBallot
 	sectionClaims    = 'c' // claim index: HostRecord with only the key
 	sectionSummary   = 'e' // layout version: Epoch
 	sectionFacts     = 'f' // seq: Fact

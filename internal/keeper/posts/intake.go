@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -49,7 +50,7 @@ type Core interface {
 	Submit(command ledger.Verified, done func(ledger.Result))
 	Queued() (left func())
 	Refused()
-	LoggedBallot(epoch uint64, hash [32]byte) (ledger.LoggedBallot, error)
+	LoggedBallot(epoch uint64, hash [32]byte) (court.LoggedBallot, error)
 }
 
 // Config is what an Intake needs.

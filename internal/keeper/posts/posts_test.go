@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -16,7 +17,7 @@ type instantCore struct {
 	submitted, refused int
 }
 
-func (*instantCore) LoggedBallot(uint64, [32]byte) (ledger.LoggedBallot, error) { return nil, nil }
+func (*instantCore) LoggedBallot(uint64, [32]byte) (court.LoggedBallot, error) { return nil, nil }
 
 func (*instantCore) Queued() func() { return func() {} }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -37,5 +38,5 @@ func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
 	if _, err := s.verifier.Verify(p.command); err != nil {
 		return ledger.Result{Err: err}
 	}
-	return ledger.Result{Receipt: ledger.ReceiptOf(b, hash, logged)}
+	return ledger.Result{Receipt: court.ReceiptOf(b, hash, logged)}
 }

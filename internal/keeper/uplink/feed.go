@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/marks"
@@ -166,9 +167,9 @@ func (c *marksCache) of(view *ledger.View) (marks.Marks, error) {
 	briefed, waiting := made.Of(marks.Briefed), made.Of(marks.Waiting)
 	for claim := range seal.GetClaims() {
 		switch view.Need(claim, protocol.FirstRound) {
-		case ledger.NeedEarlyVotes, ledger.NeedVotes:
+		case court.NeedEarlyVotes, court.NeedVotes:
 			briefed.Add(claim)
-		case ledger.NeedWait:
+		case court.NeedWait:
 			waiting.Add(claim)
 		}
 	}

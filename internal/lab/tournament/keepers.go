@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )
@@ -82,7 +83,7 @@ func (m *match) tasks() (urgent, rest []task) {
 }
 
 // nextKeeper returns the first keeper that has not ruled in a claim's dispute, and the cover as that one sees it.
-func nextKeeper(e *ledger.View, claim uint32) (keeper uint64, cover ledger.Cover) {
+func nextKeeper(e *ledger.View, claim uint32) (keeper uint64, cover court.Cover) {
 	for _, k := range e.Roster().GetKeepers() {
 		keeper = k.GetId()
 		cover = e.Cover(claim, keeper)

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -132,7 +132,7 @@ func (l *Lottery) cast(p *player, round uint32, voteOn func(committee.Place) (v 
 	var all []vote.Vote
 	for _, place := range p.Places(round) {
 		checks := l.Round(round).Checks(place.Slot, l.Open().Brief(place.Claim, round).Listed)
-		if checks.Empty() || l.Open().Need(place.Claim, round) != ledger.NeedVotes {
+		if checks.Empty() || l.Open().Need(place.Claim, round) != court.NeedVotes {
 			continue
 		}
 		if v, passed := voteOn(place); passed {

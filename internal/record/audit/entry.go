@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -102,7 +103,7 @@ func (r *replay) checkPlace(epoch ledger.Record, command *pb.Command, result led
 	}
 	// Only rules 3 count a ballot with no look at its briefs.
 	unlooked := result.Err == nil && command.GetBallot() != nil && protocol.RulesOf(epoch.Summary()) == protocol.Version3
-	if unlooked || errors.Is(result.Err, ledger.ErrOtherBriefs) {
+	if unlooked || errors.Is(result.Err, court.ErrOtherBriefs) {
 		return r.briefs.check(epoch, command.GetBallot())
 	}
 	if result.Err == nil || command.GetOpening() == nil && command.GetBallot() == nil {

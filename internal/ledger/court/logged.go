@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"bytes"
@@ -34,7 +34,7 @@ type loggedBallots struct {
 	seed   maphash.Seed
 	chains []atomic.Pointer[loggedBallot]
 	// arriving holds the ballots of an entry from before their votes are counted until they have been added.
-	arriving atomic.Pointer[[]*ballot]
+	arriving atomic.Pointer[[]*Ballot]
 }
 
 func newLoggedBallots(hosts int) loggedBallots {
@@ -62,7 +62,7 @@ func (l *loggedBallots) add(b *loggedBallot) {
 
 func (l *loggedBallots) isArriving(hash *[32]byte) bool {
 	arriving := l.arriving.Load()
-	return arriving != nil && slices.ContainsFunc(*arriving, func(b *ballot) bool { return b.hash == *hash })
+	return arriving != nil && slices.ContainsFunc(*arriving, func(b *Ballot) bool { return b.hash == *hash })
 }
 
 // LoggedBallot is a receipt with only its index and stamp, and with its fates unless every vote counted.
@@ -82,22 +82,19 @@ func ReceiptOf(b *pb.Ballot, hash []byte, logged LoggedBallot) *pb.Receipt {
 }
 
 // LoggedBallot returns what the epoch knows of the ballot with a hash, or nil if it has none.
-func (v *View) LoggedBallot(hash [32]byte) LoggedBallot {
-	if v.voting == nil {
-		return nil
-	}
-	if b := v.voting.ballots.find(&hash); b != nil {
+func (s *Sitting) LoggedBallot(hash [32]byte) LoggedBallot {
+	if b := s.ballots.find(&hash); b != nil {
 		return b.message()
 	}
 	return nil
 }
 
 // LoggedBallots yields a settled epoch's ballots in order of hash.
-func (v *View) LoggedBallots() iter.Seq2[[]byte, LoggedBallot] {
+func (s *Sitting) LoggedBallots() iter.Seq2[[]byte, LoggedBallot] {
 	return func(yield func([]byte, LoggedBallot) bool) {
 		var all []*loggedBallot
-		for i := range v.voting.ballots.chains {
-			for b := v.voting.ballots.chains[i].Load(); b != nil; b = b.next {
+		for i := range s.ballots.chains {
+			for b := s.ballots.chains[i].Load(); b != nil; b = b.next {
 				all = append(all, b)
 			}
 		}

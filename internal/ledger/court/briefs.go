@@ -1,8 +1,6 @@
-package ledger
+package court
 
 import (
-	"slices"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -27,15 +25,15 @@ const (
 	NeedNothing
 )
 
-// Need returns what a sealed claim needs of its committee in a round. The seed must exist.
-func (v *View) Need(claim, round uint32) Need {
-	known, openedAt := v.voting.status(claim), v.voting.claims[claim].openedAt.Load()
+// Need returns what a sealed claim needs of its committee in a round.
+func (s *Sitting) Need(claim, round uint32) Need {
+	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
 	switch {
-	case v.voting.rounds[round-1] == nil || v.clock.pastSecondDeadline:
+	case s.rounds[round-1] == nil || s.PastSecondDeadline:
 		return NeedNothing
-	case v.votingClosed(round) && v.dueOf(claim, round) == voteDue:
+	case s.votingClosed(round) && s.dueOf(claim, round) == voteDue:
 		return NeedVotes // they no longer count, but are paid
-	case v.votingClosed(round):
+	case s.votingClosed(round):
 		return NeedNothing
 	case round == protocol.SecondRound && (known.ruledFalse || known.second == nil && known.final()):
 		return NeedNothing
@@ -43,43 +41,28 @@ func (v *View) Need(claim, round uint32) Need {
 		return NeedWait
 	case round == protocol.SecondRound:
 		return NeedVotes
-	case v.clock.pastMidpoint && !v.hasCommittee(claim):
+	case s.PastMidpoint && !s.hasCommittee(claim):
 		return NeedNothing
 	case known.ruledFalse:
 		return NeedZeroVotes
-	case openedAt == 0 && v.snapshot.claims[claim].expected:
+	case openedAt == 0 && s.sealed[claim].Expected:
 		return NeedEarlyVotes
 	case openedAt == 0:
 		return NeedWait
-	case v.snapshot.claims[claim].expected || vote.Spot().Without(known.byKeepers).Empty():
+	case s.sealed[claim].Expected || vote.Spot().Without(known.byKeepers).Empty():
 		return NeedVotes
-	case v.now-openedAt >= v.windows.validationMs/spotPatienceDivisor:
+	case s.Stamp-openedAt >= s.ValidationMs/spotPatienceDivisor:
 		return NeedVotes
 	}
 	return NeedWait
 }
 
-// Briefs answers a validator's request from this View alone, whatever epoch the request names.
-func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	if v.upgrading {
-		return nil, errUpgrading
-	}
-	if err := v.needSeed(); err != nil {
-		return nil, err
-	}
-	if err := checkRound(r.GetRound()); err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(r.GetClaims(), func(claim uint32) bool { return int(claim) >= len(v.snapshot.claims) }); i >= 0 {
-		return nil, malformed("epoch %d has %d claims, so none has index %d", v.number(), len(v.snapshot.claims), r.GetClaims()[i])
-	}
-	hasVoted, err := v.hasVoted(r.GetValidator(), r.GetRound())
-	if err != nil {
-		return nil, err
-	}
+// Briefs answers a request for claims that exist. row is the validator's in the weight table, or negative if the request names none.
+func (s *Sitting) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsResponse {
+	hasVoted := s.hasVoted(row, r.GetRound())
 	answer := new(pb.GetBriefsResponse)
 	for i, claim := range r.GetClaims() {
-		switch need := v.Need(claim, r.GetRound()); {
+		switch need := s.Need(claim, r.GetRound()); {
 		case need == NeedWait:
 			continue
 		case need == NeedNothing || hasVoted(claim):
@@ -88,71 +71,61 @@ func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 		case need == NeedEarlyVotes:
 			answer.Unopened = append(answer.Unopened, claim)
 		case need == NeedZeroVotes:
-			answer.Findings = append(answer.Findings, v.Finding(claim))
+			answer.Findings = append(answer.Findings, s.Finding(claim))
 		}
 		if answer.Briefs == nil {
 			answer.Briefs = make([]byte, 0, (len(r.GetClaims())-i)*vote.BriefSize(r.GetRound()))
 		}
-		brief := v.Brief(claim, r.GetRound())
+		brief := s.Brief(claim, r.GetRound())
 		answer.Briefs = brief.Append(answer.Briefs, r.GetRound())
 	}
-	return answer, nil
+	return answer
 }
 
 // Brief returns a sealed claim's brief in a round. In the second, it lists no sample until the claim is called.
-func (v *View) Brief(claim, round uint32) vote.Brief {
-	return v.snapshot.brief(claim, v.voting.listed(claim, round))
+func (s *Sitting) Brief(claim, round uint32) vote.Brief {
+	return s.brief(claim, s.listed(claim, round))
 }
 
 // Finding returns the wrong sample of a sealed claim, or nil if it is not false.
-func (v *View) Finding(claim uint32) *pb.Finding { return v.finding(claim, v.voting.status(claim)) }
+func (s *Sitting) Finding(claim uint32) *pb.Finding { return s.finding(claim, s.status(claim)) }
 
 // hasVoted returns a test of whether a validator has slots on a claim, and has cast them all. With no validator, none passes.
-func (v *View) hasVoted(validator []byte, number uint32) (func(claim uint32) bool, error) {
-	round := v.voting.rounds[number-1]
-	if len(validator) == 0 || round == nil || len(v.snapshot.claims) == 0 {
-		return func(uint32) bool { return false }, nil
+func (s *Sitting) hasVoted(row int32, number uint32) func(claim uint32) bool {
+	round := s.rounds[number-1]
+	if row < 0 {
+		return func(uint32) bool { return false }
 	}
-	account, err := v.validator(validator)
-	if err != nil {
-		return nil, err
-	}
-	holding := round.Holding(v.table.Seat(int(account.row)))
+	holding := round.Holding(s.table.Seat(int(row)))
 	return func(claim uint32) (voted bool) {
-		votes, listed := v.voting.panel(claim, number)
+		votes, listed := s.panel(claim, number)
 		for slot := range holding.SlotsOn(claim) {
 			if round.Checks(slot, listed).Empty() {
 				continue
 			}
-			if !votes.voted(round.Position(slot)) && !v.voting.lateValid(claim, number).has(slot) {
+			if !votes.voted(round.Position(slot)) && !s.lateValid(claim, number).has(slot) {
 				return false
 			}
 			voted = true
 		}
 		return voted
-	}, nil
+	}
 }
 
 // Progress says which claims are opened, which have a verdict, and which are before their second committee.
-func (v *View) Progress() (*pb.GetProgressResponse, error) {
-	if v.upgrading {
-		return nil, errUpgrading
-	}
-	if v.voting == nil {
-		return new(pb.GetProgressResponse), nil
-	}
-	claims := len(v.snapshot.claims)
+func (s *Sitting) Progress() *pb.GetProgressResponse {
+	claims := len(s.sealed)
 	opened, decided, called := protocol.NewBitmap(claims), protocol.NewBitmap(claims), protocol.NewBitmap(claims)
 	for claim := range uint32(claims) {
-		if v.voting.opened(claim) {
+		if s.IsOpened(claim) {
 			opened.Add(claim)
 		}
-		if v.voting.status(claim).verdict != nil {
+		if s.status(claim).verdict != nil {
 			decided.Add(claim)
 		}
-		if v.Need(claim, protocol.SecondRound) == NeedVotes {
+		if s.Need(claim, protocol.SecondRound) == NeedVotes {
 			called.Add(claim)
 		}
 	}
-	return &pb.GetProgressResponse{Opened: opened, Decided: decided, Called: called}, nil
+	return &pb.GetProgressResponse{Opened: opened, Decided: decided, Called: called}
 }

@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"iter"
@@ -33,21 +33,21 @@ type lateVotes struct {
 }
 
 // lateValid returns the slots of a committee that have cast a late and valid vote. A second committee must have been called.
-func (v *voting) lateValid(claim, round uint32) slotSet {
+func (c *Court) lateValid(claim, round uint32) slotSet {
 	if round == protocol.FirstRound {
-		return v.late[claim].valid[:]
+		return c.late[claim].valid[:]
 	}
-	return v.status(claim).second.lateValid[:]
+	return c.status(claim).second.lateValid[:]
 }
 
 // newlyLate yields the places of a judged ballot's late and valid votes, but for those whose slots have had one.
-func (s *state) newlyLate(b *ballot) iter.Seq[committee.Place] {
+func (s *Sitting) newlyLate(b *Ballot) iter.Seq[committee.Place] {
 	return func(yield func(committee.Place) bool) {
 		for i, fate := range b.fates {
 			if fate != pb.Fate_FATE_LATE || b.marks[i] != valid { // guard: late-and-valid
 				continue
 			}
-			if p := b.place(i); !s.voting.lateValid(p.Claim, b.round.Number).has(p.Slot) && !yield(p) {
+			if p := b.place(i); !s.lateValid(p.Claim, b.round.Number).has(p.Slot) && !yield(p) {
 				return
 			}
 		}
@@ -55,12 +55,11 @@ func (s *state) newlyLate(b *ballot) iter.Seq[committee.Place] {
 }
 
 // noteLate marks those slots, for a ballot that a keeper has logged, and returns their number.
-func (l *Ledger) noteLate(b *ballot, keeper uint64) (votes int) {
-	held := b.round.Number == protocol.FirstRound && !l.service.vouches(keeper, l.clock.due[theDeadline])
-	for p := range l.newlyLate(b) {
-		l.voting.lateValid(p.Claim, b.round.Number).add(p.Slot)
-		if held {
-			slotSet(l.voting.late[p.Claim].held[:]).add(p.Slot)
+func (s *Sitting) noteLate(b *Ballot, held bool) (votes int) {
+	for p := range s.newlyLate(b) {
+		s.lateValid(p.Claim, b.round.Number).add(p.Slot)
+		if held && b.round.Number == protocol.FirstRound {
+			slotSet(s.late[p.Claim].held[:]).add(p.Slot)
 		}
 		votes++
 	}
@@ -68,7 +67,7 @@ func (l *Ledger) noteLate(b *ballot, keeper uint64) (votes int) {
 }
 
 // previewLate checks the tags of a judged ballot's late votes, and returns how many slots noteLate would mark.
-func (s *state) previewLate(b *ballot) (votes int) {
+func (s *Sitting) previewLate(b *Ballot) (votes int) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
 	for i, fate := range b.fates {
@@ -76,10 +75,10 @@ func (s *state) previewLate(b *ballot) (votes int) {
 			m.add(voteRef{b, i}, b.place(i))
 		}
 		if m.full() {
-			m.flush(s.voting)
+			m.flush(s.Court)
 		}
 	}
-	m.flush(s.voting)
+	m.flush(s.Court)
 	for range s.newlyLate(b) {
 		votes++
 	}
@@ -88,12 +87,12 @@ func (s *state) previewLate(b *ballot) (votes int) {
 
 // paidLate reports whether a slot has cast a late vote that is paid. Those that cost a claim its quorum are
 // not, unless a keeper held them. So leaving a claim undecided costs as much by lateness as by silence.
-func (s *state) paidLate(round uint32, p committee.Place) bool {
-	late := s.voting.lateValid(p.Claim, round)
+func (s *Sitting) paidLate(round uint32, p committee.Place) bool {
+	late := s.lateValid(p.Claim, round)
 	switch {
 	case !late.has(p.Slot):
 		return false
-	case round == protocol.SecondRound, slotSet(s.voting.late[p.Claim].held[:]).has(p.Slot):
+	case round == protocol.SecondRound, slotSet(s.late[p.Claim].held[:]).has(p.Slot):
 		return true
 	}
 	timely := s.tally(p.Claim, round).valid
@@ -101,11 +100,11 @@ func (s *state) paidLate(round uint32, p committee.Place) bool {
 }
 
 // allVotesAreIn reports whether every owed slot of a first committee has voted, in time or late. All claims must be closed.
-func (l *Ledger) allVotesAreIn() bool {
-	for v := l.voting; int(v.complete) < len(v.claims); v.complete++ {
-		t := l.tally(v.complete, protocol.FirstRound)
-		cast := t.valid + t.invalid + v.lateValid(v.complete, protocol.FirstRound).len()
-		if cast < committee.Slots && l.dueOf(v.complete, protocol.FirstRound) == voteDue {
+func (s *Sitting) allVotesAreIn() bool {
+	for ; int(s.complete) < len(s.claims); s.complete++ {
+		t := s.tally(s.complete, protocol.FirstRound)
+		cast := t.valid + t.invalid + s.lateValid(s.complete, protocol.FirstRound).len()
+		if cast < committee.Slots && s.dueOf(s.complete, protocol.FirstRound) == voteDue {
 			return false
 		}
 	}

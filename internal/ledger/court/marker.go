@@ -1,7 +1,10 @@
-package ledger
+package court
 
 import (
+	"sync"
+
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -10,7 +13,7 @@ const votesAStep = 128
 
 // voteRef is the i-th vote of a ballot.
 type voteRef struct {
-	ballot *ballot
+	ballot *Ballot
 	i      int
 }
 
@@ -39,35 +42,50 @@ type marker struct {
 }
 
 // addBallot gathers those of a ballot's votes that can be marked by now, and makes room for the early ones.
-func (m *marker) addBallot(v *voting, b *ballot) {
+func (m *marker) addBallot(c *Court, b *Ballot) {
 	for i := range b.marks {
 		p := b.place(i)
 		switch {
-		case int(p.Claim) >= len(v.claims):
-		case v.opened(p.Claim):
+		case int(p.Claim) >= len(c.claims):
+		case c.IsOpened(p.Claim):
 			m.add(voteRef{b, i}, p)
 		default:
-			v.early.panel(p.Claim)
+			c.early.panel(p.Claim)
 		}
 		if m.full() {
-			m.flush(v)
+			m.flush(c)
 		}
 	}
 }
 
 // flush marks the votes that have been gathered.
-func (m *marker) flush(v *voting) {
+func (m *marker) flush(c *Court) {
 	if len(m.votes) == 0 {
 		return
 	}
-	v.fetchOutputs(m.places)
+	c.fetchOutputs(m.places)
 	for n, p := range m.places {
 		b := m.votes[n].ballot
-		m.tagger.Add(b.round, &b.key, p, v.listed(p.Claim, b.round.Number), v.outputs[p.Claim])
+		m.tagger.Add(b.round, &b.key, p, c.listed(p.Claim, b.round.Number), c.outputs[p.Claim])
 	}
 	for n, right := range m.tagger.Tags() {
 		b, i := m.votes[n].ballot, m.votes[n].i
 		b.marks[i] = markOf(b.tag(i), right)
 	}
 	m.reset()
+}
+
+var markerPool = sync.Pool{New: func() any { return new(marker) }}
+
+// MarkAhead checks the tags of first-round votes on opened claims, so that Count has less to do. Any goroutine may call it.
+func (c *Court) MarkAhead(ballots []*Ballot) {
+	m := markerPool.Get().(*marker)
+	defer markerPool.Put(m)
+	for _, b := range ballots {
+		// What a second committee checks depends on a call, which may be yet to come.
+		if b.round.Number == protocol.FirstRound {
+			m.addBallot(c, b)
+		}
+	}
+	m.flush(c)
 }

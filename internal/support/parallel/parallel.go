@@ -1,16 +1,17 @@
-package ledger
+// Package parallel spreads a loop over all cores.
+package parallel
 
 import (
 	"runtime"
 	"sync/atomic"
 )
 
-// inParallel calls work on runs of at most size items, which together make up 0 to
+// Runs calls work on runs of at most size items, which together make up 0 to
 // n-1, and returns when all are done. No result may depend on their order.
 //
 // The caller takes runs too, and waits only for those that others have begun.
 // So on a busy machine it is no slower than a plain loop.
-func inParallel(n, size int, work func(from, to int)) {
+func Runs(n, size int, work func(from, to int)) {
 	runs := (n + size - 1) / size
 	if runs <= 1 {
 		work(0, n)
@@ -31,13 +32,4 @@ func inParallel(n, size int, work func(from, to int)) {
 	}
 	take()
 	<-done
-}
-
-// makeWritten makes a slice and writes to all of it, on all cores. Otherwise the applying goroutine would
-// wait for the kernel twice a page: at the first read, and again at the first write.
-func makeWritten[T any](n int) []T {
-	const itemsAWorker = 1 << 15
-	items := make([]T, n)
-	inParallel(n, itemsAWorker, func(from, to int) { clear(items[from:to]) })
-	return items
 }

@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"runtime"
@@ -12,41 +12,16 @@ import (
 // loops only read what the next one will need. They do nothing else, so their misses overlap: even the
 // copying of a struct would make each wait for the last. journal/ledger-speed.md has the gains.
 
-func (v *voting) fetchClaims(places []committee.Place) {
+func (c *Court) fetchClaims(places []committee.Place) {
 	var sum int64
 	for i := range places {
-		sum += v.claims[places[i].Claim].openedAt.Load()
-	}
-	runtime.KeepAlive(sum)
-}
-
-// fetchFound reads what an entry's openings and ballots will need on the applying goroutine. Its first loop finds their places.
-func (v *voting) fetchFound(all []found) {
-	var sum int64
-	for i := range all {
-		if a := all[i].opener; a != nil {
-			sum += int64(a.claim)
-		}
-		if b := all[i].ballot; b != nil {
-			sum += int64(b.hash[0]) + int64(b.row)
-		}
-	}
-	for i := range all {
-		if a := all[i].opener; a != nil {
-			runtime.KeepAlive(v.status(uint32(a.claim)))
-			runtime.KeepAlive(v.outputs[a.claim])
-			sum += v.claims[a.claim].openedAt.Load()
-		}
-		if b := all[i].ballot; b != nil {
-			runtime.KeepAlive(v.ballots.chain(&b.hash).Load())
-			sum += v.voters[b.row].junk.Load() + int64(v.early.keys[b.row][0])
-		}
+		sum += c.claims[places[i].Claim].openedAt.Load()
 	}
 	runtime.KeepAlive(sum)
 }
 
 // fetchVotes reads the start, the middle and the end of each ballot's votes on some ranges of claims.
-func fetchVotes(ballots []*ballot, from, to int) {
+func fetchVotes(ballots []*Ballot, from, to int) {
 	var sum byte
 	for _, b := range ballots {
 		if first, last := int(b.starts[from]), int(b.starts[to])-1; first <= last {
@@ -57,15 +32,15 @@ func fetchVotes(ballots []*ballot, from, to int) {
 }
 
 // fetchOutputs reads both ends of each first-round slot's window. Its test for nil spares Go's own, which reads the first output.
-func (v *voting) fetchOutputs(places []committee.Place) {
+func (c *Court) fetchOutputs(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
 	var found [votesAStep]*vote.Outputs
 	for i := range places {
-		found[i] = v.outputs[places[i].Claim]
+		found[i] = c.outputs[places[i].Claim]
 	}
 	var sum byte
 	for i := range places {
-		first := uint(v.rounds[0].Position(places[i].Slot%committee.Slots)) * puzzle.ShortSize
+		first := uint(c.rounds[0].Position(places[i].Slot%committee.Slots)) * puzzle.ShortSize
 		if outputs := found[i]; outputs != nil {
 			sum += outputs[first%size] + outputs[(first+last)%size]
 		}
@@ -89,10 +64,10 @@ func (e *earlyVotes) fetchPlaces(places []committee.Place) {
 }
 
 // fetchStatuses reads the start, the middle and the end of each claim's status.
-func (v *voting) fetchStatuses(claims []uint32) {
+func (c *Court) fetchStatuses(claims []uint32) {
 	var sum int
 	for _, claim := range claims {
-		s := v.status(claim)
+		s := c.status(claim)
 		sum += len(s.rulings) + len(s.disputes)
 		if s.verdict != nil {
 			sum++
@@ -101,12 +76,30 @@ func (v *voting) fetchStatuses(claims []uint32) {
 	runtime.KeepAlive(sum)
 }
 
-func (s *snapshot) fetchClaims(b *ballot) {
+func (c *Court) fetchSealed(b *Ballot) {
 	var sum uint64
 	for i := range b.fates {
-		if claim := b.place(i).Claim; int(claim) < len(s.claims) {
-			sum += uint64(s.claims[claim].host[0]) + s.claims[claim].score
+		if claim := b.place(i).Claim; int(claim) < len(c.sealed) {
+			sum += uint64(c.sealed[claim].Host[0]) + c.sealed[claim].Score
 		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// Fetch reads what an entry's openings, of the given claims, and its ballots will need on the applying goroutine. Its first loop finds their places.
+func (c *Court) Fetch(opened []uint32, ballots []*Ballot) {
+	var sum int64
+	for _, b := range ballots {
+		sum += int64(b.hash[0]) + int64(b.row)
+	}
+	for _, claim := range opened {
+		runtime.KeepAlive(c.status(claim))
+		runtime.KeepAlive(c.outputs[claim])
+		sum += c.claims[claim].openedAt.Load()
+	}
+	for _, b := range ballots {
+		runtime.KeepAlive(c.ballots.chain(&b.hash).Load())
+		sum += c.voters[b.row].junk.Load() + int64(c.early.keys[b.row][0])
 	}
 	runtime.KeepAlive(sum)
 }

@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"runtime"
@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -19,12 +20,12 @@ const (
 )
 
 // rangeStart returns the first claim of a range. That of the range after the last is the number of claims.
-func (v *voting) rangeStart(n int) uint32 { return uint32(len(v.claims) * n / claimRanges) }
+func (c *Court) rangeStart(n int) uint32 { return uint32(len(c.claims) * n / claimRanges) }
 
 // shard counts an entry's votes on some ranges of claims. Nothing that it
 // changes belongs to any other claim, so shards run side by side.
 type shard struct {
-	*Ledger
+	*Sitting
 	gathered
 	// marker takes the votes whose claims were not opened when their entry was read.
 	marker marker
@@ -38,41 +39,41 @@ type shard struct {
 
 var shardPool = sync.Pool{New: func() any { return new(shard) }}
 
-// count judges and counts the votes of an entry's ballots, and reviews each claim that the entry has changed.
-func (l *Ledger) count(ballots []*ballot) {
-	votes := committee.Slots * len(l.touched) // at most as many have waited for openings
+// countVotes judges and counts the votes of an entry's ballots, and reviews each claim that the entry has changed.
+func (s *Sitting) countVotes(ballots []*Ballot) {
+	votes := committee.Slots * len(s.touched) // at most as many have waited for openings
 	for _, b := range ballots {
 		votes += len(b.fates)
 		if b.round.Number == protocol.FirstRound {
-			l.voting.early.keys[b.row] = b.key
+			s.early.keys[b.row] = b.key
 		}
 	}
 	if votes == 0 {
 		return
 	}
 	shards := make([]*shard, min(votes/votesAShard+1, runtime.GOMAXPROCS(0), claimRanges))
-	inParallel(len(shards), 1, func(n, _ int) {
+	parallel.Runs(len(shards), 1, func(n, _ int) {
 		shards[n] = shardPool.Get().(*shard)
-		shards[n].run(l, ballots, claimRanges*n/len(shards), claimRanges*(n+1)/len(shards))
+		shards[n].run(s, ballots, claimRanges*n/len(shards), claimRanges*(n+1)/len(shards))
 	})
-	for _, s := range shards {
-		l.counts().SlotsVoted += uint64(s.marked)
-		for _, index := range s.changed {
-			l.review(index)
+	for _, done := range shards {
+		s.counts().SlotsVoted += uint64(done.marked)
+		for _, index := range done.changed {
+			s.review(index)
 		}
-		s.Ledger = nil
-		shardPool.Put(s)
+		done.Sitting = nil
+		shardPool.Put(done)
 	}
-	l.touched = l.touched[:0]
+	s.touched = s.touched[:0]
 }
 
 // run deals with the ranges of claims from one up to another.
-func (s *shard) run(l *Ledger, ballots []*ballot, from, to int) {
-	first, end := l.voting.rangeStart(from), l.voting.rangeStart(to)
-	s.Ledger, s.changed, s.marked = l, s.changed[:0], 0
-	for _, index := range l.touched {
+func (s *shard) run(sitting *Sitting, ballots []*Ballot, from, to int) {
+	s.Sitting, s.changed, s.marked = sitting, s.changed[:0], 0
+	first, end := s.rangeStart(from), s.rangeStart(to)
+	for _, index := range s.touched {
 		if first <= index && index < end {
-			s.marked += l.markEarlyVotes(index, &s.marker.tagger)
+			s.marked += s.markEarlyVotes(index, &s.marker.tagger)
 			s.changed = append(s.changed, index)
 		}
 	}
@@ -90,25 +91,24 @@ func (s *shard) run(l *Ledger, ballots []*ballot, from, to int) {
 	s.step()
 	slices.Sort(s.changed)
 	s.changed = slices.Compact(s.changed)
-	l.voting.fetchStatuses(s.changed)
-	s.changed = slices.DeleteFunc(s.changed, func(index uint32) bool { return !l.hasNews(index) })
+	s.fetchStatuses(s.changed)
+	s.changed = slices.DeleteFunc(s.changed, func(index uint32) bool { return !s.hasNews(index) })
 }
 
 // step judges, marks and counts the votes that have been gathered, in their order.
 func (s *shard) step() {
-	voting := s.voting
 	s.unopened = s.unopened[:0]
 	for n, p := range s.places {
 		switch v := s.votes[n]; {
-		case !voting.opened(p.Claim):
+		case !s.IsOpened(p.Claim):
 			s.unopened = append(s.unopened, p)
 		case v.ballot.marks[v.i] == unmarked:
 			s.marker.add(v, p)
 		}
 	}
-	s.marker.flush(voting)
-	voting.fetchClaims(s.places)
-	voting.early.fetchPlaces(s.unopened)
+	s.marker.flush(s.Court)
+	s.fetchClaims(s.places)
+	s.early.fetchPlaces(s.unopened)
 	for n, p := range s.places {
 		b, i := s.votes[n].ballot, s.votes[n].i
 		// A fate is written only if it changes, because shards share the cache lines of a ballot's fates.
@@ -121,17 +121,17 @@ func (s *shard) step() {
 	s.reset()
 }
 
-func (s *shard) countVote(b *ballot, i int, p committee.Place, m mark) {
-	votes, _ := s.voting.panel(p.Claim, b.round.Number)
+func (s *shard) countVote(b *Ballot, i int, p committee.Place, m mark) {
+	votes, _ := s.panel(p.Claim, b.round.Number)
 	votes.set(b.round.Position(p.Slot), m)
 	if m == unmarked {
-		s.voting.early.keep(p, earlyVote{b.tag(i), b.row})
+		s.early.keep(p, earlyVote{b.tag(i), b.row})
 		return
 	}
 	if b.round.Number == protocol.FirstRound {
 		s.marked++
 	}
-	c := &s.voting.claims[p.Claim]
+	c := &s.claims[p.Claim]
 	c.patience--
 	if c.patience <= 0 || m == invalid {
 		s.changed = append(s.changed, p.Claim)

@@ -1,35 +1,15 @@
-package ledger
+package court
 
 import (
 	"math/bits"
-	"slices"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
-
-// voting is all that happens to a sealed epoch's claims. What every vote touches lies in flat arrays.
-type voting struct {
-	// rounds has no second item if the epoch has no second committees.
-	rounds [2]*vote.Round
-	// These three are by claim. A claim's outputs are written before its openedAt, and read only after it.
-	claims   []claim
-	outputs  []*vote.Outputs
-	statuses []atomic.Pointer[status]
-	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
-	openedBits []atomic.Uint64
-	early      earlyVotes
-	// voters is by row of the weight table.
-	voters  []voter
-	ballots loggedBallots
-	// late is by claim.
-	late []lateVotes
-	// complete is how many of the first claims are known to lack no owed vote. It is for Apply alone.
-	complete uint32
-}
 
 // claim is the part of a claim that votes touch. It fills one cache line.
 type claim struct {
@@ -66,36 +46,23 @@ type secondCommittee struct {
 // untouched is the status of a claim to which nothing has happened.
 var untouched status
 
-func (l *Ledger) beginVoting() {
-	claims := len(l.snapshot.claims)
-	l.voting = &voting{
-		rounds: [2]*vote.Round{vote.NewRound(l.summary, protocol.FirstRound), vote.NewRound(l.summary, protocol.SecondRound)},
-		claims: makeWritten[claim](claims), outputs: slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims), statuses: makeWritten[atomic.Pointer[status]](claims),
-		openedBits: make([]atomic.Uint64, claims/64+1), voters: makeWritten[voter](l.table.Len()), ballots: newLoggedBallots(len(l.snapshot.members)),
-		late:  make([]lateVotes, claims),
-		early: earlyVotes{byClaim: makeWritten[atomic.Pointer[earlyPanel]](claims), keys: makeWritten[vote.Key](l.table.Len())},
-	}
-}
-
-func (v *voting) status(claim uint32) *status {
-	if s := v.statuses[claim].Load(); s != nil {
+func (c *Court) status(claim uint32) *status {
+	if s := c.statuses[claim].Load(); s != nil {
 		return s
 	}
 	return &untouched
 }
 
-func (v *voting) change(claim uint32, edit func(*status)) {
-	s := *v.status(claim)
+func (c *Court) change(claim uint32, edit func(*status)) {
+	s := *c.status(claim)
 	edit(&s)
-	v.statuses[claim].Store(&s)
+	c.statuses[claim].Store(&s)
 }
 
-func (v *voting) opened(claim uint32) bool { return v.openedBits[claim/64].Load()&(1<<(claim%64)) != 0 }
-
-func (v *voting) open(claim uint32, outputs []byte, stamp int64) {
-	v.outputs[claim] = vote.Opened(outputs)
-	v.claims[claim].openedAt.Store(stamp) // guard: opening-time
-	v.openedBits[claim/64].Or(1 << (claim % 64))
+func (c *Court) open(claim uint32, outputs []byte, stamp int64) {
+	c.outputs[claim] = vote.Opened(outputs)
+	c.claims[claim].openedAt.Store(stamp) // guard: opening-time
+	c.openedBits[claim/64].Or(1 << (claim % 64))
 }
 
 // final reports whether it is known for good whether the claim is accepted.
@@ -107,9 +74,9 @@ func (s *status) closed() bool {
 }
 
 // hasCommittee reports whether a claim was opened in time for its first committee.
-func (s *state) hasCommittee(claim uint32) bool {
-	openedAt := s.voting.claims[claim].openedAt.Load()
-	return openedAt != 0 && openedAt <= s.summary.GetMidpoint()
+func (s *Sitting) hasCommittee(claim uint32) bool {
+	openedAt := s.claims[claim].openedAt.Load()
+	return openedAt != 0 && openedAt <= s.Epoch.GetMidpoint()
 }
 
 // mark is what a slot's vote turned out to be.
@@ -127,22 +94,22 @@ const (
 type panel []atomic.Uint64
 
 // panel returns the votes of a claim's committee and the samples that it is asked for, or nil if it is not called.
-func (v *voting) panel(claim, round uint32) (panel, vote.Samples) {
+func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
 	if round == protocol.FirstRound {
-		return v.claims[claim].first[:], vote.All()
+		return c.claims[claim].first[:], vote.All()
 	}
-	if second := v.status(claim).second; second != nil {
+	if second := c.status(claim).second; second != nil {
 		return second.votes[:], second.listed
 	}
 	return nil, vote.Samples{}
 }
 
 // listed returns the samples that a claim's committee is asked for.
-func (v *voting) listed(claim, round uint32) vote.Samples {
+func (c *Court) listed(claim, round uint32) vote.Samples {
 	if round == protocol.FirstRound {
 		return vote.All()
 	}
-	_, listed := v.panel(claim, round)
+	_, listed := c.panel(claim, round)
 	return listed
 }
 
@@ -196,4 +163,13 @@ func (p panel) recorded(round *vote.Round) []byte {
 		}
 	}
 	return votes
+}
+
+// makeWritten makes a slice and writes to all of it, on all cores. Otherwise the applying goroutine would
+// wait for the kernel twice a page: at the first read, and again at the first write.
+func makeWritten[T any](n int) []T {
+	const itemsAWorker = 1 << 15
+	items := make([]T, n)
+	parallel.Runs(n, itemsAWorker, func(from, to int) { clear(items[from:to]) })
+	return items
 }

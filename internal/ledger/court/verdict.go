@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"math"
@@ -13,19 +13,21 @@ import (
 var quorum = committee.Quorum(committee.Slots) // guard: quorum
 
 // touch has a claim reviewed at the end of the entry.
-func (l *Ledger) touch(index uint32) { l.touched = append(l.touched, index) }
+func (s *Sitting) touch(index uint32) { s.touched = append(s.touched, index) }
 
-func (l *Ledger) reviewAll() {
-	for index := range uint32(len(l.voting.claims)) {
-		if l.hasNews(index) {
-			l.review(index)
+// PassMilestone reviews every claim, once the midpoint or a deadline has passed. The early votes that are left are void.
+func (s *Sitting) PassMilestone() {
+	s.early.drop()
+	for index := range uint32(len(s.claims)) {
+		if s.hasNews(index) {
+			s.review(index)
 		}
 	}
 }
 
 // uncovered returns the samples of a claim that nobody has vouched for.
-func (s *state) uncovered(index uint32, known *status) vote.Samples {
-	byVotes := panel(s.voting.claims[index].first[:]).covered(vote.All())
+func (s *Sitting) uncovered(index uint32, known *status) vote.Samples {
+	byVotes := panel(s.claims[index].first[:]).covered(vote.All())
 	return byVotes.Union(known.bySecond()).Without(known.disputed).Union(known.byKeepers).Complement()
 }
 
@@ -44,8 +46,8 @@ type tally struct {
 	toCome int
 }
 
-func (s *state) tally(index, round uint32) tally {
-	votes, _ := s.voting.panel(index, round)
+func (s *Sitting) tally(index, round uint32) tally {
+	votes, _ := s.panel(index, round)
 	t := tally{valid: votes.count(valid), invalid: votes.count(invalid)}
 	if round == protocol.FirstRound && !s.votingClosed(round) {
 		t.toCome = committee.Slots - t.valid - t.invalid
@@ -60,25 +62,25 @@ type outlook struct {
 	uncovered vote.Samples
 }
 
-func (s *state) outlook(index uint32, was *status) outlook {
+func (s *Sitting) outlook(index uint32, was *status) outlook {
 	o := outlook{*was, s.tally(index, protocol.FirstRound), s.uncovered(index, was)}
 	sound := o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
 	o.accepted = was.accepted || sound && !was.hasFailedSample
 	o.spoilt = was.spoilt || sound && was.hasFailedSample
 	// Failed units can be the slowest of all, and cost their claimant nothing. The claim could not be paid, so no epoch waits for them.
-	o.givenUp = was.givenUp || was.hasFailedSample && s.clock.pastSecondDeadline && !o.spoilt && !was.ruledFalse
+	o.givenUp = was.givenUp || was.hasFailedSample && s.PastSecondDeadline && !o.spoilt && !was.ruledFalse
 	return o
 }
 
 // hasNews reports whether a review would change a claim. If not, it sets the claim's patience. Any core may call it.
-func (s *state) hasNews(index uint32) bool {
-	was := s.voting.status(index)
+func (s *Sitting) hasNews(index uint32) bool {
+	was := s.status(index)
 	if was.closed() {
-		s.voting.claims[index].patience = math.MaxInt32
+		s.claims[index].patience = math.MaxInt32
 		return false
 	}
 	is := s.outlook(index, was)
-	s.voting.claims[index].patience = int32(is.patience(is.first, is.uncovered))
+	s.claims[index].patience = int32(is.patience(is.first, is.uncovered))
 	if is.verdict == nil {
 		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
 	}
@@ -86,24 +88,24 @@ func (s *state) hasNews(index uint32) bool {
 }
 
 // review draws every conclusion that a claim's state now allows, so each is written the moment it is certain.
-func (l *Ledger) review(index uint32) {
-	was := l.voting.status(index)
-	o := l.outlook(index, was)
+func (s *Sitting) review(index uint32) {
+	was := s.status(index)
+	o := s.outlook(index, was)
 	is, first := o.status, o.first
 	if is.verdict == nil {
-		is.verdict = l.conclude(index, l.judge(index, &is, first), first)
+		is.verdict = s.conclude(index, s.judge(index, &is, first), first)
 	}
 	if is.verdict != nil && !is.closed() {
-		is.resolution = l.conclude(index, l.resolve(index, &is), l.tally(index, protocol.SecondRound))
+		is.resolution = s.conclude(index, s.resolve(index, &is), s.tally(index, protocol.SecondRound))
 	}
 	if is.accepted && !was.accepted {
-		l.counts().Accepted++
+		s.counts().Accepted++
 		if !is.closed() {
-			is.acceptance = l.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
+			is.acceptance = s.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
 		}
 	}
-	l.voting.statuses[index].Store(&is)
-	l.voting.claims[index].patience = int32(is.patience(first, o.uncovered))
+	s.statuses[index].Store(&is)
+	s.claims[index].patience = int32(is.patience(first, o.uncovered))
 }
 
 // patience returns a number of valid votes, such that fewer cannot change a claim's outcome.
@@ -131,9 +133,9 @@ type conclusion struct {
 }
 
 // judge returns a claim's verdict, if that is certain.
-func (s *state) judge(index uint32, known *status, t tally) conclusion {
+func (s *Sitting) judge(index uint32, known *status, t tally) conclusion {
 	switch {
-	case !s.hasCommittee(index) && s.clock.pastMidpoint:
+	case !s.hasCommittee(index) && s.PastMidpoint:
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED}
 	case !s.hasCommittee(index):
 		return conclusion{}
@@ -154,7 +156,7 @@ func (s *state) judge(index uint32, known *status, t tally) conclusion {
 }
 
 // resolve returns an undecided claim's resolution, if that is certain.
-func (s *state) resolve(index uint32, known *status) conclusion {
+func (s *Sitting) resolve(index uint32, known *status) conclusion {
 	switch {
 	case known.ruledFalse:
 		return conclusion{pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING}
@@ -162,7 +164,7 @@ func (s *state) resolve(index uint32, known *status) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_RULING}
 	case known.spoilt:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_FAILED_UNIT}
-	case !s.voting.opened(index) && s.clock.pastSecondDeadline:
+	case !s.IsOpened(index) && s.PastSecondDeadline:
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
 	case !known.accepted:
 		return conclusion{}
@@ -173,11 +175,11 @@ func (s *state) resolve(index uint32, known *status) conclusion {
 }
 
 // conclude publishes and counts a fact about a claim. It returns nil if there is no conclusion.
-func (l *Ledger) conclude(index uint32, c conclusion, t tally) *pb.Fact {
+func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	if c == (conclusion{}) {
 		return nil
 	}
-	counts, sealed := l.counts(), &l.snapshot.claims[index]
+	counts, sealed := s.counts(), &s.sealed[index]
 	switch c.outcome {
 	case pb.Outcome_OUTCOME_PASSED:
 		counts.Passed++
@@ -192,17 +194,17 @@ func (l *Ledger) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	case pb.Outcome_OUTCOME_ABANDONED:
 		counts.Abandoned++
 	}
-	if protocol.IsVerdict(c.outcome) && index < l.snapshot.seal.GetKnownClaims() {
+	if protocol.IsVerdict(c.outcome) && index < s.Epoch.GetSeal().GetKnownClaims() {
 		counts.KnownVerdicts++
 	}
-	return l.addFact(&pb.Fact{
-		Outcome: c.outcome, Basis: c.basis, Host: sealed.host[:], Claim: index, Score: sealed.score,
-		ValidSlots: uint32(t.valid), InvalidSlots: uint32(t.invalid), Digest: l.summary.GetSeal().GetId(),
+	return s.publish(&pb.Fact{
+		Outcome: c.outcome, Basis: c.basis, Host: sealed.Host[:], Claim: index, Score: sealed.Score,
+		ValidSlots: uint32(t.valid), InvalidSlots: uint32(t.invalid), Digest: s.Epoch.GetSeal().GetId(),
 	})
 }
 
-// allClosed reports whether every claim has all its facts.
-func (s *state) allClosed() bool {
+// AllClosed reports whether every claim has all its facts.
+func (s *Sitting) AllClosed() bool {
 	c := s.counts()
 	return c.GetPassed()+c.GetFailed()+c.GetUpheld()+c.GetRejected()+c.GetAbandoned() == c.GetClaims()
 }

@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"slices"
@@ -54,8 +54,8 @@ func (e *evidence) lacksSecond() (samples vote.Samples) {
 }
 
 // stripe returns the samples of a claim that a keeper's word covers alone. Any other takes two keepers.
-func (s *state) stripe(claim uint32, keeper uint64) vote.Samples {
-	keepers := s.roster.GetKeepers()
+func (s *Sitting) stripe(claim uint32, keeper uint64) vote.Samples {
+	keepers := s.Roster.GetKeepers()
 	place := slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return k.GetId() == keeper })
 	if place < 0 {
 		return vote.Samples{}
@@ -91,17 +91,15 @@ func (e *evidence) findDispute(sample int) int {
 	return slices.IndexFunc(e.disputes, func(d dispute) bool { return d.sample == sample })
 }
 
-func (s *state) planRuling(r *pb.Ruling) (change, error) {
-	if err := s.needEpoch(r.GetEpoch()); err != nil {
-		return nil, err
-	}
+// PlanRuling returns what a well-formed ruling of this epoch changes.
+func (s *Sitting) PlanRuling(r *pb.Ruling) Change {
 	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {
-		return nil, nil
+		return nil
 	}
 	if r.GetGivesUp() {
-		return s.planGivingUp(r), nil
+		return s.planGivingUp(r)
 	}
-	known, clean, sample := s.voting.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
+	known, clean, sample := s.status(r.GetClaim()), vote.ParseSamples(r.GetClean()), int(r.GetSample())
 	awaited := known.awaited(r.GetKeeper())
 	open, confirms := clean.Without(known.disputed).Without(known.byKeepers), clean.Within(awaited)
 	byItself, byOthers := known.vouched(r.GetKeeper())
@@ -109,55 +107,55 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	vouches := open.Without(covers).Without(byItself)
 	accuses := r.GetWrong() && (awaited.Has(sample) || known.findDispute(sample) < 0)
 	if covers.Empty() && vouches.Empty() && confirms.Empty() && !accuses {
-		return nil, nil
+		return nil
 	}
-	return func(l *Ledger) {
-		l.voting.change(r.GetClaim(), func(to *status) {
+	return func() {
+		s.change(r.GetClaim(), func(to *status) {
 			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers) // guard: ruling-covers
 			if !vouches.Empty() {
 				to.unseconded = append(slices.Clip(to.unseconded), vouching{r.GetKeeper(), vouches})
 			}
 			for right := range confirms.Each() {
-				to.weigh(right, r.GetKeeper(), false, len(l.roster.GetKeepers()))
+				to.weigh(right, r.GetKeeper(), false, len(s.Roster.GetKeepers()))
 			}
 			if accuses {
-				to.weigh(sample, r.GetKeeper(), true, len(l.roster.GetKeepers()))
+				to.weigh(sample, r.GetKeeper(), true, len(s.Roster.GetKeepers()))
 			}
 		})
-		l.counts().KeeperSamples += uint64(clean.Len())
+		s.counts().KeeperSamples += uint64(clean.Len())
 		if r.GetWrong() {
-			l.counts().KeeperSamples++
+			s.counts().KeeperSamples++
 		}
-		l.touch(r.GetClaim())
-	}, nil
+		s.touch(r.GetClaim())
+	}
 }
 
 // planGivingUp ends a claim that would keep its epoch open. Until the time of abandonment, other keepers may yet decide it.
-func (s *state) planGivingUp(r *pb.Ruling) change {
-	if !s.clock.pastSecondDeadline {
+func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
+	if !s.PastSecondDeadline {
 		return nil
 	}
-	keepers := s.voting.status(r.GetClaim()).givenUpBy
+	keepers := s.status(r.GetClaim()).givenUpBy
 	repeats := slices.Contains(keepers, r.GetKeeper())
 	if !repeats {
 		keepers = append(slices.Clip(keepers), r.GetKeeper())
 	}
-	enough := len(keepers) >= min(confirmations, len(s.roster.GetKeepers())) // guard: two-give-up
+	enough := len(keepers) >= min(confirmations, len(s.Roster.GetKeepers())) // guard: two-give-up
 	if repeats && !enough {
 		return nil
 	}
-	return func(l *Ledger) {
-		l.voting.change(r.GetClaim(), func(to *status) {
+	return func() {
+		s.change(r.GetClaim(), func(to *status) {
 			to.rulings = append(slices.Clip(to.rulings), r)
 			to.givenUpBy, to.givenUp = keepers, enough
 		})
-		l.touch(r.GetClaim())
+		s.touch(r.GetClaim())
 	}
 }
 
 // awaitsCover reports whether a claim exists, is opened, and is not accepted, false or given up.
-func (s *state) awaitsCover(claim uint32) bool {
-	return s.voting != nil && int(claim) < len(s.voting.claims) && s.voting.opened(claim) && !s.voting.status(claim).final()
+func (s *Sitting) awaitsCover(claim uint32) bool {
+	return int(claim) < len(s.claims) && s.IsOpened(claim) && !s.status(claim).final()
 }
 
 // weigh adds one keeper's word to a sample's dispute, and ends that once enough agree.
@@ -185,17 +183,14 @@ func (e *evidence) weigh(sample int, keeper uint64, wrong bool, keepers int) {
 	}
 }
 
-// restartDisputes drops the rulings of unfinished disputes. Otherwise a new roster could have
+// RestartDisputes drops the rulings of unfinished disputes. Otherwise a new roster could have
 // nobody left to rule, or be small enough for the word of a keeper that has left to punish on its own.
-func (l *Ledger) restartDisputes() {
-	if l.voting == nil {
-		return
-	}
-	for index := range uint32(len(l.voting.claims)) {
-		if known := l.voting.status(index); known.final() || known.disputed.Empty() {
+func (s *Sitting) RestartDisputes() {
+	for index := range uint32(len(s.claims)) {
+		if known := s.status(index); known.final() || known.disputed.Empty() {
 			continue
 		}
-		l.voting.change(index, func(to *status) {
+		s.change(index, func(to *status) {
 			to.disputes = slices.Clone(to.disputes)
 			for i, d := range to.disputes {
 				to.disputes[i] = dispute{sample: d.sample}

@@ -1,4 +1,4 @@
-package ledger
+package court
 
 import (
 	"sync"
@@ -52,15 +52,15 @@ func (e *earlyVotes) drop() {
 }
 
 // markEarlyVotes marks the votes that were waiting for a claim, if it is now opened. It returns how many.
-func (l *Ledger) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
-	early, round := l.voting.early.byClaim[index].Load(), l.voting.rounds[0]
-	if early == nil || !l.voting.opened(index) {
+func (s *Sitting) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
+	early, round := s.early.byClaim[index].Load(), s.rounds[0]
+	if early == nil || !s.IsOpened(index) {
 		return 0
 	}
-	l.voting.early.fetchKeys(early)
+	s.early.fetchKeys(early)
 	for slot := range early {
 		if v := &early[slot]; v.tag != (vote.Tag{}) {
-			tagger.Add(round, &l.voting.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), l.voting.outputs[index])
+			tagger.Add(round, &s.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), s.outputs[index])
 		}
 	}
 	// The marks are gathered first, as each change to the claim's own takes a locked instruction.
@@ -74,9 +74,9 @@ func (l *Ledger) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
 		}
 	}
 	for word, bits := range marks {
-		l.voting.claims[index].first[word].Or(bits)
+		s.claims[index].first[word].Or(bits)
 	}
-	l.voting.early.byClaim[index].Store(nil)
+	s.early.byClaim[index].Store(nil)
 	earlyPanels.Put(early)
 	return marked
 }

@@ -1,0 +1,329 @@
+package court
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/rules4"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// maxRefusedVotes bounds how many of a validator's refused votes the record
+// notes in an epoch. Past it, a ballot in which nothing counts is not logged.
+const maxRefusedVotes = 64
+
+// ErrOtherBriefs refuses a ballot whose validator was told of other claims than the record has.
+var ErrOtherBriefs = rules4.ErrOtherBriefs
+
+// voter is what the record notes of a validator's ballots.
+type voter struct {
+	refused atomic.Pointer[[]refusedVote]
+	// junk is its logged votes that were refused, less those that counted. Keepers cap it,
+	// or each slot could carry a full ballot into the log and into their memory.
+	junk atomic.Int64
+	// uncalled is its first round's votes that were not called, and are no junk.
+	uncalled uint64
+	// present is set once a ballot of its is logged.
+	present atomic.Bool
+}
+
+// refusedVote is a pb.RefusedVote in less memory.
+type refusedVote struct {
+	claim       uint32
+	round, fate uint8
+}
+
+// RefusedVotes returns those that are noted of the validator with a row of the weight table.
+func (c *Court) RefusedVotes(row int32) (messages []*pb.RefusedVote) {
+	for _, r := range c.voters[row].refusedVotes() {
+		messages = append(messages, &pb.RefusedVote{Round: uint32(r.round), Claim: uint64(r.claim), Fate: pb.Fate(r.fate)})
+	}
+	return messages
+}
+
+func (v *voter) refusedVotes() []refusedVote {
+	if refused := v.refused.Load(); refused != nil {
+		return *refused
+	}
+	return nil
+}
+
+// Ballot is a ballot whose validator and seat have been checked.
+type Ballot struct {
+	*pb.Ballot
+	hash    [32]byte
+	row     int32
+	round   *vote.Round
+	holding committee.Holding
+	key     vote.Key
+	// votes is the ballot's own, kept here to spare each shard a miss of the cache.
+	votes []byte
+	// starts has the first vote on each range of claims or a later one, and then the first on no claim.
+	starts [claimRanges + 1]uint16
+	// fates has an item for each vote. They are filled in as the votes are judged.
+	fates []pb.Fate
+	// marks has an item for each vote too, which is unmarked until its tag has been checked.
+	marks []mark
+	// rightBriefs is set once its briefs are known to be the record's for good.
+	rightBriefs bool
+}
+
+func (b *Ballot) place(i int) committee.Place { return b.round.PlaceAt(b.votes, i) }
+
+func (b *Ballot) tag(i int) vote.Tag { return vote.TagAt(b.votes, i) }
+
+func (b *Ballot) counted() (votes int) {
+	for _, fate := range b.fates {
+		if fate == pb.Fate_FATE_COUNTED {
+			votes++
+		}
+	}
+	return votes
+}
+
+// readBallot checks the seat and the round of a well-formed ballot, whose validator has the given row of the weight table.
+func (s *Sitting) readBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
+	seat := s.table.Seat(int(row))
+	if given := posted.GetSeat(); seat != (committee.Seat{Offset: given.GetOffset(), Weight: given.GetWeight()}) {
+		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
+			seat.Weight, seat.Offset, given.GetWeight(), given.GetOffset())
+	}
+	round := s.rounds[posted.GetRound()-1]
+	if round == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no second committees", s.Epoch.GetNumber())
+	}
+	votes := len(posted.GetVotes()) / vote.Size
+	return &Ballot{
+		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row, round: round,
+		holding: round.Holding(seat), key: round.Key(posted.GetValidator()),
+		votes: posted.GetVotes(), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
+	}, nil
+}
+
+// ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal,
+// and finds where each range of claims starts among them.
+func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
+	b, err := s.readBallot(posted, row)
+	if err != nil {
+		return nil, err
+	}
+	next := 0
+	for i := range b.fates {
+		p := b.place(i)
+		b.fates[i] = s.fateBySeal(b, p)
+		for ; next <= claimRanges && s.rangeStart(next) <= p.Claim; next++ {
+			b.starts[next] = uint16(i)
+		}
+	}
+	for ; next <= claimRanges; next++ {
+		b.starts[next] = uint16(len(b.fates))
+	}
+	// A brief of the second round changes with a call, which may be yet to come.
+	b.rightBriefs = b.round.Number == protocol.FirstRound && s.restsOnRecord(b)
+	return b, nil
+}
+
+// fateBySeal judges a ballot's vote on a place as far as the seal alone can.
+func (c *Court) fateBySeal(b *Ballot, p committee.Place) pb.Fate {
+	switch {
+	case int(p.Claim) >= len(c.claims):
+		return pb.Fate_FATE_NO_SUCH_CLAIM
+	case !b.holding.Has(p): // guard: outsider-vote
+		return pb.Fate_FATE_NOT_IN_COMMITTEE
+	}
+	return pb.Fate_FATE_COUNTED
+}
+
+// fateNow judges the i-th vote of a ballot, which is on the given place, and which fateBySeal would count.
+func (s *Sitting) fateNow(b *Ballot, i int, p committee.Place) pb.Fate {
+	round := b.round.Number
+	votes, listed := s.panel(p.Claim, round)
+	switch {
+	case round == protocol.FirstRound && s.PastMidpoint && !s.hasCommittee(p.Claim):
+		return pb.Fate_FATE_NOT_CALLED
+	case round == protocol.SecondRound && b.round.Checks(p.Slot, listed).Empty():
+		return pb.Fate_FATE_NOT_CALLED
+	case votes.voted(b.round.Position(p.Slot)): // guard: second-vote
+		return pb.Fate_FATE_DUPLICATE
+	case b.tag(i) == vote.Tag{} && !s.status(p.Claim).ruledFalse:
+		return pb.Fate_FATE_DAMAGED_BRIEF
+	case s.votingClosed(round): // guard: late-vote
+		return pb.Fate_FATE_LATE
+	}
+	return pb.Fate_FATE_COUNTED
+}
+
+func (s *Sitting) votingClosed(round uint32) bool {
+	if round == protocol.FirstRound {
+		return s.Epoch.GetPhase() > pb.Phase_PHASE_VALIDATION
+	}
+	return s.PastSecondDeadline
+}
+
+func (v *voter) noteRefused(b *Ballot) {
+	refused := slices.Clone(v.refusedVotes())
+	for i, fate := range b.fates {
+		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
+			refused = append(refused, refusedVote{b.place(i).Claim, uint8(b.round.Number), uint8(fate)})
+		}
+	}
+	v.refused.Store(&refused)
+}
+
+// excuseUncalled returns how many of a logged ballot's refused votes are no junk. Keepers brief a claim before
+// it is opened, so an honest validator may cast each of its slots once before it learns that the claim needs none.
+func (v *voter) excuseUncalled(b *Ballot) int {
+	before := v.uncalled
+	for _, fate := range b.fates {
+		if fate == pb.Fate_FATE_NOT_CALLED && b.round.Number == protocol.FirstRound && v.uncalled < b.holding.Len() {
+			v.uncalled++
+		}
+	}
+	return int(v.uncalled - before)
+}
+
+// Answer is what became of a ballot: a refusal, or else its unsigned receipt.
+type Answer struct {
+	Err     error
+	Receipt *pb.Receipt
+	// Changes is false for a refusal, a repeat, or a ballot that is not worth logging.
+	Changes bool
+}
+
+// Count takes an entry's ballots, and then reviews all that the entry has changed. It returns an answer for each.
+// held says that their keeper had not served at the deadline, and may itself have made them late.
+func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
+	answers := make([]Answer, len(ballots))
+	fresh, from := make([]*Ballot, 0, len(ballots)), make([]int, 0, len(ballots))
+	for i, b := range ballots {
+		answers[i].Receipt = s.firstReceipt(b)
+		switch {
+		case answers[i].Receipt != nil:
+		// A false brief can make an honest validator compute just what a fake has opened.
+		case !b.rightBriefs && !s.restsOnRecord(b):
+			answers[i].Err = ErrOtherBriefs
+		default:
+			fresh, from = append(fresh, b), append(from, i)
+		}
+	}
+	if len(fresh) > 0 {
+		s.ballots.arriving.Store(&fresh)
+		defer s.ballots.arriving.Store(nil)
+	}
+	s.countVotes(fresh)
+	for n, b := range fresh {
+		answers[from[n]] = s.logBallot(b, held)
+	}
+	return answers
+}
+
+// firstReceipt returns the receipt that a ballot got when it was logged, or nil if it has not been.
+func (s *Sitting) firstReceipt(b *Ballot) *pb.Receipt {
+	earlier := s.ballots.find(&b.hash)
+	if earlier == nil {
+		return nil
+	}
+	return ReceiptOf(b.Ballot, b.hash[:], earlier.message())
+}
+
+func (s *Sitting) receipt(b *Ballot) *pb.Receipt {
+	return &pb.Receipt{Epoch: s.Epoch.GetNumber(), BallotHash: b.hash[:], Fates: b.fates}
+}
+
+// notWorthLogging returns the receipt of a judged ballot in which nothing counts, if it is
+// a repeat or its validator's record has no room to note it. Otherwise it returns nil.
+func (s *Sitting) notWorthLogging(b *Ballot) *pb.Receipt {
+	if receipt := s.firstReceipt(b); receipt != nil {
+		return receipt
+	}
+	if len(s.voters[b.row].refusedVotes()) == maxRefusedVotes {
+		return s.receipt(b)
+	}
+	return nil
+}
+
+// logBallot notes a ballot whose votes have been judged and counted.
+func (s *Sitting) logBallot(b *Ballot, held bool) Answer {
+	counted, late := b.counted(), s.noteLate(b, held)
+	if counted+late == 0 {
+		if receipt := s.notWorthLogging(b); receipt != nil {
+			return Answer{Receipt: receipt}
+		}
+	}
+	voter, refused, logged := &s.voters[b.row], len(b.fates)-counted, &loggedBallot{hash: b.hash, index: s.Index, stamp: s.Stamp}
+	if refused > 0 {
+		logged.fates = slices.Clone(b.fates)
+		voter.noteRefused(b)
+		refused -= voter.excuseUncalled(b) + late
+	}
+	voter.present.Store(true)
+	voter.junk.Add(int64(refused - counted))
+	s.ballots.add(logged)
+	receipt := s.receipt(b)
+	receipt.Index, receipt.Stamp = s.Index, s.Stamp
+	return Answer{Changes: true, Receipt: receipt}
+}
+
+// PreviewBallot says what a ballot would do. It also refuses ballots that the log would take, but that only fill it.
+func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
+	b, err := s.readBallot(posted, row)
+	if err != nil {
+		return Answer{Err: err}
+	}
+	if receipt := s.firstReceipt(b); receipt != nil {
+		return Answer{Receipt: receipt}
+	}
+	// For a validator in good standing, one vote that counts is reason enough.
+	limited := s.voters[b.row].junk.Load() > protocol.MaxVotes
+	for i := range b.fates {
+		b.fates[i] = s.fateBySeal(b, b.place(i))
+		if b.fates[i] == pb.Fate_FATE_COUNTED {
+			b.fates[i] = s.fateNow(b, i, b.place(i))
+		}
+		if b.fates[i] == pb.Fate_FATE_COUNTED && !limited {
+			break
+		}
+	}
+	// Its votes may have been judged by what their own copy did, which is being applied. The log then gives that one's receipt.
+	useful := b.counted() + s.previewLate(b)
+	if slices.Contains(b.fates, pb.Fate_FATE_DUPLICATE) || slices.Contains(b.fates, pb.Fate_FATE_LATE) {
+		if s.ballots.isArriving(&b.hash) {
+			return Answer{Changes: true}
+		}
+		if receipt := s.firstReceipt(b); receipt != nil {
+			return Answer{Receipt: receipt}
+		}
+	}
+	if useful == 0 {
+		if receipt := s.notWorthLogging(b); receipt != nil {
+			return Answer{Receipt: receipt}
+		}
+	}
+	switch {
+	case limited && useful < len(b.fates):
+		return Answer{Err: pb.Refuse(pb.Reason_REASON_LIMIT, "too many of this validator's votes have been refused in epoch %d; send only those that it has yet to cast", s.Epoch.GetNumber())}
+	case !s.restsOnRecord(b):
+		return Answer{Err: ErrOtherBriefs}
+	}
+	return Answer{Changes: true}
+}
+
+func (s *Sitting) restsOnRecord(b *Ballot) bool {
+	s.fetchSealed(b)
+	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
+		if int(claim) >= len(s.sealed) {
+			return vote.Brief{Claim: claim}
+		}
+		listed := s.listed(claim, b.round.Number)
+		// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
+		if b.round.Number == protocol.SecondRound && !listed.Empty() && s.status(claim).second.calledIn > s.Index {
+			listed = vote.Samples{}
+		}
+		return s.brief(claim, listed)
+	})
+	return bytes.Equal(want, b.GetBriefsHash())
+}

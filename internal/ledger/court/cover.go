@@ -1,0 +1,71 @@
+package court
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// Cover is what keepers need to know of a claim to choose the samples that they run.
+type Cover struct {
+	// Final is set once the claim needs nothing more from keepers. The other fields are then empty.
+	Final bool
+	// OpenedAt is 0 while it is unopened. The fields below are then empty.
+	OpenedAt int64
+	// Uncovered includes Disputed. Awaited holds the disputed samples on which the keeper has not ruled.
+	Uncovered, Disputed, Awaited vote.Samples
+	// Wanted holds the other uncovered samples on which the keeper's word would count.
+	Wanted vote.Samples
+	// Valid and Invalid count its first committee's votes, and ToCome those that may still come.
+	Valid, Invalid, ToCome int
+	// Called is set once it is before its second committee, and Callable while it can be put there.
+	Called, Callable bool
+	// Contested is set if keepers have contradicted each other on a disputed sample.
+	Contested bool
+	// Overdue is set once the time of abandonment has passed, so that keepers may give it up. GaveUp is set once this one has.
+	Overdue, GaveUp bool
+}
+
+// Cover returns the cover of a sealed claim, as one keeper needs it.
+func (s *Sitting) Cover(claim uint32, keeper uint64) Cover {
+	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
+	if known.final() || openedAt == 0 {
+		return Cover{Final: known.final()}
+	}
+	t := s.tally(claim, protocol.FirstRound)
+	if !s.hasCommittee(claim) {
+		t.toCome = 0
+	}
+	uncovered := s.uncovered(claim, known)
+	wanted := uncovered.Without(known.disputed)
+	if vouched, _ := known.vouched(keeper); !vouched.Empty() {
+		// A change of keepers may have moved some into its stripe.
+		wanted = wanted.Without(vouched.Without(s.stripe(claim, keeper)))
+	}
+	return Cover{
+		OpenedAt: openedAt, Uncovered: uncovered, Disputed: known.disputed, Awaited: known.awaited(keeper), Wanted: wanted,
+		// A keeper that is left alone must say it again.
+		GaveUp: slices.Contains(known.givenUpBy, keeper) && len(s.Roster.GetKeepers()) > 1,
+		Valid:  t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
+		Callable:  known.second == nil && s.rounds[1] != nil && !s.votingClosed(protocol.SecondRound),
+		Contested: known.contested(), Overdue: s.PastSecondDeadline,
+	}
+}
+
+// SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
+func (s *Sitting) SecondReach(claim uint32) vote.Samples {
+	round := s.rounds[1]
+	votes := make([]byte, round.Size())
+	for slot, row := range round.Committee(s.table, int(claim)) {
+		if s.voters[row].present.Load() {
+			votes[slot] = protocol.SlotValid
+		}
+	}
+	return round.CoveredBy(votes, vote.All())
+}
+
+// Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
+func (s *Sitting) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
+	return s.brief(claim, vote.All()), s.outputs[claim]
+}

@@ -1,0 +1,89 @@
+package court
+
+import (
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/parallel"
+)
+
+// validatorsAWorker is how many validators make a piece of work worth handing to another core.
+const validatorsAWorker = 256
+
+// Judgement is all that a settlement needs of a court.
+type Judgement struct {
+	// Ends is by claim, and Conduct by row of the weight table.
+	Ends    []End
+	Conduct []Conduct
+}
+
+// End is how a claim has ended.
+type End uint8
+
+// The ends of a claim. None is 0.
+const (
+	Accepted End = iota + 1
+	False
+	// Spoilt is for a claim that is right, but has a sample on which the module failed.
+	Spoilt
+	GivenUp
+	// Withheld is for a claim that its own host kept from being checked.
+	Withheld
+)
+
+// Conduct is what a validator did with its slots.
+type Conduct struct {
+	SlotsOwed, SlotsDone uint64
+	// Backed is set if it voted valid over the wrong sample of a false claim. BackedClaim is then the lowest.
+	Backed      bool
+	BackedClaim uint32
+}
+
+// AwaitsVotes reports whether a late vote is still waited for. All claims must be closed.
+func (s *Sitting) AwaitsVotes() bool {
+	return !s.PastSecondDeadline && !s.Epoch.GetDutiesExcused() && !s.allVotesAreIn()
+}
+
+// Judgement returns how each claim has ended, and what each validator did. All claims must be closed.
+func (s *Sitting) Judgement() Judgement {
+	j := Judgement{Ends: make([]End, len(s.claims)), Conduct: make([]Conduct, s.table.Len())}
+	for claim := range j.Ends {
+		j.Ends[claim] = s.endOf(uint32(claim))
+	}
+	dues := s.dues()
+	parallel.Runs(len(j.Conduct), validatorsAWorker, func(from, to int) {
+		var places []committee.Place
+		for row := from; row < to; row++ {
+			j.Conduct[row] = s.conductOf(row, dues, &places)
+		}
+	})
+	return j
+}
+
+func (s *Sitting) endOf(claim uint32) End {
+	switch known := s.status(claim); {
+	case known.ruledFalse:
+		return False
+	case known.accepted:
+		return Accepted
+	case known.spoilt:
+		return Spoilt
+	case known.hasFailedSample && !s.hasCommittee(claim):
+		return Withheld // or a fake would add zeros, and open too late to be checked
+	case s.IsOpened(claim):
+		return GivenUp
+	}
+	return Withheld
+}
+
+// conductOf takes places as room to work in.
+func (s *Sitting) conductOf(row int, dues [2][]due, places *[]committee.Place) (c Conduct) {
+	for i, round := range s.rounds {
+		if dues[i] != nil {
+			*places = round.Places(s.table.Seat(row), (*places)[:0])
+			s.assessVotes(&c, round, *places, dues[i])
+		}
+	}
+	if s.Epoch.GetDutiesExcused() {
+		c.SlotsOwed = c.SlotsDone
+	}
+	return c
+}

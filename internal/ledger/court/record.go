@@ -1,0 +1,45 @@
+package court
+
+import (
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// ClaimRecord returns all that has happened to a claim since the seal.
+func (s *Sitting) ClaimRecord(index uint32) *pb.ClaimRecord {
+	// The status comes first, so that the votes are no older than the facts that rest on them.
+	known := s.status(index)
+	record := &pb.ClaimRecord{
+		Index: index, Score: s.sealed[index].Score,
+		OpenedAt: s.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
+		Acceptance: s.published(known.acceptance), Verdict: s.published(known.verdict), Resolution: s.published(known.resolution),
+		Finding: s.finding(index, known), // guard: claim-record
+	}
+	if lacking := known.lacksSecond(); !lacking.Empty() {
+		record.Unseconded = lacking.Append(nil)
+	}
+	if first, _ := s.panel(index, protocol.FirstRound); s.hasCommittee(index) || first.count(unmarked) > 0 {
+		record.FirstVotes = first.recorded(s.rounds[0])
+	}
+	if second := known.second; second != nil {
+		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
+		record.SecondVotes = panel(second.votes[:]).recorded(s.rounds[1])
+	}
+	return record
+}
+
+// published returns a fact if it is one of this moment's, so that whoever is shown one can also be given its proof.
+func (s *Sitting) published(f *pb.Fact) *pb.Fact {
+	if f == nil || f.GetSeq() >= s.NextFact {
+		return nil
+	}
+	return f
+}
+
+// finding returns the wrong sample of a false claim, which is the only opened output that is public before settlement.
+func (s *Sitting) finding(index uint32, known *status) *pb.Finding {
+	if !known.ruledFalse {
+		return nil
+	}
+	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: s.outputs[index].At(int(known.wrongSample))}
+}
