@@ -48,6 +48,7 @@ var bugs = map[string][]bt.Mutation{
 	"ignore outages":                            {bt.Drop("make-up-outage")},
 	"vouch for time without service":            {bt.Rewrite("note-service", "$note($now, $serves, $view)", "$note($now, $serves || true, $view)")},
 	"give grace without end":                    {bt.Rewrite("bounded-grace", "min($wanted, $left)", "$wanted")},
+	"settle with claims open":                   {bt.Rewrite("all-closed", "$phase == $last && $closed && $due", "$phase >= $last - 1")},
 	"save a proof on one keeper":                {bt.Rewrite("proof-copies", "return $a", "return min(1, $a)")},
 	"acknowledge a proof without fsync":         {bt.Drop("sync-proofs")},
 	"leave a file of proofs unnamed":            {bt.Rewrite("sync-proof-folder", "return $a, $sync", "return $a, nil")},

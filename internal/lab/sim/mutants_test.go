@@ -3,12 +3,19 @@
 package sim
 
 import (
+	"bytes"
 	"os/exec"
 	"regexp"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
 )
+
+// breaks has the promise that the judge must name, for the bugs that only it can catch.
+var breaks = map[string]string{
+	"count a late vote": "P2", "count a slot's vote twice": "P2", "count a vote on another's slot": "P2", "take any tag as valid": "P2",
+	"settle with claims open": "P9",
+}
 
 // TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects
 // some schedule to fail. It takes minutes:
@@ -27,7 +34,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			schedules.Env = append(schedules.Environ(), "TMPDIR="+t.TempDir()) // for the histories that it keeps
 			out, _ := schedules.CombinedOutput()
 			caught := violation.FindAll(out, -1)
-			if len(caught) == 0 {
+			if len(caught) == 0 || !bytes.Contains(out, []byte(breaks[name]+" broken")) {
 				t.Fatalf("not caught:\n%.2000s", out)
 			}
 			t.Logf("%s", caught)
