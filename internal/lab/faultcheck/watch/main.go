@@ -28,8 +28,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// callTimeout is how long one keeper gets for one call.
-const callTimeout = 2 * time.Second
+const (
+	// callTimeout is how long one keeper gets for one call.
+	callTimeout = 2 * time.Second
+	// lastEpochPatience is how long the last orders and the last epoch get, after SIGTERM.
+	lastEpochPatience = 3 * time.Minute
+)
 
 var (
 	dir     = flag.String("dir", ".", "the run's folder")
@@ -77,17 +81,33 @@ func run() error {
 	go w.learnRelays(ctx)
 	w.poll(ctx, w.relayed)
 	go w.readEveryKeeper(ctx)
+	// If the record has lost a key or an order, clients can wait for good. What it has must still be read back, to show that.
+	working, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	context.AfterFunc(playing, func() { time.AfterFunc(lastEpochPatience, giveUp) })
+	last, err := w.work(working, playing)
+	if err != nil {
+		w.breach("progress", "the clients' orders or the last epoch did not end: %v", err)
+		last = w.lastSettled(ctx)
+	}
+	return errors.Join(w.copyReleasedCalls(), w.readBack(ctx, last), w.calls.Err())
+}
+
+// work gives orders while playing lasts, holds the network, and returns its last epoch.
+func (w *watcher) work(ctx, playing context.Context) (uint64, error) {
 	var business errgroup.Group
 	business.Go(func() error { return w.trade(ctx, playing) })
 	business.Go(func() error { return w.runMarket(ctx, playing) })
 	if err := business.Wait(); err != nil {
-		return err
+		return 0, err
 	}
-	last, err := w.hold(ctx)
-	if err != nil {
-		return err
-	}
-	return errors.Join(w.copyReleasedCalls(), w.readBack(ctx, last), w.calls.Err())
+	return w.hold(ctx)
+}
+
+// lastSettled returns 0 if no keeper answers.
+func (w *watcher) lastSettled(ctx context.Context) uint64 {
+	open, _ := w.roaming.GetEpoch(ctx, new(pb.GetEpochRequest))
+	return max(open.GetEpoch().GetNumber(), 1) - 1
 }
 
 func newWatcher() (*watcher, error) {
