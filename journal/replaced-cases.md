@@ -95,3 +95,15 @@ None has yet been read by another.
 | The alerts' faulty log | It signs a batch again after damaging it, or the batch would only be skipped. |
 | The simulation | It has one more kind of fault, so each seed draws another schedule. A burst's large command is a call, since a malformed claim is now skipped. |
 | The CometBFT peer's refusals of forged commands | Removed with its own copy of those checks. The ledger's `TestOneFaulty` tests have them. |
+
+These changed with [the one judge](one-judge.md), and have not yet been read by another.
+
+| change | why |
+| --- | --- |
+| P4 no longer uses Porcupine. Its doctored histories and planted bug are unchanged. | One check by the facts seen covers it. |
+| "overtime that the claim used" gives the claim's stamp in a log. | The export files are no longer read. |
+| `keys` lets a replaced key's order be answered as a repeat. | Rules 5 do that. Each order must still happen once, and a thief's never. |
+| P2 lets a published deadline move later, and replays the heartbeats instead. Its doctored deadline now moves earlier. | Deadlines mean "not before". Without the log it is looser: any later deadline passes. |
+| The sound history has two keepers' rulings, a fee for its fake, and no duty of a second committee that was not needed. | Rules 5, and fees are now checked. |
+| The fault check upgrades from 6be6c20, not 12f23fd, and cannot count votes of rules 2. | That is the last release. |
+| The fault check's last epoch gets 180 s, not 270. | The record is then read back, so that a loss shows as one. |
