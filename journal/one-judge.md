@@ -95,3 +95,5 @@ From the simulation:
 - **The planted bug `drops-modules` was not caught.** It forgets every other module, and the old check looked only at each epoch's last order, so it was caught by luck.
   Now every read of the settings is held against the orders. The same history then had 12 violations.
 - Every fault check failed `keys`, because rules 5 answer the repeat of an order whoever signs it. The checker now allows that answer alone.
+- Seed 538 of the simulation, at bbd28264, wrongly broke P3. A ruling was logged twice, with a change of keepers between, and the checker took the stripes of the second copy alone.
+- With `no-fsync` the record lost the operator's new key, so the clients waited for good and nothing was read back. They now give up, and the record is read as it stands.

@@ -54,13 +54,13 @@ func (h *hearing) ruled(stamp int64) (covered, disputed [puzzle.Samples]bool) {
 	var byOwner [puzzle.Samples]bool
 	byKeeper := map[uint64]vote.Samples{}
 	for _, ruling := range h.claim.GetRulings() {
-		keeper, keepers, samples := ruling.GetKeeper(), h.keepersAt(ruling, stamp), vote.ParseSamples(ruling.GetClean())
-		if keepers == nil {
+		keeper, rosters, samples := ruling.GetKeeper(), h.rostersOf(ruling, stamp), vote.ParseSamples(ruling.GetClean())
+		if rosters == nil {
 			continue
 		}
 		for sample := range samples.Each() {
-			owner := keepers[(int(h.claim.GetIndex())+sample)%len(keepers)]
-			byOwner[sample] = byOwner[sample] || keeper == owner || h.summary.GetVersion() <= protocol.Version4
+			owns := func(keepers []uint64) bool { return keeper == keepers[(int(h.claim.GetIndex())+sample)%len(keepers)] }
+			byOwner[sample] = byOwner[sample] || slices.ContainsFunc(rosters, owns) || h.summary.GetVersion() <= protocol.Version4
 		}
 		for sample := range samples.Without(byKeeper[keeper]).Each() {
 			clean[sample]++
@@ -76,19 +76,19 @@ func (h *hearing) ruled(stamp int64) (covered, disputed [puzzle.Samples]bool) {
 	return covered, disputed
 }
 
-// keepersAt returns the roster under which a ruling on the record was last logged by a stamp, or nil if it was not.
+// rostersOf returns the keepers in force each time that a ruling on the record was logged, up to a stamp.
 // Without the log, any ruling may have been.
-func (h *hearing) keepersAt(r *pb.Ruling, stamp int64) []uint64 {
+func (h *hearing) rostersOf(r *pb.Ruling, stamp int64) (rosters [][]uint64) {
 	if h.log == nil {
-		return h.founders
+		return [][]uint64{h.founders}
 	}
-	for _, l := range slices.Backward(h.log.claims[h.claim.GetIndex()].rulings) {
+	for _, l := range h.log.claims[h.claim.GetIndex()].rulings {
 		if l.stamp <= stamp && l.GetKeeper() == r.GetKeeper() && bytes.Equal(l.GetClean(), r.GetClean()) &&
 			l.GetWrong() == r.GetWrong() && l.GetSample() == r.GetSample() && l.GetGivesUp() == r.GetGivesUp() {
-			return l.keepers
+			rosters = append(rosters, l.keepers)
 		}
 	}
-	return nil
+	return rosters
 }
 
 // keepersGaveUp reports whether enough keepers have said that they cannot decide the claim.
@@ -99,7 +99,8 @@ func (h *hearing) keepersGaveUp() bool {
 			continue
 		}
 		gaveUp[ruling.GetKeeper()] = true
-		if len(gaveUp) >= keepersToAgree || len(h.keepersAt(ruling, h.summary.GetSettledAt())) == 1 || h.summary.GetVersion() <= protocol.Version4 {
+		alone := slices.ContainsFunc(h.rostersOf(ruling, h.summary.GetSettledAt()), func(keepers []uint64) bool { return len(keepers) == 1 })
+		if len(gaveUp) >= keepersToAgree || alone || h.summary.GetVersion() <= protocol.Version4 {
 			return true
 		}
 	}
