@@ -60,7 +60,7 @@ func (s *Sitting) stripe(claim uint32, keeper uint64) vote.Samples {
 	if place < 0 {
 		return vote.Samples{}
 	}
-	return vote.Stripe(claim, place, len(keepers)) // guard: own-stripe
+	return vote.Stripe(claim, place, len(keepers))
 }
 
 // dispute is a sample that a keeper has found wrong. It stays listed after it has ended.
@@ -140,7 +140,7 @@ func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
 	if !repeats {
 		keepers = append(slices.Clip(keepers), r.GetKeeper())
 	}
-	enough := len(keepers) >= min(confirmations, len(s.Roster.GetKeepers())) // guard: two-give-up
+	enough := len(keepers) >= min(confirmations, len(s.Roster.GetKeepers()))
 	if repeats && !enough {
 		return nil
 	}
