@@ -14,7 +14,8 @@ import (
 const (
 	// stampToleranceMs is how far two sound keepers' readings of the time can differ.
 	stampToleranceMs = 2 * MaxClockErrorMs
-	// startAllowanceMs is how far past its last stamp a keeper's ceiling starts.
+	// startAllowanceMs is how far past its last stamp a keeper's ceiling starts. While record time
+	// is ahead of the clocks, one keeper that stayed up can so measure an outage of that length.
 	startAllowanceMs = 30_000
 	// trustLogTicks outlast the deposing of a faulty leader, and the next election.
 	trustLogTicks = 10 * ticksASecond

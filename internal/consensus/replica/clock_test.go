@@ -89,8 +89,8 @@ func TestStampsNeverGoBackAcrossLeadersAndRestarts(t *testing.T) {
 		c.settle()
 		c.campaign(leader)
 		next := c.commit(leader)
-		// The clocks cannot tell how long the keepers were down, and still the rules must see an outage.
-		if moved := next.Stamp - last.Stamp; moved < pausedStampGapMs || moved > pausedStampGapMs+c.nowMs-stoppedMs {
+		// The clocks cannot tell how long the keepers were down.
+		if moved := next.Stamp - last.Stamp; moved < 0 || moved > c.nowMs-stoppedMs {
 			t.Errorf("under keeper %d time moved by %d ms", leader, moved)
 		}
 		last = next
@@ -114,7 +114,7 @@ func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
 	}
 }
 
-func TestALeaderThatCannotCommitLeavesAGapInTheStamps(t *testing.T) {
+func TestALeaderThatCannotCommitSaysSoAndStampsProposalsAsTheyCome(t *testing.T) {
 	c := running(t, 3)
 	first := c.commit(1)
 	c.divert = func(m Message) bool { return !m.Urgent() } // heartbeats pass, so it stays leader
@@ -122,14 +122,13 @@ func TestALeaderThatCannotCommitLeavesAGapInTheStamps(t *testing.T) {
 	if waiting := c.keepers[1].Status().Waiting; !strings.Contains(waiting, "not reaching") {
 		t.Errorf("the status says %q", waiting)
 	}
-	healed := epochMs + c.nowMs
 	c.divert = nil
 	kept := 0
 	for e, err := range Entries(c.keepers[1].cfg.Log, first.Index, c.commit(1).Index) {
-		if must(e, err).Stamp > first.Stamp+maxLagMs+5 && e.Stamp < healed-5 {
-			t.Errorf("entry %d is stamped %d ms into the outage", e.Index, e.Stamp-first.Stamp)
-		}
-		if string(e.Data) == "must wait" {
+		if string(must(e, err).Data) == "must wait" {
+			if late := e.Stamp - first.Stamp - int64(kept)*520; late < 0 || late > 5 { // expectStuck proposes every 520 ms
+				t.Errorf("entry %d is stamped %d ms after it was proposed", e.Index, late)
+			}
 			kept++
 		}
 	}

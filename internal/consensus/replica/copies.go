@@ -27,7 +27,7 @@ const (
 	keepCopyTicks  = 30 * ticksASecond
 	// A proposer takes its copies for lost once none has been logged for lostTicks.
 	lostTicks = 2 * ticksASecond
-	// An append waits up to waitTicks for its copies. It holds up all later ones, and after maxLagMs the leader's stamps.
+	// An append waits up to waitTicks for its copies. It holds up all later ones.
 	waitTicks = 8
 	// wholeTicks is how long a follower that lacked a copy asks for that proposer's entries whole.
 	wholeTicks = 2 * ticksASecond

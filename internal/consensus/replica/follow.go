@@ -155,7 +155,8 @@ func (n *Node) keepAck(from *link, m Message) bool {
 	if from == n.self || index < n.chain.base {
 		return true
 	}
-	if at, held := n.chain.at(index); !held || ack.keeper != from.id || ack.index != index || ack.hash != at.hash { // guard: ack-matches
+	at, held := n.chain.at(index)
+	if !held || ack.keeper != from.id || ack.index != index || ack.hash != at.hash { // guard: ack-matches
 		return false
 	}
 	if index <= max(n.hard.GetCommit(), from.acked) {

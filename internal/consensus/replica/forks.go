@@ -110,7 +110,8 @@ func (n *Node) haltIfForked() {
 	}
 	// Where most sound keepers have one history, only the rest halt.
 	sound := len(n.voters()) - 1
-	if proven := len(differing) > 1 || len(differing) == 1 && len(convicted) > 0; !proven || 2*len(differing) < sound { // guard: halt-on-fork
+	proven := len(differing) > 1 || len(differing) == 1 && len(convicted) > 0
+	if !proven || 2*len(differing) < sound { // guard: halt-on-fork
 		n.unforkedTick = n.ticks
 	}
 	if n.ticks-n.unforkedTick > liveTicks {

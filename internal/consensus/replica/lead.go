@@ -7,7 +7,7 @@ import "slices"
 //
 // Each keeper counts that time for itself, and a restart loses the count. So beats carry it, with the term of the
 // leader from whose stamps it comes. A keeper follows its leader's count, and any of a later term, in both directions.
-// One that stayed up thus measures an outage for all, and gives way if the log has gone on without it.
+// One that stayed up thus measures a short outage for all (see ceiling.go), and gives way if the log has gone on without it.
 
 const (
 	// longestStandstillMs is how far the clocks may be behind the log, and simply be waited for.
@@ -98,11 +98,8 @@ func (n *Node) awaitsCount() bool {
 // nextStamp returns a leader's stamp for the given record time, and counts on from it.
 func (n *Node) nextStamp(nowMs int64) int64 {
 	l := &n.lead
-	if n.unmeasured() {
-		nowMs += pausedStampGapMs // the rules know of an outage only by such a gap
-	}
 	stamp := max(nowMs, n.stamp) // guard: stamps-rise
-	if !l.ahead || n.unmeasured() {
+	if !l.ahead {
 		_, l.monoMs = n.cfg.Clock()
 		l.ms, l.advised = stamp, false
 	}

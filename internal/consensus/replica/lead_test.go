@@ -183,3 +183,15 @@ func TestTheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks(t *testing.T) {
 	c.start(2)
 	c.expectSurvival()
 }
+
+func TestOneKeepersCountOfALongOutageIsNotFollowed(t *testing.T) {
+	c := leading(t, 5, time.Hour)
+	before := c.commit(1).Stamp
+	c.outage(5 * time.Minute)
+	if moved := c.commit(1).Stamp - before; moved > startAllowanceMs {
+		t.Errorf("record time moved by %d ms on one keeper's word", moved)
+	}
+	c.run(time.Second)
+	c.expectOneTime()
+	c.expectPace(1, func() { c.campaign(5) })
+}

@@ -89,8 +89,9 @@ func (n *Node) applyMembers(b Batch) {
 		return
 	}
 	kind, id := change.GetType(), change.GetNodeId()
+	at, _ := n.chain.at(b.lastIndex())
 	// Earlier releases carried out every change.
-	if at, _ := n.chain.at(b.lastIndex()); at.isChained() && !n.leadsTowards(*b.wanted, kind, id) { // guard: roster-names-members
+	if at.isChained() && !n.leadsTowards(*b.wanted, kind, id) { // guard: roster-names-members
 		n.cfg.Logger.Warn("skipped a change of keepers that the roster does not call for", "change", kind, "of", id)
 		return
 	}

@@ -100,7 +100,7 @@ func (b beat) appendTo(data []byte) []byte {
 // flags lists what a beat sends as the bits of one word, lowest first.
 func (b *beat) flags() []*bool {
 	return []*bool{
-		&b.installing, &b.receives, &b.pace.lagging, &b.pace.backlogged, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
+		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
 		&b.count.ahead, &b.pace.storesVote, &b.report.complains,
 	}
 }

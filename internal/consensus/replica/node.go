@@ -106,7 +106,6 @@ type Node struct {
 	tenure    tenure
 	progress  progress
 	reach     reach
-	pause     pause
 	intake    intake
 	filling   filling
 	reads     reads
@@ -207,7 +206,6 @@ func (n *Node) Tick() {
 		n.tickReach()
 		n.tickTenure()
 		n.tickProgress()
-		n.tickPause()
 		if n.ticks%beatTicks == 1 {
 			n.sendBeats()
 		}

@@ -116,5 +116,5 @@ func (n *Node) hasExcuse(leader *link) bool {
 	slowLink := !n.sound(leader) || n.ticks-leader.path.returnedTick > soundTicks
 	slowDisks := n.writeTicks() > 0 || n.quorumWriteTicks() > 0
 	isAhead := func(l *link) bool { return l != leader && n.live(l) && l.report.commit.index > n.chain.last() }
-	return n.pause.reason != "" || slowLink || slowDisks || slices.ContainsFunc(n.links, isAhead)
+	return slowLink || slowDisks || slices.ContainsFunc(n.links, isAhead)
 }

@@ -90,7 +90,9 @@ func TestOneFaultyLeaderThatHoldsTimeBackIsDeposed(t *testing.T) {
 		return true
 	}
 	for range 7 {
-		c.insist(time.Minute, small, 2, 3)
+		c.commit(2)
+		c.commit(3)
+		c.run(time.Second)
 	}
 	if c.leads(1) {
 		t.Fatalf("it still leads, with stamps that are %d ms behind", epochMs+c.nowMs-frozen)

@@ -44,7 +44,7 @@ func TestOneFaultyFollowerCausesNoEndlessElections(t *testing.T) {
 func TestOneFaultyFollowersBadSignaturesHoldNothingUp(t *testing.T) {
 	c := naming(t, 5)
 	c.divert = func(m Message) bool { // it is also the quickest to answer
-		if m.From == 5 {
+		if m.From == 5 && m.To == 2 {
 			m.signed.signature[20] ^= 1
 			c.flying = append(c.flying, flight{m, c.nowMs})
 		}
@@ -109,6 +109,7 @@ func TestOneFaultyKeepersMalformedMessagesHaltNobody(t *testing.T) {
 		"an empty change":        {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change()}},
 		"an unknown change":      {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change(memberChange(99, 2).GetChanges()...)}},
 		"an unreadable change":   {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Type: pb.EntryConfChangeV2.Enum(), Data: []byte{0xff}}}},
+		"a gap":                  {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(1000))}}},
 		"no snapshot":            {Type: pb.MsgSnap.Enum()},
 		"one of Raft's own":      {Type: pb.MsgStorageApplyResp.Enum(), Entries: []*pb.Entry{{}}},
 	} {
@@ -118,7 +119,7 @@ func TestOneFaultyKeepersMalformedMessagesHaltNobody(t *testing.T) {
 			m.From, m.To, m.Term = new(uint64(1)), new(uint64(2)), cmp.Or(m.Term, leader.hard.Term)
 			m.Index, m.LogTerm, m.Commit = new(leader.chain.last()), leader.hard.Term, new(leader.chain.last()+1)
 			for _, e := range m.GetEntries() {
-				e.Index, e.Term = m.Commit, m.Term
+				e.Index, e.Term = cmp.Or(e.Index, m.Commit), m.Term
 				leader.chain.extend(e, payloadHash(e.GetData()))
 			}
 			if decoded, err := DecodeMessage(1, 2, must(leader.address(2, leader.withProof(m)).Encode())); err == nil {

@@ -51,8 +51,6 @@ type pace struct {
 	applied uint64
 	lostMs  int64
 	lagging bool
-	// backlogged is set while it applies none of the committed entries, or is far behind them.
-	backlogged bool
 	// cutOff and noProofs are as in reach.
 	cutOff, noProofs bool
 	// clockless is set while it could not stamp, for lack of an agreed time.
@@ -78,9 +76,6 @@ type peerProgress struct {
 type progress struct {
 	appliedTick int64 // when an entry was last applied
 	idleTick    int64 // when nothing committed was last left to apply
-	// mark is an entry that was committed by markTick. It moves on once it is applied.
-	mark        uint64
-	markTick    int64
 	tickMs      int64 // the monotonic clock at the last tick
 	lostMs      int64
 	calmUntilMs int64  // the last tick at whose start little time was lost
@@ -91,8 +86,7 @@ func (n *Node) pace() pace {
 	p := &n.progress
 	return pace{
 		applied: n.applied, lostMs: p.lostMs, lagging: p.lag != "",
-		backlogged: n.stuckFor(stuckTicks) || n.ticks-p.markTick >= behindTicks,
-		cutOff:     n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.agreed, fruitless: n.fruitlessFor(fruitlessTicks),
+		cutOff: n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.agreed, fruitless: n.fruitlessFor(fruitlessTicks),
 		storesVote: n.storesVote(n.self), writeTicks: n.writeTicks(),
 	}
 }
@@ -113,9 +107,6 @@ func (n *Node) tickProgress() {
 	p.lostMs = min(max(p.lostMs+gap-fairGapMs, 0), maxLostMs)
 	if n.applied >= n.hard.GetCommit() || n.self.standing < current {
 		p.idleTick = n.ticks
-	}
-	if p.mark <= n.applied || n.self.standing < current {
-		p.mark, p.markTick = n.hard.GetCommit(), n.ticks
 	}
 	for _, l := range n.links {
 		if theirs := &l.progress; theirs.mark <= n.applied {

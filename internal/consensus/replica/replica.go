@@ -3,8 +3,7 @@
 // It wraps etcd/raft and adds what Raft assumes away: a keeper may return
 // with an old or empty disk (recovery.go), and its clock may be wrong
 // (clock.go). It also tells when a keeper that still answers gets nothing done
-// (progress.go) or cannot reach the others (reach.go), and stops record time while
-// none can serve (pause.go).
+// (progress.go) or cannot reach the others (reach.go).
 //
 // One keeper may also be faulty in any way, so the others check what it sends: its shape (shape.go),
 // its term (terms.go), a leader's election and commits (follow.go), entries (chain.go, appends.go),

@@ -9,11 +9,13 @@ import (
 
 const (
 	// A leader resigns after quorumTicks without a quorum, diskTicks without a
-	// write finishing, or fruitlessTicks in which it could log nothing new, if another might.
+	// write finishing, or fruitlessTicks without the time or with one entry overdue, if another might.
 	quorumTicks    = 30
 	diskTicks      = 200
 	fruitlessTicks = 5 * ticksASecond
-	// Both limits grow by the time of slowWrites on a majority. An entry waits for one write, and takes another.
+	// An entry is overdue once it has waited maxLagMs more than a round trip to be committed.
+	maxLagMs = 500
+	// The limits grow by the time of slowWrites on a majority. An entry waits for one write, and takes another.
 	slowWrites = 3
 	// The next leader may do no better, if all disks or links are slow. So each resignation for
 	// lack of commits doubles that keeper's limit, up to maxDoublings times, until forgiveTicks pass without one.
@@ -25,7 +27,7 @@ const (
 
 // tenure is how well a node leads.
 type tenure struct {
-	fruitfulTick int64 // when it was last able to stamp, or did not lead
+	fruitfulTick int64 // when it last did not lead, knew the time, or its oldest entry was not overdue
 	doublings    int
 	resignedTick int64
 	// hardWon is how often its limit is doubled because its election took long.
@@ -51,8 +53,11 @@ func (t *tenure) noteElection(terms int64) {
 
 func (n *Node) tickTenure() {
 	t := &n.tenure
-	if n.role != raft.StateLeader || n.time.agreed && n.lagMs() <= maxLagMs || n.awaitsSnapshot() {
+	if n.role != raft.StateLeader || n.awaitsSnapshot() {
 		t.fruitfulTick = n.ticks
+	} else if n.time.agreed {
+		overdueTicks := max(n.lagMs()-maxLagMs, 0) / TickInterval.Milliseconds()
+		t.fruitfulTick = max(t.fruitfulTick, n.ticks-overdueTicks)
 	}
 	if n.ticks-t.resignedTick > forgiveTicks {
 		t.doublings = 0

@@ -27,7 +27,8 @@ func (m *Message) checkRaft() error {
 		return fmt.Errorf("the message is from keeper %d to keeper %d", r.GetFrom(), r.GetTo())
 	}
 	// Raft takes a message with no term for its own, and skips its checks.
-	if forwarded := r.GetType() == pb.MsgProp || r.GetType() == pb.MsgReadIndex; forwarded != (r.GetTerm() == 0) { // guard: has-term
+	forwarded := r.GetType() == pb.MsgProp || r.GetType() == pb.MsgReadIndex
+	if forwarded != (r.GetTerm() == 0) { // guard: has-term
 		return fmt.Errorf("%v cannot have term %d", r.GetType(), r.GetTerm())
 	}
 	switch r.GetType() {
@@ -41,7 +42,8 @@ func (m *Message) checkRaft() error {
 			return errors.New("the message gives two indexes for a read")
 		}
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
-		if size := len(r.GetContext()); size != 0 && size != heartbeatContextSize { // guard: heartbeat-context
+		size := len(r.GetContext())
+		if size != 0 && size != heartbeatContextSize { // guard: heartbeat-context
 			return errors.New("the message has a malformed count of reads")
 		}
 	case pb.MsgApp:
@@ -77,7 +79,8 @@ func (m *Message) checkAppend() error {
 			return ErrTooLarge
 		}
 		_, named := nameOf(e)
-		if err := checkFormat(e); err != nil && !named { // guard: entry-format
+		err := checkFormat(e)
+		if err != nil && !named { // guard: entry-format
 			return err
 		}
 		index, term = e.GetIndex(), e.GetTerm()

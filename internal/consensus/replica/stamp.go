@@ -7,10 +7,6 @@ import (
 )
 
 const (
-	// maxLagMs is how far stamping may run ahead of committing, beyond one round
-	// trip. The rules read a gap between stamps as an outage, so a leader that
-	// cannot commit must not go on stamping as if the record were up.
-	maxLagMs = 500
 	// maxHeldBytes bounds the proposals that wait for a stamp. More are dropped.
 	maxHeldBytes = 256 << 20
 
@@ -123,13 +119,12 @@ func (in *intake) nextBacklog() *backlog {
 	return nil
 }
 
-// stampHeld appends the held proposals, if commits keep up, the time is agreed and the record does not pause.
+// stampHeld appends the held proposals, as far as their windows have room, if the time is agreed.
 func (n *Node) stampHeld() {
 	in := &n.intake
-	if in.heldBytes > 0 && !n.mayStamp() { // guard: pause-stamps
-		return
-	}
-	for n.lagMs() <= maxLagMs && in.nextBacklog() != nil { // guard: commits-keep-up
+	_, mono := n.cfg.Clock()
+	n.noteCommitted(mono)
+	for in.nextBacklog() != nil {
 		now, agreed := n.readClocks()
 		if !agreed || n.awaitsCount() {
 			return
@@ -144,7 +139,6 @@ func (n *Node) stampHeld() {
 			setStamp(p, stamp)
 		}
 		in.stamping = next
-		_, n.pause.stampedMs = n.cfg.Clock()
 		n.append(next.entries)
 		n.drain()
 		in.stamping = held{} // Raft may have refused them

@@ -69,8 +69,8 @@ func (n *Node) waitingToServe() string {
 	switch {
 	case n.reach.trouble != "":
 		return n.reach.trouble
-	case n.pause.reason != "" && n.ticks-n.pause.runTick >= stalledTicks:
-		return n.pause.reason
+	case n.stuckFor(stuckTicks + stalledTicks):
+		return "this keeper has stopped applying entries"
 	case n.link(n.leader).progress.fruitless:
 		return fmt.Sprintf("the leader, keeper %d, commits nothing", n.leader)
 	}

@@ -24,6 +24,8 @@ type auditor struct {
 	last uint64
 	// forgeries holds the data of each false batch that was proposed.
 	forgeries map[string]bool
+	// flipped are the messages between keepers that were taken with a flipped bit.
+	flipped []flipped
 	// facts counts those of all epochs so far.
 	facts   int
 	settled []ledger.Record
@@ -110,7 +112,7 @@ func (a *auditor) checkDurable(p *process, index uint64) {
 }
 
 func (a *auditor) extend(e replica.Entry) {
-	entry, forged := ledger.DecodeEntry(e.Index, e.Stamp, e.Data), a.forgeries[string(e.Data)]
+	entry, forged := ledger.DecodeEntry(e.Index, e.Stamp, e.Data), a.forgeries[string(e.Data)] || a.wasFlipped(e.Data)
 	if !forged {
 		a.checkStamp(entry)
 	}

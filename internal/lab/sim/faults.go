@@ -19,10 +19,12 @@ func (w *world) planFaults() {
 		return
 	}
 	var faults []func()
+	// A flipped bit can be in a reading of the clock, and two wrong clocks of three would set the time.
+	unsound := w.keepers[w.rand.IntN(len(w.founders))]
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,
 		w.partition, w.cutLinks, w.garble, w.clog, w.burst, w.grayFault,
-		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(), w.changeKeepers, w.vouchEarly, w.flipFault(), w.corrupt,
+		w.rollBackOneOfMajority, w.rollBackNewLeader, w.clockFault(unsound), w.changeKeepers, w.vouchEarly, w.flipFault(unsound.id), w.corrupt,
 	} {
 		if w.chance(0.45) {
 			faults = append(faults, fault)
@@ -307,8 +309,7 @@ func (w *world) rollBackNewLeader() {
 }
 
 // clockFault returns a fault that moves one clock, the same for the whole schedule.
-func (w *world) clockFault() func() {
-	k := w.keepers[w.rand.IntN(len(w.founders))]
+func (w *world) clockFault(k *keeper) func() {
 	return func() {
 		if len(w.founders) > 1 {
 			k.skewMs = pick[int64](w, 0, 2_000, -2_000, 90_000, -90_000)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
@@ -18,8 +19,7 @@ type flips struct {
 }
 
 // flipFault returns a fault that strikes the same keeper each time.
-func (w *world) flipFault() func() {
-	id := pick(w, w.founders...)
+func (w *world) flipFault(id uint64) func() {
 	return func() {
 		w.note("flip bits", id)
 		w.net.flips = flips{keeper: id, chance: pick(w, 0.02, 0.2, 0.6), until: w.now + w.span()}
@@ -31,6 +31,7 @@ func (w *world) flipInMessage(from, to uint64, data []byte) (sent []byte, readab
 	if f := w.net.flips; from != f.keeper || w.now >= f.until || !w.chance(f.chance) {
 		return data, true
 	}
+	original := data
 	data = bytes.Clone(data)
 	near := w.rand.IntN(min(len(data), fieldBytes))
 	data[pick(w, near, len(data)-1-near, w.rand.IntN(len(data)))] ^= 1 << w.rand.IntN(8)
@@ -38,7 +39,18 @@ func (w *world) flipInMessage(from, to uint64, data []byte) (sent []byte, readab
 		return nil, false
 	}
 	w.counts["flipped message taken"]++
+	w.auditor.flipped = append(w.auditor.flipped, flipped{original, data})
 	return data, true
+}
+
+// flipped is a message before and after its flip.
+type flipped struct{ before, after []byte }
+
+// wasFlipped reports whether a flip in some message made a proposal what it is.
+func (a *auditor) wasFlipped(proposal []byte) bool {
+	return slices.ContainsFunc(a.flipped, func(f flipped) bool {
+		return bytes.Contains(f.after, proposal) && !bytes.Contains(f.before, proposal)
+	})
 }
 
 // checkAccused fails if a keeper names any as faulty, since none here signs two histories.

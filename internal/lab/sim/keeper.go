@@ -50,9 +50,6 @@ type keeper struct {
 
 const usualSync = 4 * time.Millisecond
 
-// startGapMs is the gap that a keeper may leave after a start, while record time is ahead of the clocks.
-const startGapMs = 10_000
-
 func (w *world) newKeeper(id uint64) (*keeper, error) {
 	k := &keeper{w: w, id: id, disk: memdisk.New(), inUse: slices.Contains(w.founders, id), syncMax: usualSync}
 	k.skewMs = w.rand.Int64N(2*clockSlackMs) - clockSlackMs
@@ -84,9 +81,6 @@ func (k *keeper) start() {
 		return
 	}
 	k.w.note("start", k.id)
-	if k.w.leadMs > 0 {
-		k.w.leadMs += startGapMs
-	}
 	p := &process{keeper: k, started: k.w.now}
 	k.process = p
 	if err := p.open(); err != nil {
