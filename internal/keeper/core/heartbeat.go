@@ -121,8 +121,12 @@ func (c *Core) serves(now Moment, view *ledger.View) bool {
 	}
 	patience := hitch(view) + slowdown*min(p.lastTook, submitLife)
 	overdue := func(b *beat) bool { return b.dequeuedAt != 0 && now.Now-b.dequeuedAt > patience }
-	return now.Ready() && !now.Lagging && !now.OutOfService && !c.config.Proofs.Stalled() &&
-		now.Now >= p.fullUntil && now.Now-c.ticker.movedAt <= patience && !slices.ContainsFunc(p.underWay, overdue)
+	logs := now.Ready() && now.Now-c.ticker.movedAt <= patience && !slices.ContainsFunc(p.underWay, overdue)
+	if c.config.Proofs.Stalled() {
+		// It lags for this only while another keeper can store proofs. Its hosts are then served there, even if most keepers are cut off.
+		return logs && now.Lagging && len(now.Working) > 0
+	}
+	return logs && !now.Lagging && !now.OutOfService && now.Now >= p.fullUntil
 }
 
 // mayProlong reports whether overload may still add to an epoch.

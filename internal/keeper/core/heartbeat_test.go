@@ -13,9 +13,10 @@ import (
 // rig runs a sole keeper in virtual time, on a log that stamps at once and applies after a delay.
 type rig struct {
 	keeper
-	now   core.Moment
-	log   []replica.Entry
-	delay time.Duration
+	now        core.Moment
+	log        []replica.Entry
+	delay      time.Duration
+	proofsHang bool
 	// each is called before every step, if it is set.
 	each func()
 }
@@ -38,7 +39,9 @@ func (r *rig) step() {
 		get(0, r.Apply(r.log[r.now.Applied]))
 	}
 	r.now.Commit = r.now.Applied
-	get(0, r.proofs.Write())
+	if !r.proofsHang {
+		get(0, r.proofs.Write())
+	}
 	if r.each != nil {
 		r.each()
 	}
@@ -139,5 +142,19 @@ func TestAnIdleEpochHasFewEntries(t *testing.T) {
 	t.Logf("%d entries", len(r.log))
 	if most := int(30*time.Minute/core.IdleTick) + 100; r.View().Number() != 2 || len(r.log) > most {
 		t.Errorf("epoch %d begins after %d entries, want at most %d", r.View().Number(), len(r.log), most)
+	}
+}
+
+func TestAKeeperThatCannotStoreProofsVouchesOnlyWhileAnotherTakesItsHosts(t *testing.T) {
+	for _, another := range []bool{false, true} {
+		r := newRig(time.Minute, 0)
+		r.proofsHang = true
+		if another {
+			r.now.Lagging, r.now.Working = true, []uint64{2}
+		}
+		r.work(2 * time.Minute)
+		if sealed := r.View().Summary().GetSealedAt() != 0; sealed != another {
+			t.Errorf("another keeper serves: %v; sealed: %v", another, sealed)
+		}
 	}
 }
