@@ -14,6 +14,8 @@ An image made after `assay host leave` kept the marker `leaving`. A new key on a
 
 Nothing can tell such a claim from a twin's. So in a process's first epoch of work no claim counts as evidence, and from its second every one does. It still saves its posts for the end once it has seen one, since two machines share a key's limit on posts.
 
+At first a quick twin still slipped through. A score that was on the record when the host began any epoch was taken as its own, to resume. That is now so only in its first.
+
 **Cost.** A twin of a host that has just started may be reported one epoch later, and one that stops within that epoch may not be at all. We had refused that before. But two honest processes do no harm, and a page that is false teaches people to ignore it.
 
 **Tests.** `TestALateClaimWhoseOutputsWereLostIsNoTwin` and `TestARestartedHostSeesATwinByTheNextEpoch`.

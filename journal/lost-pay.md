@@ -61,4 +61,19 @@ Honest hosts were paid 378.67 million, which is 0.49% less than in the calm run.
 
 Nearly all the loss is in the two epochs in which a relay freezes before the seal.
 
+## The other two scenarios
+
+One run each, on 32 cores at a load of 80 to 105, so the times say little.
+
+| | `module-checks.toml` | `capacity.toml` |
+| --- | --- | --- |
+| honest claims passed | 250 of 250 | 20,000 of 20,000 |
+| seal to verdict, p99 | 99 s | 5.6 s |
+| keepers' share of the samples | 100% | 3.0% |
+| longest wait | 0.7 s | 10.0 s |
+| connections for each host | 5.00 | 1.15 |
+| archived for each host: index, record, proofs | | 799, 2,845 and 10,930 bytes |
+
+On four cores `module-checks.toml` had 15 of its 250 honest claims abandoned, and lost 22% of the pay.
+
 **Tests.** `TestAPlantedLossIsReportedInFull` plants seven kinds of loss in a history and wants each to the millionth. `TestSteadyHostsLoseThePayOfRaisesThatNeverArrive` holds back every post after the first on real processes, which must cost about 70%.

@@ -7,6 +7,11 @@ const readPatience = time.Second
 
 // resume takes up what an earlier process left on the record and on disk.
 func (c *claimant) resume(v *view) {
+	// Only a process's first claim can have been begun by an earlier one.
+	if c.host.resumed.Swap(true) {
+		return
+	}
+	c.inherited = true
 	score := v.standing.GetScore()
 	c.sent = score
 	c.score.Store(score)
@@ -15,11 +20,6 @@ func (c *claimant) resume(v *view) {
 		c.postedAt = min(v.clock.now(), postPlan{epoch: v.epoch}.earlyUntil())
 		c.log.Info("resumed a claim", "score", score)
 	}
-	// Only a process's first claim can have been begun by another.
-	if c.host.resumed.Swap(true) {
-		return
-	}
-	c.inherited = true
 	if c.host.config.Dir == nil {
 		return
 	}
