@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -121,25 +122,28 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	t.Parallel()
 	d, ctx := newBackupDisk(t), t.Context()
 	n := newNetwork(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
-	n.addRelay()
+	relay := n.addRelay()
 	relayed, acme := proto.CloneOf(n.Network), n.NewHost("acme")
-	relayed.Relays = get(n.Client.Watch(ctx, new(pb.WatchRequest))).GetRelays()
+	relayed.Relays = n.relays
 	direct, throughRelay := impatient(t, n.Cluster, n.Network), impatient(t, n.Cluster, relayed)
 	deposit := []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: 1_000_000}}
 	get(n.AsOperator().Transfer(ctx, "deposit", deposit, operator.Credit))
 	consent := n.Operator.Approve(n.Hosts[0].Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}))
 	drafter := get(owner.NewDrafter(ctx, n.Client, acme.Name))
-	adopt := func(o operator.Operator, name string) error {
-		_, err := owner.Send(ctx, o.Client, acme.OwnerOrder(get(drafter.Adopt(ctx, consent, name, 500_000))))
+	adopt := func(o operator.Operator) error {
+		_, err := owner.Send(ctx, o.Client, acme.OwnerOrder(get(drafter.Adopt(ctx, consent, "", 500_000))))
 		return err
 	}
 
 	d.hangs.Lock()
 	for way, o := range map[string]operator.Operator{"directly": direct, "through a relay": throughRelay} {
 		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))
-		wantWithheld(t, "an adoption "+way, adopt(o, ""))
+		wantWithheld(t, "an adoption "+way, adopt(o))
 	}
 	wantWithheld(t, "a payments key", direct.SetPaymentsKey(ctx, acme.Public()))
+	if counted := names(`assay_relay_(\w+)_total{kind="orders"} [1-9]`, relay.metrics()); !slices.Equal(counted, []string{"batches", "questions"}) {
+		t.Errorf("the relay was not asked, or took the answer for a keeper's failure: it counts %v", counted)
+	}
 	get(0, throughRelay.Release(ctx))
 	n.Play()
 	n.Play()

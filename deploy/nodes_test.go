@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func get[T any](value T, err error) T {
@@ -66,6 +67,8 @@ type network struct {
 	t *testing.T
 	// nodes has the keepers first, in order of ID.
 	nodes []*node
+	// relays is the list that addRelay made.
+	relays *pb.RelayList
 }
 
 func newNetwork(t *testing.T, options keepertest.Options) *network {
@@ -112,6 +115,7 @@ func (n *network) addRelay() *node {
 	address := listener.Addr().String()
 	change := operator.RelayChange{Add: []string{address}, Authority: n.Authority, Layout: n.Layout}
 	file.Relays = get(n.AsOperator().ChangeRelays(n.t.Context(), change))
+	n.relays = file.GetRelays()
 	r := get(relay.Open(relay.Config{Network: file, Keys: n.Layout.Relay(1), Memory: serve.MinMemory, Logger: n.logger()}))
 	added := n.add(secureNode("assay-relay", address, n.Authority.CertPEM), func(ctx context.Context) error { return r.Run(ctx, listener) })
 	n.Until("the relay is ready", func() bool {

@@ -125,6 +125,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Alerts that fire](alerts.md) | Every alert is tested on what real nodes serve, and health has one judge. |
 | [Containers, the dashboard and hosts' alerts](running-it.md) | How they are tested with no engine or Grafana. |
 | [Crash output](crash-output.md) | A crash ends the process even if nothing reads its log. |
+| [No money leaves before the backup has it](backup-before-money.md) | Keepers stream the log, the record lists its backups, and a refounding replays. A debit takes 18 ms longer. |
+| [The auditor](auditor.md) | A process in place of a timer, alerts on backups and record time, and URLs given for paths. |
 
 ## Speed and scale
 

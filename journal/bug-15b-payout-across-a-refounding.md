@@ -1,5 +1,7 @@
 # Bug 15b: after a refounding, a payout was paid twice, or took rows that were never paid
 
+Nobody makes good by hand any more: a refounding now [replays the log](backup-before-money.md).
+
 **Found by** a model's independent test of the operator's tools, and the one that followed its leads.
 
 **How it showed.** A payout made after the last backup was given again, as the page said. Its row was short, as the lost rewards were not

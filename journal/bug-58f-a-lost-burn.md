@@ -1,5 +1,7 @@
 # A burn that a backup lacked could not be made good
 
+Nobody makes good by hand any more: a refounding now [replays the log](backup-before-money.md).
+
 **Found by** reading, in a model's independent test of the operator's tools.
 
 **How it showed.** After a refounding, the manual says to debit the burns of the lost epochs. A host that backed a false claim loses the bond behind its weight too. The new network locks that bond again, so no debit can reach it. Every offender also got its weight back.

@@ -1,5 +1,7 @@
 # After a refounding, a machine's burn was paid out as earnings
 
+Nobody makes good by hand any more: a refounding now [replays the log](backup-before-money.md).
+
 **Found by** a model's independent test of the operator's tools.
 
 **How it showed.** A machine's lost offence was made good as the manual said. Its owner could be paid 58,635, not 28,635, and the machine kept 70,000 and its allowance.

@@ -1,5 +1,7 @@
 # A refounding from version 2 paid the back pay twice
 
+Nobody makes good by hand any more: a refounding now [replays the log](backup-before-money.md).
+
 **Found by** a model's independent test of the operator's tools.
 
 **How it showed.** A backup of version 2 had 10,000 unpaid for a newcomer. The lost epochs and payout were made good as the manual said, and the bank paid 176,880 for 166,685 earned.

@@ -1,5 +1,7 @@
 # A lost adoption needs the machine's first key
 
+Nobody makes good by hand any more: a refounding now [replays the log](backup-before-money.md).
+
 **Found by** a model's independent test of other fixes, as one of [its leads](bug-58-leads.md#leads-from-the-tests-of-these-fixes).
 
 **How it shows.** An adoption that a refounding lost cannot be repeated with a key that the machine got later.

@@ -107,3 +107,15 @@ These changed with [the one judge](one-judge.md), and have not yet been read by 
 | The sound history has two keepers' rulings, a fee for its fake, and no duty of a second committee that was not needed. | Rules 5, and fees are now checked. |
 | The fault check upgrades from 6be6c20, not 12f23fd, and cannot count votes of rules 2. | That is the last release. |
 | The fault check's last epoch gets 180 s, not 270. | The record is then read back, so that a loss shows as one. |
+## Making good by hand is gone
+
+Not yet read by another.
+
+| was | is |
+| --- | --- |
+| `TestKnownIssueLostAdoptionNeedsTheFirstKey` | `TestASuccessorHasTheOpenEpochsAdoptionAndRefundsItsClaims`, and the adoptions of `TestEachHostIsPaidOnceAtWhateverStepThreeDisksAreLost`. A confirmed adoption is never lost, so no later key has to consent. |
+| `TestKnownIssueLostPayoutLacksAnOldFee` | `TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption`, on what release 3 stored. With neither a listed backup nor a survivor, that payout is still refused. |
+| Two tests of `--offender`, and three of the lists of back pay | Deleted with those features. `TestAReleasedBackupFoundsANetwork` still checks the back pay. |
+| `TestOnlyABackupOfRules1HasItsFeeRaised`, and the case of version 1 in `TestASuccessorKeepsTheUnitsOfItsWeights` | `TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised`, on all four releases' backups. |
+| `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` | The same, with the new words of advice. |
+| The deployment page lost every keeper after a single copy | It loses three, with a backup that is streamed, and repeats its payout afterwards. |

@@ -36,7 +36,7 @@ type Backup struct {
 	folder   disk.FS
 	dir      string
 	archive  *archive.Archive
-	log      *storedLog
+	log      *Log
 	lock     io.Closer
 }
 

@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// storedLog is the entries that follow a backup's last epoch. Its pieces may overlap, since several keepers may write them.
-type storedLog struct {
+// Log is the entries that follow a backup's last epoch. Its pieces may overlap, since several keepers may write them.
+type Log struct {
 	store   store
 	network []byte
 	// ends has the end of each piece that reach has read and found to follow a mark.
@@ -31,12 +33,36 @@ var (
 	errLacksEpochs = fmt.Errorf("%w: it lacks an epoch that this keeper's log no longer has", ErrIncomplete)
 )
 
-func newStoredLog(s store, network []byte) *storedLog {
-	return &storedLog{store: s, network: network, ends: map[link]mark{}}
+// LogIn returns the log that a folder holds for the network of the given ID.
+func LogIn(folder disk.FS, network []byte) *Log {
+	return &Log{store: folderStore{folder}, network: network, ends: map[link]mark{}}
+}
+
+// Append stores what it lacks of a keeper's log after a checkpoint, and returns the index and stamp that it then reaches.
+func (l *Log) Append(ctx context.Context, start *pb.Checkpoint, log backups.Log) (*pb.Backup, error) {
+	end, err := l.extend(ctx, markAt(start), log)
+	return &pb.Backup{Index: end.index, Stamp: end.stamp, Epoch: start.GetEpoch() - 1}, err
+}
+
+// Read passes on each entry after a checkpoint. It fails if one is damaged or missing.
+func (l *Log) Read(ctx context.Context, start *pb.Checkpoint, take func(replica.Entry) error) error {
+	_, err := l.walk(ctx, markAt(start), func(at link) (mark, error) {
+		p, err := l.readFrom(ctx, at)
+		if err != nil {
+			return mark{}, err
+		}
+		for _, entry := range p.entries {
+			if err := take(entry); err != nil {
+				return mark{}, err
+			}
+		}
+		return p.end(), nil
+	})
+	return err
 }
 
 // spansAfter lists the pieces that reach past an index, in the order of their starts.
-func (l *storedLog) spansAfter(ctx context.Context, index uint64) (spans []span, _ error) {
+func (l *Log) spansAfter(ctx context.Context, index uint64) (spans []span, _ error) {
 	names, err := l.store.List(ctx)
 	for _, name := range names {
 		if s, ok := spanOf(name); ok && s.name() == name && s.last > index {
@@ -46,7 +72,7 @@ func (l *storedLog) spansAfter(ctx context.Context, index uint64) (spans []span,
 	return spans, err
 }
 
-func (l *storedLog) read(ctx context.Context, s span) (piece, error) {
+func (l *Log) read(ctx context.Context, s span) (piece, error) {
 	data, err := l.store.Get(ctx, s.name())
 	if err != nil {
 		return piece{}, err
@@ -54,7 +80,7 @@ func (l *storedLog) read(ctx context.Context, s span) (piece, error) {
 	return parsePiece(l.store.Path(s.name()), data, l.network, s)
 }
 
-func (l *storedLog) readFrom(ctx context.Context, at link) (piece, error) {
+func (l *Log) readFrom(ctx context.Context, at link) (piece, error) {
 	whole, err := l.read(ctx, at.span)
 	if err != nil {
 		return piece{}, err
@@ -66,7 +92,7 @@ func (l *storedLog) readFrom(ctx context.Context, at link) (piece, error) {
 	return rest, nil
 }
 
-func (l *storedLog) ofAnotherHistory(name string) error {
+func (l *Log) ofAnotherHistory(name string) error {
 	return epochs.ForeignError{CorruptError: &disk.CorruptError{Path: l.store.Path(name), Reason: "it belongs to another history of this network"}}
 }
 
@@ -78,7 +104,7 @@ func isDamage(err error) bool {
 
 // walk has follow go through the pieces from a mark on, and returns where it got to.
 // It fails if that is short of the last piece's end, because one before is damaged or missing.
-func (l *storedLog) walk(ctx context.Context, at mark, follow func(link) (mark, error)) (mark, error) {
+func (l *Log) walk(ctx context.Context, at mark, follow func(link) (mark, error)) (mark, error) {
 	spans, err := l.spansAfter(ctx, at.index)
 	if err != nil {
 		return at, err
@@ -108,7 +134,7 @@ func (l *storedLog) walk(ctx context.Context, at mark, follow func(link) (mark, 
 }
 
 // reach returns how far the log leads from a mark. It reads no piece twice.
-func (l *storedLog) reach(ctx context.Context, from mark) (mark, error) {
+func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
 	return l.walk(ctx, from, func(at link) (mark, error) {
 		if end, known := l.ends[at]; known {
 			return end, nil
@@ -124,7 +150,7 @@ func (l *storedLog) reach(ctx context.Context, from mark) (mark, error) {
 
 // extend stores the entries of a keeper's log that do not yet lead on from a mark, and returns where they end.
 // So it also covers a piece that is damaged or missing.
-func (l *storedLog) extend(ctx context.Context, from mark, log backups.Log) (mark, error) {
+func (l *Log) extend(ctx context.Context, from mark, log backups.Log) (mark, error) {
 	at, err := l.reach(ctx, from)
 	if err != nil && !isDamage(err) {
 		return at, err
@@ -145,7 +171,7 @@ func (l *storedLog) extend(ctx context.Context, from mark, log backups.Log) (mar
 }
 
 // checkPassesThrough refuses a keeper's log that cannot continue the backup's from a mark.
-func (l *storedLog) checkPassesThrough(log backups.Log, at mark) error {
+func (l *Log) checkPassesThrough(log backups.Log, at mark) error {
 	keepers := markAt(log.Start)
 	switch {
 	case at.index < keepers.index:
@@ -181,32 +207,26 @@ func nextPiece(log backups.Log, after mark) (piece, error) {
 	return p, nil
 }
 
-// lastBetween returns the last sound entry that it has after one index and up to another, and the name of its piece. The name is empty if there is none.
-func (l *storedLog) lastBetween(ctx context.Context, after, upTo uint64) (last mark, name string, _ error) {
-	spans, err := l.spansAfter(ctx, after)
+// lastWithin returns the sound piece that reaches furthest into a span. It has no entries if there is none.
+func (l *Log) lastWithin(ctx context.Context, within span) (piece, error) {
+	spans, err := l.spansAfter(ctx, within.after)
 	if err != nil {
-		return last, "", err
+		return piece{}, err
 	}
-	last.index = after
-	for _, s := range slices.Backward(spans) {
-		if s.after >= upTo || min(s.last, upTo) <= last.index {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(b.last, a.last) })
+	for _, s := range spans {
+		if s.after >= within.last {
 			continue
 		}
-		p, err := l.read(ctx, s)
-		if err != nil && !isDamage(err) {
-			return last, "", err
-		}
-		for _, entry := range p.entries {
-			if entry.Index > last.index && entry.Index <= upTo {
-				last, name = mark{index: entry.Index, stamp: entry.Stamp}, s.name()
-			}
+		if p, err := l.read(ctx, s); !isDamage(err) {
+			return p, err
 		}
 	}
-	return last, name, nil
+	return piece{}, nil
 }
 
-// prune deletes the pieces that have nothing after an index.
-func (l *storedLog) prune(ctx context.Context, through uint64) error {
+// Prune deletes the pieces that have nothing after an index.
+func (l *Log) Prune(ctx context.Context, through uint64) error {
 	names, err := l.store.List(ctx)
 	for _, name := range names {
 		if s, ok := spanOf(name); ok && s.last <= through {

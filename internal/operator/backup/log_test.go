@@ -45,17 +45,12 @@ func (h history) log() backups.Log {
 	}}
 }
 
-func logOn(d disk.FS) *storedLog { return newStoredLog(folderStore{d}, []byte("network")) }
+func logOn(d disk.FS) *Log { return LogIn(d, []byte("network")) }
 
 func readBack(t *testing.T, d disk.FS) (h history, _ error) {
-	l := logOn(d)
-	_, err := l.walk(t.Context(), mark{}, func(at link) (mark, error) {
-		p, err := l.readFrom(t.Context(), at)
-		if err != nil {
-			return mark{}, err
-		}
-		h = append(h, p.entries...)
-		return p.end(), nil
+	err := logOn(d).Read(t.Context(), nil, func(e replica.Entry) error {
+		h = append(h, e)
+		return nil
 	})
 	return h, err
 }

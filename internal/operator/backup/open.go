@@ -91,8 +91,8 @@ func (b *Backup) read() (err error) {
 }
 
 func (b *Backup) openLog() error {
-	s, err := openStore(b.dir)
-	b.log = newStoredLog(s, protocol.NetworkID(b.Network))
+	folder, err := disk.OS(filepath.Join(b.dir, entriesFolder))
+	b.log = LogIn(folder, protocol.NetworkID(b.Network))
 	return err
 }
 

@@ -16,7 +16,7 @@ func (m *market) onDisk(dir string, d *memdisk.Disk) *Backup {
 	b := &Backup{dir: dir, Network: m.Network, Genesis: m.Genesis, folder: get(d.Sub("archive"))}
 	_ = b.readManifest() // a new backup has none
 	b.archive = get(archive.Open(b.folder))
-	b.log = newStoredLog(folderStore{get(d.Sub(entriesFolder))}, protocol.NetworkID(m.Network))
+	b.log = LogIn(get(d.Sub(entriesFolder)), protocol.NetworkID(m.Network))
 	return b
 }
 

@@ -47,13 +47,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
-	_, err = b.log.walk(ctx, markAt(last), func(at link) (mark, error) {
-		p, err := b.log.readFrom(ctx, at)
-		if err != nil {
-			return mark{}, err
-		}
-		return p.end(), replay(replayed, p.entries)
-	})
+	err = b.log.Read(ctx, last, func(e replica.Entry) error { return replay(replayed, e) })
 	if isDamage(err) {
 		return Books{}, fmt.Errorf("%w; a keeper's data folder may still have those entries", err)
 	}
@@ -67,11 +61,9 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil}, nil
 }
 
-func replay(l *ledger.Ledger, entries []replica.Entry) error {
-	for _, e := range entries {
-		if _, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data)); err != nil {
-			return fmt.Errorf("replay entry %d: %w", e.Index, err)
-		}
+func replay(l *ledger.Ledger, e replica.Entry) error {
+	if _, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data)); err != nil {
+		return fmt.Errorf("replay entry %d: %w", e.Index, err)
 	}
 	return nil
 }

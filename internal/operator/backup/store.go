@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
-	"path/filepath"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -29,11 +28,6 @@ type store interface {
 
 // folderStore is a store in a folder.
 type folderStore struct{ disk.FS }
-
-func openStore(backup string) (store, error) {
-	folder, err := disk.OS(filepath.Join(backup, entriesFolder))
-	return folderStore{folder}, err
-}
 
 func (s folderStore) Put(_ context.Context, name string, data []byte) error {
 	draft, err := disk.NewDraft(s.FS, name+"."+rand.Text())

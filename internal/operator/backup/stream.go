@@ -35,9 +35,8 @@ type Stream struct {
 	KeepOpenings uint64
 
 	// log follows start, which is the end of the backup's last epoch. These belong to Append.
-	log   *storedLog
-	epoch uint64
-	start mark
+	log   *Log
+	start *pb.Checkpoint
 }
 
 // CopyEpochs implements [backups.Target].
@@ -82,18 +81,16 @@ func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error
 	if err != nil {
 		return nil, err
 	}
-	end, err := s.log.extend(ctx, s.start, log)
-	if err != nil {
-		return nil, explainForeign(err, s.Data, s.Folder)
-	}
-	return &pb.Backup{Id: id, Index: end.index, Stamp: end.stamp, Epoch: s.epoch}, nil
+	word, err := s.log.Append(ctx, s.start, log)
+	word.Id = id
+	return word, explainForeign(err, s.Data, s.Folder)
 }
 
 // findStart reads where the backup's last epoch ends. It needs no lock, since the manifest is written after the epochs that it names.
 func (s *Stream) findStart() error {
 	b := &Backup{dir: s.Folder, Network: s.Network}
 	err := b.readManifest()
-	if err != nil || s.log != nil && b.Epoch == s.epoch {
+	if err != nil || b.Epoch+1 == s.start.GetEpoch() {
 		return err
 	}
 	end := s.Genesis
@@ -109,6 +106,6 @@ func (s *Stream) findStart() error {
 	if err := b.openLog(); err != nil {
 		return err
 	}
-	s.log, s.epoch, s.start = b.log, b.Epoch, markAt(end)
+	s.log, s.start = b.log, end
 	return nil
 }

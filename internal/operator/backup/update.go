@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +87,7 @@ func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
 	if err := errors.Join(u.explain(err), u.commit()); err != nil {
 		return skipped, err
 	}
-	return skipped, u.log.prune(ctx, end.GetIndex())
+	return skipped, u.log.Prune(ctx, end.GetIndex())
 }
 
 // addLog stores the entries that the keeper's disk knows to be committed.
@@ -102,7 +101,7 @@ func (u update) addLog(ctx context.Context) error {
 		return err
 	}
 	defer closer.Close()
-	_, err = u.log.extend(ctx, markAt(last), log)
+	_, err = u.log.Append(ctx, last, log)
 	// A keeper that runs may have archived another epoch since this update began.
 	if errors.Is(err, errBackupAhead) || errors.Is(err, errLacksEpochs) {
 		return nil
@@ -147,20 +146,24 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 
 // checkAgainstLog refuses an epoch that would replace entries of another history, whose orders may have been paid.
 func (u update) checkAgainstLog(ctx context.Context, before, after *pb.Checkpoint) error {
-	held, piece, err := u.log.lastBetween(ctx, before.GetIndex(), after.GetIndex())
-	if err != nil || piece == "" || held.matches(markAt(after)) {
+	held, err := u.log.lastWithin(ctx, span{before.GetIndex(), after.GetIndex()})
+	if _, hasEnd := held.from(markAt(after)); err != nil || len(held.entries) == 0 || hasEnd {
 		return err
 	}
-	err = u.from.joined.Export(u.Network, before.GetEpoch(), false, func(item *pb.ExportResponse) error {
-		if held.matches(mark{index: item.GetEntry().GetIndex(), stamp: item.GetEntry().GetStamp()}) {
-			return errEnough
+	// The piece may have more entries than the epoch, which leaves out those that the rules skipped.
+	covered := held.span()
+	return u.from.joined.Export(u.Network, before.GetEpoch(), false, func(item *pb.ExportResponse) error {
+		at := mark{index: item.GetEntry().GetIndex(), stamp: item.GetEntry().GetStamp()}
+		if item.GetEntry() == nil || at.index < covered.after || at.index > covered.last {
+			return nil
+		}
+		var passes bool
+		held, passes = held.from(at)
+		if !passes {
+			return u.log.ofAnotherHistory(covered.name())
 		}
 		return nil
 	})
-	if errors.Is(err, errEnough) {
-		return nil
-	}
-	return cmp.Or(err, u.log.ofAnotherHistory(piece))
 }
 
 // wants reports whether a file is to be copied.

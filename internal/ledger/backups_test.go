@@ -1,0 +1,40 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestTheListOfBackupsOnlyMovesOnAndOutlastsItsEpoch(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
+	say := func(id, index uint64) {
+		n.Log(&pb.Command{Kind: &pb.Command_Backup{Backup: &pb.Backup{Id: id, Keeper: 1, Index: index}}})
+	}
+	want := func(list string) {
+		t.Helper()
+		var got string
+		for _, b := range n.Open().Backups() {
+			got += fmt.Sprintf("%d@%d ", b.GetId(), b.GetIndex())
+		}
+		if got != list {
+			t.Errorf("the backups are %q, want %q", got, list)
+		}
+	}
+	say(ledger.UnopenedBackup, 0)
+	want("0@0 ")
+	say(9, 2)
+	say(9, 1)
+	say(9, n.Open().Index()+100)
+	say(ledger.UnopenedBackup, 0)
+	want("9@2 ")
+	for id := uint64(1); id <= 8; id++ {
+		say(id, 1)
+	}
+	accept(t, n.Order(&pb.Order{Id: "forget", ForgetBackup: new(uint64(3))}))
+	n.Settle()
+	want("1@1 2@1 4@1 5@1 6@1 7@1 9@2 ")
+}
