@@ -61,6 +61,17 @@ func TestOneFaultyFollowersBadSignaturesHoldNothingUp(t *testing.T) {
 	}
 }
 
+func TestOneFaultyFollowerCannotAcknowledgeWhatItHasNotSeen(t *testing.T) {
+	c := naming(t, 3)
+	faulty, index := c.keepers[2], c.commit(1).Index+1000
+	ack := faulty.withProof(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: faulty.hard.Term, Index: &index})
+	ack.signed = faulty.sign(topicAck, faulty.following.leadership, index, digest{})
+	faulty.send(1, ack)
+	c.run(10 * time.Millisecond)
+	c.partition([]uint64{1})
+	c.expectStuck(1)
+}
+
 func TestOneFaultyKeeperCannotSetTheTimeOfOneThatStarts(t *testing.T) {
 	const aheadMs = 1 << 35
 	c := naming(t, 5)
@@ -109,7 +120,7 @@ func TestOneFaultyKeepersMalformedMessagesHaltNobody(t *testing.T) {
 		"an empty change":        {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change()}},
 		"an unknown change":      {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{change(memberChange(99, 2).GetChanges()...)}},
 		"an unreadable change":   {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Type: pb.EntryConfChangeV2.Enum(), Data: []byte{0xff}}}},
-		"a gap":                  {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(1000))}}},
+		"a gap":                  {Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Index: new(uint64(1000))}, {}}},
 		"no snapshot":            {Type: pb.MsgSnap.Enum()},
 		"one of Raft's own":      {Type: pb.MsgStorageApplyResp.Enum(), Entries: []*pb.Entry{{}}},
 	} {
@@ -118,8 +129,8 @@ func TestOneFaultyKeepersMalformedMessagesHaltNobody(t *testing.T) {
 			leader := c.keepers[1]
 			m.From, m.To, m.Term = new(uint64(1)), new(uint64(2)), cmp.Or(m.Term, leader.hard.Term)
 			m.Index, m.LogTerm, m.Commit = new(leader.chain.last()), leader.hard.Term, new(leader.chain.last()+1)
-			for _, e := range m.GetEntries() {
-				e.Index, e.Term = cmp.Or(e.Index, m.Commit), m.Term
+			for i, e := range m.GetEntries() {
+				e.Index, e.Term = cmp.Or(e.Index, new(m.GetCommit()+uint64(i))), m.Term
 				leader.chain.extend(e, payloadHash(e.GetData()))
 			}
 			if decoded, err := DecodeMessage(1, 2, must(leader.address(2, leader.withProof(m)).Encode())); err == nil {
