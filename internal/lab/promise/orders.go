@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -71,12 +72,14 @@ func (r *run) carriedOut(rec *record) (done []*pb.Order) {
 	return done
 }
 
-// lastCheckpoint returns the state after the last epoch whose log was read back, or nil.
-func (r *run) lastCheckpoint() (last *pb.Checkpoint) {
-	for rec := range r.withLogs() {
-		last = rec.log.After
+// lastCheckpoint returns the state at the end of the run. If that was not read back, it reports so and returns nil.
+func (r *run) lastCheckpoint(result *Result) *pb.Checkpoint {
+	last := r.logged(uint64(len(r.records)))
+	if last == nil {
+		result.unproven("the log of the last epoch was not read back")
+		return nil
 	}
-	return last
+	return last.log.After
 }
 
 func ordersSent(calls []history.Exchange) map[string]*order {
@@ -114,14 +117,16 @@ func payoutsHappenOnce(r *run, result *Result) { checkOrders(r, result) }
 
 // checkOrders judges the orders that test the result's promise. Each sound one must have happened once, and any other never.
 func checkOrders(r *run, result *Result) {
-	listed := map[string]int{}
-	for _, past := range r.lastCheckpoint().GetOrders() {
+	orders := maps.Clone(r.orders)
+	maps.DeleteFunc(orders, func(_ string, o *order) bool { return o.promise() != result.Promise })
+	if len(orders) == 0 {
+		return
+	}
+	end, listed := r.lastCheckpoint(result), map[string]int{}
+	for _, past := range end.GetOrders() {
 		listed[past.GetId()]++
 	}
-	for id, o := range r.orders {
-		if o.promise() != result.Promise {
-			continue
-		}
+	for id, o := range orders {
 		want := 1
 		if !o.sound() {
 			want = 0
@@ -129,7 +134,8 @@ func checkOrders(r *run, result *Result) {
 		for _, short := range o.shorts {
 			result.expect(slices.Equal(short, o.overdrawn()), "order %s was said to leave out rows %v", id, short)
 		}
-		result.expect(listed[id] == want && o.fresh <= want && (o.confirmed != never) == (want == 1),
+		endsRight := end == nil || listed[id] == want && (o.confirmed != never) == o.sound()
+		result.expect(o.fresh <= want && endsRight,
 			"order %s should happen %d times: it is listed %d times, and was said to be new %d times",
 			id, want, listed[id], o.fresh)
 	}

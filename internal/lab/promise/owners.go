@@ -75,7 +75,11 @@ func checkOwnerOrders(r *run, result *Result) {
 		want[string(o.GetMachine())] = ties{cmp.Or(string(o.GetNewSigner()), was.signer), cmp.Or(o.GetAllowance(), was.allowance), 0}
 		want[string(o.GetOwner())] = ties{nonce: nonce}
 	}
-	for _, a := range r.lastCheckpoint().GetAccounts() {
+	end := r.lastCheckpoint(result)
+	if end == nil {
+		return
+	}
+	for _, a := range end.GetAccounts() {
 		if w, ok := want[string(a.GetKey())]; ok {
 			result.expect(ties{string(a.GetSigner()), a.GetAllowance(), a.GetNonce()} == w,
 				"%s ends with another key, allowance or nonce than was confirmed", a.GetName())

@@ -74,8 +74,12 @@ func mostOfOneClaim(answer []byte, owners map[output]secret) (most int) {
 func checkFindings(r *run, epoch uint64, findings []*pb.Finding, result *Result) {
 	rec := r.logged(epoch)
 	for _, f := range findings {
+		if rec == nil {
+			result.unproven("epoch %d had findings, and its log was not read back", epoch)
+			return
+		}
 		claim := int(f.GetClaim())
-		stays := rec != nil && claim < len(rec.claims) && proto.Equal(f, rec.claims[claim].GetClaim().GetFinding())
+		stays := claim < len(rec.claims) && proto.Equal(f, rec.claims[claim].GetClaim().GetFinding())
 		known := stays && rec.opened[claim] != nil && rec.right[claim] != nil
 		result.expect(known && !rec.sampleIsRight(claim, int(f.GetSample()%puzzle.Samples)),
 			"epoch %d: the finding {%v} was served, and is gone or of a right output", epoch, f)
