@@ -379,7 +379,9 @@ export class Replay {
 
   /** Runs a host's command that needs the seed, unless it is left over from an earlier epoch or version. */
   private inCourt(epoch: bigint, run: (court: AnyCourt) => void): void {
-    if (epoch < this.books.epoch || this.outdated) return;
+    if (epoch < this.books.epoch) return;
+    demand(!this.closeOut, "the epoch is stopped");
+    if (this.outdated) return;
     const court = this.courtOf(epoch);
     demand(court, `epoch ${epoch} has no seed yet`);
     run(court);

@@ -44,6 +44,8 @@ export function inheritVotes(old: OldCourt): Court {
 /** Forgets what a checkpoint would not hold, so that the open epoch can begin again under rules 5. */
 export function openAgain(books: Books): void {
   books.rules = 5;
+  books.signers.clear();
+  books.addSigners();
   books.backPay.clear();
   books.uncoveredFees.length = 0;
   books.timetable.adopt(books.params);

@@ -43,7 +43,7 @@ export function opening(scene: Scene, { selection, seal }: Sealed): Kind | undef
   const index = scene.dice.below(selection.claims.length);
   const { epoch, host, score, root } = at(selection.claims, index);
   const work = scene.works.get(hex(root));
-  if (!work || (scene.version >= 5 && scene.replay.summary.wideOpenings)) return undefined;
+  if (!work) return undefined;
   const { outputs, proof } = work.open(picksOf(seal.id, host, score));
   const value = create(pb.OpeningSchema, { epoch, sealId: seal.id, host, score, root, outputs, proof });
   value.signature = scene.signer(host).sign(hashes.openingHash(scene.books.networkId, value));

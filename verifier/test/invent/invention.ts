@@ -170,7 +170,10 @@ export class Invention {
 
   private commands(): Kind[] {
     const { dice, books, version } = this.scene;
-    const fresh = this.freshCommands().filter((kind) => kind !== undefined);
+    const stopped = version >= SIGNED_BATCHES && books.rules < SIGNED_BATCHES;
+    const fresh = this.freshCommands()
+      .filter((kind) => kind !== undefined)
+      .filter((kind) => !stopped || (kind.case !== "opening" && kind.case !== "ballot"));
     const commands = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);

@@ -249,6 +249,13 @@ const UNDER_RULES_5: Situations = {
   ...Object.fromEntries(
     Object.entries(UNDER_RULES_3).filter(([name]) => !/inherited|wide opening|back pay/.test(name)),
   ),
+  "an epoch that began again under rules 5": ({ epoch }) => epoch.upgradedAt && !epoch.closedOutAt && epoch.attempt,
+  ...Object.fromEntries(
+    [pb.Outcome.UPHELD, pb.Outcome.REJECTED, pb.Outcome.ABANDONED].map((outcome) => [
+      `${pb.Outcome[outcome]} in a close-out`,
+      anyClaim(({ resolution: r }, e) => e.closedOutAt && r?.outcome === outcome && r.stamp > e.closedOutAt),
+    ]),
+  ),
   "a claim after the seal was due": anyClaim(({ unusedOvertimeMs }) => unusedOvertimeMs < 0n),
   "a deadline that waited for heartbeats": ({ epoch: e }) =>
     !e.outageMs && e.params && e.deadline > e.seedAt + e.params.validationMs,
