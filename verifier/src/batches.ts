@@ -1,6 +1,7 @@
 // Who may sign a batch, and what keepers skip. A skipped entry is no part of the record, so no export has one.
 import { create, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
 import { signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { EMPTY, H, hex, list } from "./frame.js";
@@ -9,7 +10,7 @@ import { openingHash } from "./hashes.js";
 export const SIGNED_BATCHES = 5;
 
 /** The key of each of an epoch's signers, by ID. */
-export type Signers = ReadonlyMap<bigint, Uint8Array>;
+type Signers = ReadonlyMap<bigint, Uint8Array>;
 
 export function batchHash(network: Uint8Array, batch: pb.Batch): Uint8Array {
   const commands = batch.commands.map(({ kind }) =>
@@ -30,13 +31,19 @@ export function witnessHash(network: Uint8Array, { keeper, openings }: pb.Witnes
   return H("witness", network, keeper, hashes);
 }
 
-/** Checks that a batch is its keeper's. */
-export function checkOrigin(network: Uint8Array, signers: Signers, batch: pb.Batch): void {
-  demand(isSigned(signers, batch, batchHash(network, batch)), `its batch is not signed by keeper ${batch.keeper}`);
+/** `stopped` says that an epoch of earlier rules has had a signed batch. */
+export function checkBatch({ rules, networkId, signers, roster }: Books, batch: pb.Batch, stopped: boolean): void {
+  if (batch.version < SIGNED_BATCHES) {
+    demand(rules < SIGNED_BATCHES && !stopped, `its batch has version ${batch.version}`);
+    demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
+    return;
+  }
+  demand(isSigned(signers, batch, batchHash(networkId, batch)), `its batch is not signed by keeper ${batch.keeper}`);
+  checkWords(networkId, signers, roster.keepers.length, batch);
 }
 
 /** Checks that a batch speaks for no other keeper, and that another has checked its openings. */
-export function checkWords(network: Uint8Array, signers: Signers, keepers: number, batch: pb.Batch): void {
+function checkWords(network: Uint8Array, signers: Signers, keepers: number, batch: pb.Batch): void {
   for (const witness of batch.witnesses) {
     const sound = witness.keeper !== batch.keeper && isSigned(signers, witness, witnessHash(network, witness));
     demand(sound, `its witness is not signed by a second keeper`);

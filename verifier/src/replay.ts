@@ -3,11 +3,10 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { noteBackup } from "./backups.js";
 import { checkBallot } from "./ballots.js";
-import { SIGNED_BATCHES, checkOrigin, checkWords } from "./batches.js";
+import { checkBatch } from "./batches.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { Court } from "./court.js";
-import { ALL_ORDERS, cutOff } from "./cutoffs.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
 import { Discrepancy, demand, within } from "./errors.js";
@@ -22,12 +21,13 @@ import { isProposal, join } from "./rosters.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
 import { CloseOut } from "./rules4/closeout.js";
+import { chargeAnyOutage } from "./rules4/outages.js";
 import { checkRuling } from "./rulings.js";
 import { Sealed } from "./sealed.js";
 import type { Span } from "./service.js";
 import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
-import { inheritVotes, openAgain, payBack, raiseFee } from "./upgrade.js";
+import { openAgain, upgradeInPlace } from "./upgrade.js";
 
 /** The last version that changed what hosts must do. */
 const HOST_RULES = 3;
@@ -56,8 +56,8 @@ export class Replay {
   closeOut?: CloseOut;
   readonly summary: pb.Epoch;
   private readonly table: Table;
-  private readonly pool: Pool;
-  private readonly shares: Shares;
+  readonly pool: Pool;
+  readonly shares: Shares;
   private owners: Owners;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
@@ -68,7 +68,7 @@ export class Replay {
 
   /** `briefHashes` are those that the export states, by host in hex. Only with them may openings be pruned. */
   constructor(
-    private readonly books: Books,
+    readonly books: Books,
     private readonly briefHashes?: ReadonlyMap<string, Uint8Array>,
   ) {
     this.summary = create(pb.EpochSchema, {
@@ -91,10 +91,8 @@ export class Replay {
     this.version = batch.version || 1;
     this.keeper = batch.keeper;
     checkVersion(`entry ${index}`, this.version);
-    this.checkBatch(batch);
-    if (this.version >= 2 && books.rules === 1) this.upgradeToRules2(stamp);
-    if (this.version >= 3 && books.rules === 2) this.upgradeToRules3(stamp);
-    if (this.version >= 4 && books.rules === 3) this.upgradeToRules4(index, stamp);
+    checkBatch(books, batch, this.closeOut !== undefined);
+    upgradeInPlace(this, this.version, index, stamp);
     const since = books.now;
     books.index = index;
     books.now = stamp;
@@ -109,17 +107,6 @@ export class Replay {
     if (this.closeOut) return this.upgradeToRules5(this.closeOut);
     if (books.rules >= 5) this.hear(batch);
     if (court?.canSettle) this.finish(court);
-  }
-
-  private checkBatch(batch: pb.Batch): void {
-    const { rules, networkId, signers, roster } = this.books;
-    if (this.version < SIGNED_BATCHES) {
-      demand(rules < SIGNED_BATCHES && !this.closeOut, `its batch has version ${this.version}`);
-      demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
-      return;
-    }
-    checkOrigin(networkId, signers, batch);
-    checkWords(networkId, signers, roster.keepers.length, batch);
   }
 
   /** Takes a batch's heartbeats, and moves the service clock. */
@@ -152,38 +139,6 @@ export class Replay {
     return this.closeOut !== undefined || (this.books.rules >= 3 && this.version < 3);
   }
 
-  private upgradeToRules2(stamp: bigint): void {
-    const { books, stage, summary } = this;
-    books.rules = 2;
-    summary.upgradedAt = stamp;
-    books.timetable.dueAt = summary.workAt;
-    if (stage.phase === "work") summary.sealAt = stage.sealAt;
-    if (stage.phase === "sealed") summary.dutiesExcused = true;
-    if (stage.phase === "court") stage.court.sealed.deadlines.dutiesExcused = true;
-    raiseFee(books);
-  }
-
-  private upgradeToRules3(stamp: bigint): void {
-    const { books, stage, summary } = this;
-    books.rules = 3;
-    summary.upgradedAt = stamp;
-    summary.carriedEpochs = books.origin.carriedEpochs = 0;
-    payBack(books);
-    this.shares.clear();
-    this.pool.forgetPostCounts();
-    if (stage.phase === "waiting" || stage.phase === "challenge") return;
-    summary.dutiesExcused = summary.wideOpenings = true;
-    if (stage.phase !== "court" || stage.court instanceof Court) return;
-    summary.inheritedVotes = stage.court.sealed.deadlines.dutiesExcused = true;
-    stage.court = inheritVotes(stage.court);
-  }
-
-  private upgradeToRules4(index: bigint, stamp: bigint): void {
-    this.books.rules = 4;
-    cutOff(this.books, ALL_ORDERS, this.books.epoch, index);
-    this.summary.upgradedAt = stamp;
-  }
-
   private stop(): CloseOut {
     const { books, stage } = this;
     return new CloseOut(books, stage.phase === "court" && stage.court instanceof Court ? stage.court : undefined);
@@ -208,24 +163,9 @@ export class Replay {
     this.beginIfDue();
   }
 
-  private chargeAnyOutage(lastStamp: bigint): void {
-    const { stage, books } = this;
-    const { now, timetable } = books;
-    const waiting = stage.phase === "waiting";
-    if (lastStamp === 0n || (waiting && books.onHold)) return;
-    const since = waiting ? greatest(lastStamp, timetable.dueAt) : lastStamp;
-    if (now - since <= timetable.outageMs) return;
-    if (books.rules > 1) timetable.extendGrace(now, now - since);
-    if (stage.phase === "court") stage.court.sealed.stamped?.chargeOutage(since);
-    if (stage.phase !== "work") return;
-    stage.lost += now - since;
-    stage.sealAt = greatest(stage.sealAt, now + books.params.workMs / 4n);
-    if (books.rules > 1) this.summary.sealAt = stage.sealAt;
-  }
-
   private advance(lastStamp: bigint): void {
     const { stage, books } = this;
-    if (books.rules < 5) this.chargeAnyOutage(lastStamp);
+    if (books.rules < 5) chargeAnyOutage(this, lastStamp);
     if (stage.phase === "waiting") this.beginIfDue(lastStamp && greatest(lastStamp, books.timetable.dueAt));
     if (this.stage.phase !== "waiting") books.clock.servedUntil ||= books.now;
     if (stage.phase === "court") stage.court.advance();

@@ -13,22 +13,24 @@ const NETWORKS = Math.max(6, Number(process.env.NETWORKS ?? 0));
 const folder = scratch();
 mock.method(Court.prototype, "rerun", () => {});
 
-test("the ledger agrees on invented networks whose keepers rule falsely", () => {
-  const reached = new Set<string>();
-  const files: string[] = [];
-  for (let seed = 1; seed <= NETWORKS; seed++) {
-    const invention = new Invention({ seed, version: 3, falseRulings: true });
-    for (let n = 0; n < EPOCHS; n++) {
-      const file = join(folder, `${seed}-${n}`);
-      files.push(file);
-      writeExport(file, invention.nextExport());
+for (const version of [3, 5]) {
+  test(`the ledger agrees on invented networks of rules ${version} whose keepers rule falsely`, () => {
+    const reached = new Set<string>();
+    const files: string[] = [];
+    for (let seed = 1; seed <= NETWORKS; seed++) {
+      const invention = new Invention({ seed, version, falseRulings: true });
+      for (let n = 0; n < EPOCHS; n++) {
+        const file = join(folder, `${version}-${seed}-${n}`);
+        files.push(file);
+        writeExport(file, invention.nextExport());
+      }
+      for (const situation of invention.reach.reached) reached.add(situation);
     }
-    for (const situation of invention.reach.reached) reached.add(situation);
-  }
-  const { status, stderr } = go("run", "./verifier/test/replay", ...files);
-  assert.equal(status, 0, stderr);
-  assert.deepEqual(
-    Object.keys(IN_A_DISPUTE).filter((situation) => !reached.has(situation)),
-    [],
-  );
-});
+    const { status, stderr } = go("run", "./verifier/test/replay", ...files);
+    assert.equal(status, 0, stderr);
+    assert.deepEqual(
+      Object.keys(IN_A_DISPUTE).filter((situation) => !reached.has(situation)),
+      [],
+    );
+  });
+}

@@ -11,11 +11,15 @@ const NETWORKS = Math.max(20, Number(process.env.NETWORKS ?? 0));
 const folder = scratch();
 const missed = new Set(SITUATIONS);
 
-const NETWORKS_OF_RULES_4 = 10;
+const NETWORKS_OF_LATER_RULES = 10;
 const plans = (count: number, rules: number) =>
   Array.from({ length: count }, (_, i) => ({ ...planOf(i + 1, rules), keys: true }));
 
-for (const [i, plan] of [...plans(NETWORKS, 3), ...plans(NETWORKS_OF_RULES_4, 4)].entries()) {
+for (const [i, plan] of [
+  ...plans(NETWORKS, 3),
+  ...plans(NETWORKS_OF_LATER_RULES, 4),
+  ...plans(NETWORKS_OF_LATER_RULES, 5),
+].entries()) {
   test(`the audit agrees on the invented network ${JSON.stringify(plan)}`, () => {
     for (const situation of agree(plan, join(folder, String(i)))) missed.delete(situation);
   });
