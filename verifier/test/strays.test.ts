@@ -20,6 +20,8 @@ import * as voting2 from "./invent/voting2.js";
 import { assay, scratch, verifier, writeExport } from "./project.js";
 
 const IDENTITY = Uint8Array.of(1, ...new Uint8Array(31));
+/** How many epochs are played in search of a place for a command. */
+const MOST_EPOCHS = 6;
 const folder = scratch();
 
 /** Makes commands, unless they do not fit the phase. */
@@ -230,15 +232,18 @@ for (const [i, [version, name, exitCode, make]] of strays.entries()) {
   test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
     const invention = new Invention({ seed: 1, version });
     let stray: { index: bigint; kinds: Kind[]; sign?: (batch: pb.Batch) => void } | undefined;
-    const items = invention.nextExport((entry) => {
-      const made = stray ? undefined : make(invention.scene);
-      if (made)
-        stray = {
-          index: entry.index,
-          kinds: [made].flat(),
-          sign: version >= 5 ? batchSigner(invention.scene) : undefined,
-        };
-    });
+    const play = () =>
+      invention.nextExport((entry) => {
+        const made = stray ? undefined : make(invention.scene);
+        if (made)
+          stray = {
+            index: entry.index,
+            kinds: [made].flat(),
+            sign: version >= 5 ? batchSigner(invention.scene) : undefined,
+          };
+      });
+    let items = play();
+    for (let epoch = 1; !stray && epoch < MOST_EPOCHS; epoch++) items = play();
     const entry = items
       .flatMap((item) => (item.case === "entry" ? item.value : []))
       .find((e) => e.index === stray?.index);

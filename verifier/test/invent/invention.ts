@@ -137,6 +137,10 @@ export class Invention {
       // Few claims are called under rules 2, so these networks wait for one.
       return stage.court.trials.some((trial) => trial.second) ? upgrade.to : books.rules;
     }
+    if (upgrade.to === 5 && phase === "validation" && stage.phase === "court" && stage.court instanceof Court) {
+      // These wait for a false claim that is left to the close-out.
+      return voting.hasUnfoundFake(stage.court) ? upgrade.to : books.rules;
+    }
     return dice.oneIn(UPGRADE_ODDS[phase]) ? upgrade.to : books.rules;
   }
 
@@ -194,7 +198,7 @@ export class Invention {
     // whose damaged shares rules 1 keep.
     const brief = stage.phase !== "work" && stage.phase !== "court";
     if (scene.version >= 4) fresh.push(rosterInBreach(scene));
-    if (scene.replay.closeOut && dice.oneIn(2)) fresh.push(closing(scene));
+    if (scene.replay.closeOut && dice.oneIn(stage.phase === "court" ? 6 : 2)) fresh.push(closing(scene));
     if (scene.version >= 5 && dice.oneIn(odds.backup)) fresh.push(backup(scene));
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
     if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));

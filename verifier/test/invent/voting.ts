@@ -23,6 +23,18 @@ function rightOutputsOf({ sealed: { books, seal } }: Court, { claim }: Trial): U
   return outputs;
 }
 
+/** Whether a claim that keepers have yet to decide has a wrong sample which nothing covers. */
+export function hasUnfoundFake(court: Court): boolean {
+  return court.trials.some((trial) => {
+    const { opened, isOwed, uncovered } = trial;
+    return (
+      opened &&
+      isOwed &&
+      uncovered.some((s) => !same(at(rightOutputsOf(court, trial), s), shortOutput(opened.outputs, s)))
+    );
+  });
+}
+
 export function ballot(scene: Scene, court: Court): Extract<Kind, { case: "ballot" }> {
   const { dice, books, odds } = scene;
   const { table, seal } = court.sealed;
