@@ -69,7 +69,8 @@ func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
 	if o != nil && err == nil {
 		r.proofs.Add(1)
 	}
-	if o == nil || err == nil || len(o.GetProof()) > 0 {
+	hasProof := len(o.GetProof()) > 0 || version >= protocol.Version3 && !lacksProof(o)
+	if o == nil || err == nil || hasProof {
 		return err
 	}
 	// An opening that came after its epoch had settled counts for nothing, and keepers export no proof of it.
