@@ -8,6 +8,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 
 | page | decided or measured |
 | --- | --- |
+| [Rules 5](rules-5.md) | Signed batches, stripes, a clock of heartbeats and pay for late votes: the drafts that lost, and the room left. |
+| [The court](court.md) | Counting is a package that cannot see an account. |
 | [Cover](cover.md) | Each slot checks 9 samples and proves it with a tag. 7 of 9 against 5 of 6, and what changed from the starting design. |
 | [What keepers check](keeper-checks.md) | When a tally counts as stalled, and when second committees are called. |
 | [Load is no silence](load-is-no-silence.md) | Votes that flow stop the clock of silence: 9 samples a claim in place of 113. |

@@ -59,7 +59,9 @@ Later changes were each read by a model that did not write them. Only the first 
 
 ## The step to version 5
 
-These have not yet been read by another.
+A model that wrote none of these read them against the old tests. Closing out is a weaker promise than going on, by design, and
+its checks are exact. One loss was found: the model of recalls had also been the only random test of earnings under the live rules.
+`TestEachUnitOfEarningsIsPaidOnceInAnyHistory` is back, with refoundings, and now allows no slack.
 
 | gone | in its place |
 | --- | --- |
@@ -70,9 +72,11 @@ These have not yet been read by another.
 | The operator's model of recalls, with its tests of races | `TestAnUpgradeGivesTheEarningsThatRules4WouldHaveKept`, and those of `internal/ledger/recall`. Nothing is left to race with. |
 | `TestKnownIssueLostPayoutLacksAnOldFee` and two more tests of making good, which needed a recall order | Nothing is made good by hand any more. |
 | `TestAWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded` | `TestAWrongSampleOfAModuleIsNoCheatIfRules3MayHaveComputedIt` |
+
 ## The host's runner and its twin
 
-None of these has yet been read by a model that did not write it.
+A model that wrote none of these read them. The first three are as strict or stricter. The twins' tests are looser, and stay so:
+the old one and the test of the false alarm give a host the same evidence. No pay or bond rests on that alert.
 
 | change | why |
 | --- | --- |
@@ -82,7 +86,9 @@ None of these has yet been read by a model that did not write it.
 | `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bug-77-a-hosts-past.md), so no host could pass both. |
 ## Tests changed for signed batches and stripes
 
-None has yet been read by another.
+A model that wrote none of these read them, but for the alerts' log. All are as strict, with two exceptions. The abandoned honest claim
+is a real loss, which follows from the rule that no claim is accepted on one keeper's word. And the audit's forgery of a vote made
+late now looks for a refused vote, since such a vote is paid. The simulation keeps its planted bugs, apart from two on gaps in the stamps.
 
 | test | change |
 | --- | --- |
@@ -119,3 +125,18 @@ Not yet read by another.
 | `TestOnlyABackupOfRules1HasItsFeeRaised`, and the case of version 1 in `TestASuccessorKeepsTheUnitsOfItsWeights` | `TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised`, on all four releases' backups. |
 | `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` | The same, with the new words of advice. |
 | The deployment page lost every keeper after a single copy | It loses three, with a backup that is streamed, and repeats its payout afterwards. |
+
+## Tests changed for the service clock, as another read them
+
+A model that wrote none of the code compared the tests of the ledger, the core and the replica with those of 6be6c20.
+
+| gone or changed | judgement |
+| --- | --- |
+| Gaps in the stamps, excusing by an outage, and the restart after a quarter of the work | The rules no longer have them. `TestHostsGetBackTheTimeInWhichAKeeperDidNotServe` has the same faults, and wants the time back. |
+| Late votes in a backlog | Stricter: they need no keeper's word. A slot may now guess late and then send the right tag, and is paid, as it has made the check. |
+| The seal after an outage of 10 s waits 10 s, not 15 | Looser by design: an outage adds at most twice its length. |
+| `TestDistantKeepersLeaveNoOutageInTheRecord` | Slightly looser: a slow log may put the seal off once. |
+| Slow keepers cost no host anything, and half the weight gains no time by opening slowly | No test of the ledger had taken their place. Both are back, in `overload_test.go`. |
+
+The same reader found two more changes as strict. The log's tests of damage now pass over the padding around a mark, which holds nothing.
+A revoked payments key may repeat its order, which changes nothing, and is still refused a new one.
