@@ -137,8 +137,12 @@ func (n *Node) findLag() string {
 	still := n.ticks - p.appliedTick
 	// A keeper that is just as starved is slow to say so, which is why its word must be newer than the trouble.
 	calm := func(l *link) bool { return l.progress.lostMs <= calmMs && l.progress.toldMs > p.calmUntilMs }
+	// A disk that is no slower than most can still be some writes behind the quickest.
+	slowTicks := slowWrites * n.quorumWriteTicks()
 	aheadFor := func(ticks int64) func(*link) bool {
-		return func(l *link) bool { return l.progress.mark > n.applied && n.ticks-l.progress.markTick >= ticks }
+		return func(l *link) bool {
+			return l.progress.mark > n.applied && n.ticks-l.progress.markTick >= ticks+slowTicks
+		}
 	}
 	// A keeper that lags goes on lagging until it has made up for it.
 	lagging := p.lag != ""

@@ -111,3 +111,15 @@ func TestALeaderWhoseDiskHangsResignsThoughTheOthersAreSlow(t *testing.T) {
 		t.Errorf("keeper 2 has %+v", c.keepers[2].Status())
 	}
 }
+
+func TestNoKeeperLagsForADiskThatIsAsQuickAsMost(t *testing.T) {
+	c := running(t, 5)
+	for _, id := range []uint64{3, 4, 5} { // their writes end at different times
+		c.keepers[id].writeMs = 6000
+		c.load(2500 * time.Millisecond)
+	}
+	c.load(20 * time.Second)
+	if lagged, _ := c.load(time.Minute); len(lagged) > 0 {
+		t.Errorf("these lagged: %v", lagged)
+	}
+}
