@@ -72,6 +72,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Record time](time.md) | A stamp is the median of a majority's clocks. |
 | [Lagging](lagging.md) | A keeper is healthy only while it keeps up with most others. |
 | [Membership](membership.md) | Founding by invitation, resharing, and restores that cannot fork the record. |
+| [Followers check what they are told](followers-check.md) | A leader shows signed votes and acknowledgements over a hash chain, and two followers depose one that misbehaves. It costs 0.16 ms a keeper and append. |
 | [The speed of the log](log-speed.md) | Followers send large proposals to all keepers: 250 MB on distant 1 Gbit/s links took 13.8 s, and takes 3.2 against 2.6 for bare TCP. |
 | [Coming back](coming-back.md) | A restarted keeper is sent whole what it missed, and gets no samples until it can run them. |
 | [The keeper's core](core.md) | No lock shared with Apply, and what the simulation's port found. |

@@ -112,3 +112,6 @@ Votes and snapshots are signed once a term and once an epoch. We have not timed 
 The rules once read a gap between stamps as an outage. So the leader paused while most keepers were stuck, held stamps back while commits were slow, and invented a gap of 10 s
 after an outage that nobody had measured. All three are gone. The hold had hidden something: with it the queue drained between commits, and without it a leader on slow disks always had an overdue entry,
 and resigned. It now goes by the age of its oldest entry. The rules on lagging stay, since they send hosts elsewhere.
+
+One of those rules did harm once lagging meant "not serving". With syncs of 3 s on three keepers, two of them lagged for part of every write, and an epoch ran up to 385 s late.
+The limits now grow by three writes of the quickest majority, and the same eight schedules are 5 to 24 s late.

@@ -140,3 +140,18 @@ A model that wrote none of the code compared the tests of the ledger, the core a
 
 The same reader found two more changes as strict. The log's tests of damage now pass over the padding around a mark, which holds nothing.
 A revoked payments key may repeat its order, which changes nothing, and is still refused a new one.
+
+## Tests changed for followers that check, and for the end of gaps
+
+None has yet been read by another.
+
+| test | change |
+| --- | --- |
+| Six of the replica's tests that compacted one keeper's log | Every running keeper compacts, as real ones do, since a snapshot now needs a second signature. Their checks are the same. |
+| The replica's tests that change the members | They also give the machines that roster. |
+| `TestALeaderThatCannotCommitLeavesAGapInTheStamps` | Replaced by `TestALeaderThatCannotCommitSaysSoAndStampsProposalsAsTheyCome`: each stamp is within 5 ms of its proposal. |
+| `TestStampsNeverGoBackAcrossLeadersAndRestarts` | It wants no invented 10 s. |
+| `TestPostsDoNotHideAHangOfAllKeepers` | It still wants every keeper to say so, but no gap. |
+| `TestKeepersThatFallEverFurtherBehindLeaveGaps` | Removed with the gaps. Heartbeats now show that time. |
+| `TestTimeInWhichNoProofCanBeStoredIsAnOutageThatOrdersStillPass` | Replaced by `TestKeepersThatCanStoreNoProofSaySoAndOrdersStillPass`: entries flow, where it wanted gaps. |
+| The simulation's flipped bits | A new fault, so each seed draws another schedule. It first struck any keeper. In schedule 793 a flipped clock reading and another keeper's wrong clock were two of three, and moved record time by 2 s. Both faults now strike the same keeper. |
