@@ -47,7 +47,7 @@ The cost of streaming at 100,000 hosts is not measured.
 
 - `go test -tags external ./deploy -run ThreeDisks` loses three of five disks at 15 steps of a payout, an adoption and a settlement.
   It founds a network from each, with and without survivors, and the bank's books must match. All 30 passed at the first run.
-- On the simulated disk, a power cut falls on each of a backup's 58 steps and a restore's 48.
+- On the simulated disk, a power cut falls on each of a backup's 58 steps and a restore's 48. The simulation feeds a backup's log in every schedule, but gives no orders on funds.
 - Once, by a script that is not kept: five keeper processes fed a backup on ext4, which was shut down without a flush five times under a
   run of debits. None of 242 confirmed debits was lost. Twenty restores were cut in the same way, and each was completed by a repeat.
   With that file system frozen, a debit exited with 3 and wrote no receipt, while three epochs settled.
@@ -62,6 +62,9 @@ since the relay gives up with the same words. The test now counts its failed bat
   That is no fault.
 - Short failures first had an error type of their own, so as not to warn of them. But a keeper that was rolled back looks like one that is
   just behind another feeder. Now any failure shows once it has lasted 5 s.
+- Nothing waits for a backup, so it seemed that it could delay no epoch. But with syncs of 3 s on a majority, its words alone made eight simulated
+  epochs 47 to 385 s late, against 39 to 95 s without. Steady traffic made slow keepers take themselves for lagging.
+  With that rule mended, they are 5 to 24 s late.
 
 ## What stays
 

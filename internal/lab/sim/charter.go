@@ -71,6 +71,7 @@ func (w *world) found(window time.Duration) (err error) {
 	}
 	w.every(readInterval, w.read)
 	w.every(pollInterval, w.operate)
+	w.startBackup()
 	w.note("founded", len(w.founders), "keepers, delay", w.net.delay)
 	return nil
 }

@@ -24,7 +24,7 @@ const calmLimit = time.Minute
 
 // Violation is a broken promise.
 type Violation struct {
-	// Promise is a name from package promise, or one of "time", "halt" and "progress".
+	// Promise is a name from package promise, or one of "time", "halt", "backup" and "progress".
 	Promise string
 	At      time.Duration
 	Detail  string
