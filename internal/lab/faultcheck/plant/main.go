@@ -21,7 +21,7 @@ var slowSamples = bt.Rewrite("time-samples", "$note($took, $samples)", "inject.D
 
 var bugs = map[string][]bt.Mutation{
 	"slow-samples":    {slowSamples},
-	"burns-abandoned": {bt.Rewrite("bad-claim", "$a", "!${accepted-claim}")},
+	"burns-abandoned": {bt.Rewrite("bad-claim", "$a", "$a || !${accepted-claim}")},
 	"forgets-orders":  {bt.Rewrite("remember-order", "$add($id, $past)", "if $1.GetSkipShort() { $0 }")},
 	"ignores-outages": {bt.Drop("make-up-outage")},
 	"small-quorum":    {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},

@@ -117,7 +117,7 @@ var bugs = []struct {
 		bt.Rewrite("all-closed", "$phase && $closed && $due", "$phase"),
 	}},
 	{"abandonment burns the bond", absent, "P10", "burnt for OFFENCE_BAD_CLAIM (its claim: OUTCOME_ABANDONED)", []bt.Mutation{
-		bt.Rewrite("bad-claim", "$a", "!${accepted-claim}"),
+		bt.Rewrite("bad-claim", "$a", "$a || !${accepted-claim}"),
 	}},
 	{"an absent host's bond is booked as a fee", absent, "P10", "but is left with", []bt.Mutation{
 		bt.Rewrite("fee", "$staked - $bond", "$staked"),
