@@ -24,7 +24,7 @@ Only this design was built. The others were weighed by reading.
 | Which entries? | All | Orders alone: whether a row is short depends on stakes, and so on claims. Replay is the only logic that is sure to agree. |
 | Which refusal? | `UNAVAILABLE` | A new reason: programs that follow the older docs take an unknown one for final, while the money is gone. |
 | A caught cheat in the open epoch? | Refunded, like all claims | Burning it: that is half a settlement, written a second time. `--offender` is gone. |
-| A survivor's uncommitted tail? | Left out | It may have been overwritten elsewhere. The price is that a disk learns of a commit only with a later entry, so its last few are missed. That matters only with no listed backup. |
+| Entries that a survivor's disk does not know to be committed? | Replayed from the disk that would win an election, but not stored | Leaving them out: see the wrong guesses. Storing them: a later leader's entries would then look like another history. |
 
 The log is stored as immutable pieces behind put, get, list and delete, with no lock. The settled epochs are immutable files too,
 but are still read through `disk.FS`, under a lock and a manifest. Object storage needs that half moved as well.
@@ -58,6 +58,9 @@ since the relay gives up with the same words. The test now counts its failed bat
 
 ## Wrong guesses
 
+- At first a survivor gave only what its disk knew to be committed. But a disk learns that with the next entry, up to 5 s later. A tester
+  lost the last confirmed debit in 9 of 9 runs with no listed backup, though all five disks held it. A single copy missed it too, and now
+  takes the commit index from the running keepers.
 - A single copy of a running keeper failed when the keeper archived another epoch between the copy of its epochs and that of its log.
   That is no fault.
 - Short failures first had an error type of their own, so as not to warn of them. But a keeper that was rolled back looks like one that is
@@ -68,6 +71,7 @@ since the relay gives up with the same words. The test now counts its failed bat
 
 ## What stays
 
+- A survivor's last entries can hold an order that was never confirmed. If only lost disks knew that a later try was refused, the new network has it carried out.
 - A keeper's word on a backup is believed. A faulty one can claim an entry that the backup lacks, or list a backup that holds up payments
   until the operator removes that keeper and forgets it. It moves no funds.
 - `init` cannot tell a stale copy of a listed backup from the backup. It prints the time at which the log ends.

@@ -63,6 +63,7 @@ answers. What could be copied is kept.`,
 			return err
 		}
 		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
+		b.Witness = furthestOf(survey)
 		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
 			err = errUnconfirmed
 		}

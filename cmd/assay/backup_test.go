@@ -187,3 +187,23 @@ func TestStatusSaysWhichBackupPaymentsWaitFor(t *testing.T) {
 		t.Errorf("it says %q", got)
 	}
 }
+
+// The keeper's clock stands still, so no later entry tells its disk that the debit's is committed.
+func TestTheVeryLastOrderReachesACopyAndARefounding(t *testing.T) {
+	t.Parallel()
+	c, data := withDataOnDisk(t, 1)
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, before)
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "last", "--deposit", "host-0", "7")
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, after)
+	c.Stop(1)
+	for _, flags := range [][]string{{"--from-backup", after}, {"--from-backup", before, "--survivor", data}} {
+		layout := setup.Layout(t.TempDir())
+		_, err := outputOf(initCommand(), append(flags, "--dir", string(layout), "--force", "--deal", "127.0.0.1:7410")...)
+		noError(t, err)
+		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
+		if err != nil || len(genesis.GetOrders()) != 1 {
+			t.Errorf("with %v it has the orders %v (%v)", flags, genesis.GetOrders(), err)
+		}
+	}
+}

@@ -39,15 +39,22 @@ func forgetBackup(cmd *cobra.Command, o operator.Operator, args []string) error 
 	return err
 }
 
+// furthestOf returns the status of the keeper that has applied most, or nil.
+func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
+	for _, report := range reportsOf(status) {
+		if s := report.GetStatus(); furthest == nil || s.GetApplied() > furthest.GetApplied() {
+			furthest = s
+		}
+	}
+	return furthest
+}
+
 // backupNotes says how far each backup reaches, by the keeper that has applied most, and what keeps any keeper from writing its own.
 func backupNotes(status *pb.NetworkStatus) (notes []string) {
-	var furthest *pb.GetStatusResponse
+	furthest := furthestOf(status)
 	var troubles []string
 	for _, report := range reportsOf(status) {
 		s := report.GetStatus()
-		if furthest == nil || s.GetApplied() > furthest.GetApplied() {
-			furthest = s
-		}
 		if s.GetBackupTrouble() != "" {
 			troubles = append(troubles, fmt.Sprintf("keeper %d cannot write its backup: %s", report.GetKeeper(), s.GetBackupTrouble()))
 		}

@@ -30,6 +30,8 @@ type Backup struct {
 
 	// AtLeast is how many epochs the network is known to have settled. The caller may set it before Update.
 	AtLeast uint64
+	// Witness is the status of the keeper that is furthest, if the caller sets it. Update then copies every order that this has seen.
+	Witness *pb.GetStatusResponse
 
 	// patience is how long Update waits for what the keeper lacks.
 	patience time.Duration
@@ -37,6 +39,7 @@ type Backup struct {
 	dir      string
 	archive  *archive.Archive
 	log      *Log
+	tail     tail
 	lock     io.Closer
 }
 

@@ -12,11 +12,14 @@ import (
 	"reflect"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
@@ -157,4 +160,37 @@ func FuzzPiece(f *testing.F) {
 			t.Errorf("read %v", p)
 		}
 	})
+}
+
+func TestOfTwoSurvivorsTailsTheOneOfTheLaterTermIsReplayed(t *testing.T) {
+	t.Parallel()
+	m := newMarket(t)
+	m.settle(1)
+	get(m.AsOperator().Transfer(t.Context(), "in doubt", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
+	index := m.Answer(1).GetBookedIndex()
+	m.Stop(1)
+	// Neither disk knows the debit's entry to be committed. On one, a later leader has replaced it.
+	later := copyOf(t, m.data)
+	for _, data := range []string{m.data, later} {
+		log := get(setup.OpenData(get(disk.OS(data)), m.Network, 1)).Log
+		hard := &raftpb.HardState{Term: new(get(log.Term(index)) + 1), Commit: new(index - 1)}
+		var replacement []*raftpb.Entry
+		if data == later {
+			replacement = []*raftpb.Entry{{Index: &index, Term: hard.Term}}
+		}
+		get(0, errors.Join(log.Append(hard, replacement), log.Sync(), log.Close()))
+	}
+	for _, c := range []struct {
+		survivors []string
+		orders    int
+	}{{[]string{m.data}, 1}, {[]string{m.data, later}, 0}, {[]string{later, m.data}, 0}} {
+		b := get(OpenOrCreate(t.TempDir(), m.Network, m.Genesis))
+		for _, data := range c.survivors {
+			get(0, b.Salvage(t.Context(), data, 1))
+		}
+		if orders := get(b.Books(t.Context())).GetOrders(); len(orders) != c.orders {
+			t.Errorf("%v give the orders %v", c.survivors, orders)
+		}
+		get(0, b.Close())
+	}
 }

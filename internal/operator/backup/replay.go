@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
@@ -10,21 +9,6 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/recall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
-
-// Salvage adds what a keeper's data folder has beyond the backup. The keeper may be behind, and may lack proofs.
-func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) error {
-	u, err := b.newUpdate(data, keepOpenings)
-	if err != nil {
-		return err
-	}
-	if _, err := u.addEpochs(ctx); err != nil {
-		return err
-	}
-	if errors.Is(u.from.doubt, replica.ErrNotFilled) {
-		return nil
-	}
-	return u.addLog(ctx)
-}
 
 // Books is what a new network takes over from a backup.
 type Books struct {
@@ -47,7 +31,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
-	err = b.log.Read(ctx, last, func(e replica.Entry) error { return replay(replayed, e) })
+	err = b.readAll(ctx, last, func(e replica.Entry) error { return replay(replayed, e) })
 	if isDamage(err) {
 		return Books{}, fmt.Errorf("%w; a keeper's data folder may still have those entries", err)
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
 
@@ -61,7 +60,7 @@ func (b *Backup) openSource(data string) (*source, error) {
 }
 
 // openLog returns the committed part of the keeper's log as it is now.
-func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, io.Closer, error) {
+func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, *replica.Peeked, error) {
 	folder, err := disk.OS(filepath.Join(s.data, setup.LogFolder))
 	if err != nil {
 		return backups.Log{}, nil, err

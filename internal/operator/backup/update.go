@@ -46,6 +46,8 @@ func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) e
 		if u.from, err = b.openSource(data); err != nil {
 			return err
 		}
+		// The orders that the witness has seen may have moved from the log to the archive.
+		u.last = max(u.last, min(u.from.last, b.Witness.GetEpoch().GetNumber()))
 	}
 }
 
@@ -90,23 +92,27 @@ func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
 	return skipped, u.log.Prune(ctx, end.GetIndex())
 }
 
-// addLog stores the entries that the keeper's disk knows to be committed.
+// addLog stores the entries on the keeper's disk that are known to be committed.
 func (u update) addLog(ctx context.Context) error {
 	last, err := u.Checkpoint()
 	if err != nil {
 		return err
 	}
-	log, closer, err := u.from.openLog(u.Genesis)
+	log, peeked, err := u.from.openLog(u.Genesis)
 	if err != nil {
 		return err
 	}
-	defer closer.Close()
-	_, err = u.log.Append(ctx, last, log)
+	defer peeked.Close()
+	log.End = peeked.CommitKnowing(u.Witness.GetTerm(), u.Witness.GetCommit())
+	reached, err := u.log.Append(ctx, last, log)
 	// A keeper that runs may have archived another epoch since this update began.
-	if errors.Is(err, errBackupAhead) || errors.Is(err, errLacksEpochs) {
-		return nil
+	if err != nil && !errors.Is(err, errBackupAhead) && !errors.Is(err, errLacksEpochs) {
+		return u.explain(err)
 	}
-	return u.explain(err)
+	if wanted := u.Witness.GetBookedIndex(); reached.GetIndex() < wanted {
+		return fmt.Errorf("%w: the network has an order in entry %d, which this keeper lacks; start it, or back up another", ErrIncomplete, wanted)
+	}
+	return nil
 }
 
 func (u update) explain(err error) error { return explainForeign(err, u.from.data, u.dir) }
