@@ -99,3 +99,22 @@ From the simulation:
 - With `no-fsync` the record lost the operator's new key, so the clients waited for good and nothing was read back. They now give up, and the record is read as it stands.
 - We guessed that `trusts-old-disk` would break P5. It broke P4 and P7: three keepers saw the other history and halted, so nothing could be read back. `catch` now expects P7.
   That run also called every order lost. With no record to go by, those promises are now NOT SHOWN.
+
+## Results
+
+On a shared machine with a load average of 60 to 150.
+
+| planted bugs | caught |
+| --- | --- |
+| test networks | 25 of 25. One first had to be made to compile again. |
+| fault check | 21 of 21, three of them after the changes above. Twelve were played only before the service clock. |
+| simulation | 38 of 44. The run was stopped before the rest. |
+
+Each rig now has a bug that breaks P9. With no bug, 1,500 schedules passed, as did `check --short` (190 s on 4 cores), `members` and `clocks`.
+The replay of the heartbeats was written from the rules' text, and agreed with the ledger on its first run.
+
+Judging takes 2% of the simulation's CPU time, and reading the archives back another 2%. A fault check's history of 176 MB is judged in 3 s.
+
+**We expected the lab to shrink, and it grew.** The histories, the checkers and the files that feed them went from 7,359 lines to 8,159, and their tests from 977 to 1,333.
+About 500 of the 800 came with the merge, and the rest with rules 5. The two large judges overlapped far less than their sizes suggested: one went by receipts and the other by the log,
+and only one knew of money and keys. What is gone is the second and third copy of each rule. To shrink further, every run would have to read its log back, so that the checks by receipts could go.
