@@ -86,7 +86,7 @@ the old one and the test of the false alarm give a host the same evidence. No pa
 | `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bug-77-a-hosts-past.md), so no host could pass both. |
 ## Tests changed for signed batches and stripes
 
-A model that wrote none of these read them, but for the alerts' log. All are as strict, with two exceptions. The abandoned honest claim
+A model that wrote none of these read them. All are as strict, with two exceptions. The abandoned honest claim
 is a real loss, which follows from the rule that no claim is accepted on one keeper's word. And the audit's forgery of a vote made
 late now looks for a refused vote, since such a vote is paid. The simulation keeps its planted bugs, apart from two on gaps in the stamps.
 
