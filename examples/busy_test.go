@@ -3,6 +3,7 @@
 package examples_test
 
 import (
+	"crypto/ed25519"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -21,18 +23,22 @@ type busyKeepers struct {
 	claim atomic.Pointer[pb.Fact]
 	// unfunded has the next claim of that score refused, as if a debit had come just before it.
 	unfunded atomic.Uint64
+	// hostKey signs that claim again once its score is raised.
+	hostKey ed25519.PrivateKey
 }
 
 func (b *busyKeepers) configure(_ uint64, config *keeper.Config) {
 	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
 		runner, err := replica.NewRunner(settings)
-		return busyLog{runner, b}, err
+		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
+		return busyLog{runner, b, signer}, err
 	}
 }
 
 type busyLog struct {
 	*replica.Runner
 	*busyKeepers
+	signer protocol.Signer
 }
 
 // Propose cuts a ruling on the claim down to the samples that only keepers cover. Once those are done, it calls instead.
@@ -42,6 +48,7 @@ func (l busyLog) Propose(data []byte) error {
 	for _, command := range batch.GetCommands() {
 		if c := command.GetClaim(); c != nil && l.unfunded.CompareAndSwap(c.GetScore(), 0) {
 			c.Score = puzzle.MaxScore
+			protocol.Signer{Network: l.signer.Network, Key: l.hostKey}.Claim(c)
 		}
 		r := command.GetRuling()
 		if r == nil || r.GetEpoch() != claim.GetEpoch() || r.GetClaim() != claim.GetClaim() {
@@ -53,5 +60,6 @@ func (l busyLog) Propose(data []byte) error {
 			command.Kind = &pb.Command_Call{Call: &pb.Call{Epoch: r.GetEpoch(), Keeper: r.GetKeeper(), Claims: []uint32{r.GetClaim()}}}
 		}
 	}
+	get(0, l.signer.SignBatch(batch))
 	return l.Runner.Propose(get(proto.Marshal(batch)))
 }

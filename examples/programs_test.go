@@ -144,6 +144,7 @@ func newMarket(t *testing.T) *market {
 		t.Fatalf("%v: %s", err, output)
 	}
 	m.key = strings.TrimSpace(m.run(exec.Command(m.assay, "host", "init", "--dir", m.dir)))
+	m.busy.hostKey = get(keys.Load(filepath.Join(m.dir, "host.key")))
 	m.Cluster = keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: goHosts, Newcomers: 3, Measured: true, Configure: m.busy.configure})
 
 	var running sync.WaitGroup
