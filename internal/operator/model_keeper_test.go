@@ -38,6 +38,8 @@ type modelKeeper struct {
 	aroundOrder func(post func()) error
 	// dealer, if set, takes part in a change of keepers.
 	dealer *dealer
+	// roster and nextRoster are those of the settings.
+	roster, nextRoster *pb.Roster
 }
 
 func answerOf(err error) error {
@@ -53,7 +55,7 @@ func answerOf(err error) error {
 
 func (k *modelKeeper) GetSettings(_ context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	v := k.n.Open()
-	return &pb.GetSettingsResponse{Epoch: v.Summary(), Index: v.Index(), Order: v.PastOrder(r.GetOrderId())}, nil
+	return &pb.GetSettingsResponse{Epoch: v.Summary(), Index: v.Index(), Order: v.PastOrder(r.GetOrderId()), Roster: k.roster, NextRoster: k.nextRoster}, nil
 }
 
 func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,30 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	if _, err := o.give(ctx, now, proposal); err != nil {
 		return nil, err
 	}
+	handover, failure := o.reshare(ctx, current, proposal)
+	// Keepers refuse a proposal that another change has overtaken, so the record says what a failure means.
+	now, err := o.settings(ctx)
+	if err != nil {
+		return nil, cmp.Or(failure, err)
+	}
+	if err := cmp.Or(checkNotOvertaken(now, current, proposal.GetRoster()), failure); err != nil {
+		return nil, err
+	}
+	_, err = o.give(ctx, now, &pb.Order{Roster: handover.GetRoster()})
+	return handover.GetRoster(), err
+}
+
+// checkNotOvertaken refuses a proposed roster if another has been ordered, or has come into force, since it was based on one.
+func checkNotOvertaken(now *pb.GetSettingsResponse, basis, proposed *pb.Roster) error {
+	inForce, next := now.GetRoster(), now.GetNextRoster()
+	if inForce.GetGeneration() == basis.GetGeneration() && protocol.NextGeneration(inForce, next) == proposed.GetGeneration() {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_REASON_CONFLICT, "nothing was changed: the keepers have just become %v", setup.IDs(protocol.OrderedRoster(inForce, next).GetKeepers()))
+}
+
+// reshare has the keepers deal their shares for a proposal, and confirm their new ones.
+func (o Operator) reshare(ctx context.Context, current *pb.Roster, proposal *pb.Order) (*pb.Handover, error) {
 	var deals [][]byte
 	err := throughAnElection(ctx, func() (err error) {
 		deals, err = o.collectDeals(ctx, current, proposal)
@@ -39,17 +64,7 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 		handover, err = chooseHandover(current, proposal.GetRoster(), deals, func(k *pb.Keeper, h *pb.Handover) error { return o.prepare(ctx, k, h) })
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	if now, err = o.settings(ctx); err != nil {
-		return nil, err
-	}
-	if now.GetRoster().GetGeneration() != current.GetGeneration() {
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "nothing was changed: the keepers have just become %v", setup.IDs(now.GetRoster().GetKeepers()))
-	}
-	_, err = o.give(ctx, now, &pb.Order{Roster: handover.GetRoster()})
-	return handover.GetRoster(), err
+	return handover, err
 }
 
 // throughAnElection repeats a step for a few seconds while too few keepers take it, since one that is between leaders refuses it.

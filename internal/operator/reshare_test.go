@@ -60,9 +60,14 @@ type dealer struct {
 	commits             [][]byte
 	share               beacon.Share
 	dealing, confirming time.Time
+	// before, if set, may refuse a step.
+	before func(step string) error
 }
 
-func electing(since *time.Time) error {
+func (d *dealer) refusal(step string, since *time.Time) error {
+	if d.before != nil {
+		return answerOf(d.before(step))
+	}
 	if since.IsZero() {
 		*since = time.Now()
 	}
@@ -73,7 +78,7 @@ func electing(since *time.Time) error {
 }
 
 func (k *modelKeeper) Reshare(_ context.Context, r *pb.ReshareRequest) (*pb.ReshareResponse, error) {
-	if err := electing(&k.dealer.dealing); err != nil {
+	if err := k.dealer.refusal("deal", &k.dealer.dealing); err != nil {
 		return nil, err
 	}
 	deal, err := keys.Ceremony(r.GetRoster(), k.dealer.commits).Reshare(k.dealer.share, rand.Reader)
@@ -81,7 +86,7 @@ func (k *modelKeeper) Reshare(_ context.Context, r *pb.ReshareRequest) (*pb.Resh
 }
 
 func (k *modelKeeper) Prepare(_ context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {
-	if err := electing(&k.dealer.confirming); err != nil {
+	if err := k.dealer.refusal("confirm", &k.dealer.confirming); err != nil {
 		return nil, err
 	}
 	share, err := k.dealer.identity.Open(r.GetHandover())
@@ -91,29 +96,69 @@ func (k *modelKeeper) Prepare(_ context.Context, r *pb.PrepareRequest) (*pb.Prep
 	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: r.GetHandover().GetRoster().GetCommits()}.Confirm(share)}, nil
 }
 
+// planSecondKeeper gives the model a dealer, and returns the change that adds a keeper to it.
+func (m *model) planSecondKeeper() func(context.Context) (*pb.Roster, error) {
+	var keepers []*pb.Keeper
+	for id := uint64(1); id <= 2; id++ {
+		keepers = append(keepers, &pb.Keeper{
+			Id: id, Key: pkitest.KeyOf(id), Identity: keys.CeremonyIdentity(pkitest.SigningKey(id)).Public(),
+			Address: fmt.Sprintf("k%d.invalid:7400", id), PeerAddress: fmt.Sprintf("k%d.invalid:7401", id),
+		})
+	}
+	group, shares, err := beacon.Deal([]uint64{1}, rand.Reader)
+	m.must(err)
+	authority, err := pki.NewAuthority("test")
+	m.must(err)
+	signing := pkitest.SigningKey(1)
+	m.dealer = &dealer{identity: &keys.Identity{Identity: pkitest.Identity(authority, 1, signing), Signing: signing}, commits: group.Commits, share: shares[0]}
+	// The model's settings have no roster, and so generation 0.
+	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Keepers: keepers[:1], Commits: group.Commits}}
+	return func(ctx context.Context) (*pb.Roster, error) { return m.operator().orderKeepers(ctx, now, keepers) }
+}
+
 func TestAChangeOutlastsAnElectionAtEachStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
-		var keepers []*pb.Keeper
-		for id := uint64(1); id <= 2; id++ {
-			keepers = append(keepers, &pb.Keeper{
-				Id: id, Key: pkitest.KeyOf(id), Identity: keys.CeremonyIdentity(pkitest.SigningKey(id)).Public(),
-				Address: fmt.Sprintf("k%d.invalid:7400", id), PeerAddress: fmt.Sprintf("k%d.invalid:7401", id),
-			})
-		}
-		group, shares, err := beacon.Deal([]uint64{1}, rand.Reader)
-		m.must(err)
-		authority, err := pki.NewAuthority("test")
-		m.must(err)
-		signing := pkitest.SigningKey(1)
-		m.dealer = &dealer{identity: &keys.Identity{Identity: pkitest.Identity(authority, 1, signing), Signing: signing}, commits: group.Commits, share: shares[0]}
+		change := m.planSecondKeeper()
 		orders := 0
 		m.aroundOrder = func(func()) error { orders++; return nil }
-		// The model's settings have no roster, and so generation 0.
-		now := &pb.GetSettingsResponse{Roster: &pb.Roster{Keepers: keepers[:1], Commits: group.Commits}}
-		roster, err := m.operator().orderKeepers(t.Context(), now, keepers)
+		roster, err := change(t.Context())
 		if err != nil || len(roster.GetKeepers()) != 2 || orders != 2 {
 			t.Errorf("it gave %v, %v, after %d orders", roster, err, orders)
 		}
 	})
+}
+
+func TestTheLoserOfTwoChangesIsRefused(t *testing.T) {
+	winner := &pb.Roster{Generation: 1, Keepers: []*pb.Keeper{{Id: 1}, {Id: 3}}}
+	for name, test := range map[string]struct {
+		inForce, waiting *pb.Roster
+		want             pb.Reason
+	}{
+		"the winner is in force":    {inForce: winner, want: pb.Reason_REASON_CONFLICT},
+		"the winner waits":          {waiting: winner, want: pb.Reason_REASON_CONFLICT},
+		"a keeper fails on its own": {want: pb.Reason_REASON_UNAVAILABLE},
+	} {
+		for _, lostAt := range []string{"deal", "confirm"} {
+			t.Run(name+"/"+lostAt, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					m := newModel(t)
+					change := m.planSecondKeeper()
+					orders := 0
+					m.aroundOrder = func(func()) error { orders++; return nil }
+					m.dealer.before = func(step string) error {
+						if step != lostAt {
+							return nil
+						}
+						m.roster, m.nextRoster = test.inForce, test.waiting
+						return pb.Refuse(pb.Reason_REASON_CONFLICT, "no")
+					}
+					_, err := change(t.Context())
+					if pb.ReasonOf(err) != test.want || orders != 1 {
+						t.Errorf("it gave %v (%v) after %d orders", err, pb.ReasonOf(err), orders)
+					}
+				})
+			})
+		}
+	}
 }
