@@ -155,3 +155,13 @@ None has yet been read by another.
 | `TestKeepersThatFallEverFurtherBehindLeaveGaps` | Removed with the gaps. Heartbeats now show that time. |
 | `TestTimeInWhichNoProofCanBeStoredIsAnOutageThatOrdersStillPass` | Replaced by `TestKeepersThatCanStoreNoProofSaySoAndOrdersStillPass`: entries flow, where it wanted gaps. |
 | The simulation's flipped bits | A new fault, so each seed draws another schedule. It first struck any keeper. In schedule 793 a flipped clock reading and another keeper's wrong clock were two of three, and moved record time by 2 s. Both faults now strike the same keeper. |
+
+## The explorer's page for an outage is gone
+
+Not yet read by another. Every status that they expect is the same.
+
+| test | change |
+| --- | --- |
+| `TestAShownVerdictOutlastsTheQuorum` | It looks for "No quorum" and the epoch, not for the old page's heading. It also wants the claim's page once no keeper answers. |
+| `TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum` | "It is accepted" became the mark "accepted, verdict not known". |
+| `TestBrowserFollowsAnEpochThroughAnOutage` | It counts the five passed squares of the usual page. It allowed no other square; now the others say "not known", and "no verdict" may be nowhere. It also waits for the warning to go. |

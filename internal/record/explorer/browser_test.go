@@ -138,12 +138,14 @@ func TestBrowserFollowsAnEpochThroughAnOutage(t *testing.T) {
 
 	b.Stop(1)
 	b.Stop(2)
-	b.shows("h1", "No quorum")
-	b.counts("#decided tbody .passed", 5)
-	b.counts(".square:not(.passed)", 0)
+	b.shows("#quorum", "No quorum")
+	b.counts(".claims .passed", 5)
+	b.shows(".legend", "not known")
+	b.await("!document.body.innerHTML.includes('no verdict')")
 	b.save("no-quorum")
 	b.Start(1)
 	b.Start(2)
+	b.counts("#quorum:empty", 1)
 	b.counts(".claims .passed", 5)
 	b.Stop(b.Leader().GetKeeper())
 	b.shows(".hero", "2 of 3 keepers up")
@@ -290,6 +292,28 @@ func TestBrowserFindsAHostThatIsLongGone(t *testing.T) {
 		b.shows(newest, "Epoch 27")
 		b.counts("[rel=prev]", 0)
 	}
+}
+
+func TestBrowserKeepsAHostsPageThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	b := openTab(t, newSite(t, keepertest.Options{Keepers: 3}))
+	e := b.Seal(b.Hosts...)
+	b.Open(e, b.Hosts...)
+	b.voteAllBut(e, b.Hosts[1], b.Hosts...)
+	b.visit("/hosts/host-0")
+	b.shows("#epochs", "passed")
+	b.await("window.neverReloaded = true")
+	stopped, _ := b.loseQuorum()
+	b.shows("#quorum", "No quorum")
+	b.shows("h1", "host-0")
+	b.shows("#epochs", "passed")
+	b.save("no-quorum-host")
+	for _, id := range stopped {
+		b.Start(id)
+	}
+	b.counts("#quorum:empty", 1)
+	b.counts("#total", 1)
+	b.await("window.neverReloaded")
 }
 
 func TestBrowserSaysWhatIsWrongAndOpensSettledEpochsWithoutAQuorum(t *testing.T) {

@@ -46,7 +46,7 @@ func (f *field) read(query url.Values) error {
 	return nil
 }
 
-func calculator(_ context.Context, r *http.Request) (page, error) {
+func (*Explorer) calculator(_ context.Context, r *http.Request) (page, error) {
 	setting := odds.DefaultSetting()
 	view := struct {
 		Fields []field

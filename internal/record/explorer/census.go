@@ -61,6 +61,8 @@ type census struct {
 	takenAt   time.Time
 	// final is set if the epoch was settled.
 	final bool
+	// partial is set if it was made from facts alone.
+	partial bool
 }
 
 // censusTaker keeps an epoch's last census.
@@ -71,6 +73,13 @@ type censusTaker struct {
 	// due is when another may begin. taking is closed when the one under way ends.
 	due    time.Time
 	taking chan struct{}
+}
+
+// held returns the last census, or nil.
+func (t *censusTaker) held() *census {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last
 }
 
 // census returns the last census of a sealed epoch, or nil while the first is

@@ -79,6 +79,9 @@ func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, err
 	if index >= uint64(e.GetSeal().GetClaims()) {
 		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no claim %d", e.GetNumber(), index)
 	}
+	if x.record.held {
+		return x.heldClaimByIndex(ctx, e, index)
+	}
 	ask := &pb.ListHostsRequest{Epoch: e.GetNumber(), Claims: []uint32{uint32(index)}}
 	listed, err := call(ctx, x.record, (*client.Client).ListHosts, ask)
 	if err != nil {
@@ -87,7 +90,24 @@ func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, err
 	if len(listed.GetHosts()) != 1 {
 		return page{}, notAsSealed(e)
 	}
-	return page{redirect: fmt.Sprintf("/epochs/%d/hosts/%x", e.GetNumber(), listed.GetHosts()[0].GetKey())}, nil
+	return toClaim(e, listed.GetHosts()[0].GetKey()), nil
+}
+
+func (x *Explorer) heldClaimByIndex(ctx context.Context, e *pb.Epoch, index uint64) (page, error) {
+	var host *member
+	err := x.record.study(ctx, e, func(s *sealed) {
+		if s.census != nil {
+			host = s.census.claimants[index]
+		}
+	})
+	if host == nil {
+		return page{}, cmp.Or(err, errNoQuorum)
+	}
+	return toClaim(e, host.Key), nil
+}
+
+func toClaim(e *pb.Epoch, key []byte) page {
+	return page{redirect: fmt.Sprintf("/epochs/%d/hosts/%x", e.GetNumber(), key)}
 }
 
 func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
@@ -99,16 +119,19 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	found, err := call(ctx, x.record, (*client.Client).GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
+	found, err := callAndKeep(ctx, x.record, (*client.Client).GetHost, &pb.GetHostRequest{Epoch: e.GetNumber(), Host: name})
 	host := found.GetHost()
+	if x.record.held && !isSettled(e) {
+		return x.heldClaim(ctx, e, name, host)
+	}
 	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
 		host, err = explain.Absent(ctx, recordAPI{x.record}, e, name, err)
 	}
 	if err != nil {
 		return page{}, err
 	}
-	if host.GetClaim() != nil && host.GetName() != "" && !isSettled(e) {
-		x.record.detail(e).named.Store(host.GetName(), protocol.Key(host.GetKey()))
+	if !isSettled(e) {
+		x.record.noteName(host.GetName(), host.GetKey())
 	}
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
 	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
@@ -117,20 +140,59 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	}
 	view.Story = append(view.Story, reasons...)
 	view.Cover = newCover(explain.CoverOf(e, host.GetClaim()))
+	view.Panels, err = x.record.panels(ctx, e, host)
+	return view.page(), err
+}
+
+// heldClaim shows a claim of the open epoch from its held facts, and from the record that was last shown, if any.
+func (x *Explorer) heldClaim(ctx context.Context, e *pb.Epoch, name string, shown *pb.HostRecord) (page, error) {
+	host, err := x.record.heldRecord(ctx, e, name, shown)
+	if err != nil {
+		return page{}, err
+	}
+	if host.GetName() == "" && x.record.readDirectory(ctx, x.record.settled.Load()) == nil {
+		host.Name = x.record.directory.nameOf(protocol.Key(host.GetKey()))
+	}
+	view := claimView{Epoch: e, Host: host, Story: explain.Lasting(e, host)}
+	if c := shown.GetClaim(); protocol.Final(explain.Outcome(c)) {
+		view.Cover = newCover(explain.CoverOf(e, c))
+		if c.GetVerdict() != nil {
+			view.Story = explain.Claim(e, host, nil, nil)
+		}
+	}
+	if shown != nil {
+		// The page does without whichever of these is no longer held.
+		reasons, _ := explain.Score(ctx, recordAPI{x.record}, e, shown)
+		view.Story = append(view.Story, reasons...)
+		view.Panels, _ = x.record.panels(ctx, e, shown)
+	}
+	p := view.page()
+	if c := host.GetClaim(); c != nil && !protocol.Final(explain.Outcome(c)) {
+		p.status = http.StatusServiceUnavailable
+	}
+	return p, nil
+}
+
+func (v claimView) page() page {
+	title := fmt.Sprintf("%s in epoch %d", label(v.Host.GetName(), v.Host.GetKey()), v.Epoch.GetNumber())
+	return page{template: "claim", Title: title, Section: "Hosts", Data: v, Live: !isSettled(v.Epoch)}
+}
+
+// panels reads the committees that have sat on a host's claim.
+func (r *record) panels(ctx context.Context, e *pb.Epoch, host *pb.HostRecord) (panels []panel, _ error) {
 	for _, round := range explain.Rounds(host.GetClaim()) {
 		ask := &pb.GetCommitteeRequest{Epoch: e.GetNumber(), Host: hex.EncodeToString(host.GetKey()), Round: round}
-		sitting, err := call(ctx, x.record, (*client.Client).GetCommittee, ask)
+		sitting, err := callAndKeep(ctx, r, (*client.Client).GetCommittee, ask)
 		if err != nil {
-			return page{}, err
+			return nil, err
 		}
 		votes := explain.Votes(host.GetClaim(), round)
 		if len(sitting.GetSlots()) != len(votes) || len(votes) != protocol.CommitteeSize(e, round) {
-			return page{}, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
+			return nil, fmt.Errorf("a committee of %d slots has %d votes", len(sitting.GetSlots()), len(votes))
 		}
-		view.Panels = append(view.Panels, newPanel(e, host.GetClaim(), round, sitting.GetSlots()))
+		panels = append(panels, newPanel(e, host.GetClaim(), round, sitting.GetSlots()))
 	}
-	title := fmt.Sprintf("%s in epoch %d", label(host.GetName(), host.GetKey()), e.GetNumber())
-	return page{template: "claim", Title: title, Section: "Hosts", Data: view, Live: !isSettled(e)}, nil
+	return panels, nil
 }
 
 // newPanel takes the votes from the host's record and not from the slots, which

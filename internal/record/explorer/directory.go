@@ -89,20 +89,42 @@ func (d *directory) add(hosts []*pb.HostRecord, endsEpoch bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, h := range hosts {
-		var key protocol.Key
-		copy(key[:], h.GetKey())
-		found := entry{h.GetKey(), h.GetName(), h.GetEpoch()}
-		place, known := d.places[key]
-		if !known {
-			d.places[key] = len(d.entries)
-			d.entries = append(d.entries, found)
-		} else if found.LastEpoch > d.entries[place].LastEpoch {
-			d.entries[place] = found
-		}
+		d.put(entry{h.GetKey(), h.GetName(), h.GetEpoch()})
 	}
 	if endsEpoch {
 		d.whole++
 	}
+}
+
+// addMembers adds the hosts of a census, for an epoch that cannot be read.
+func (d *directory) addMembers(epoch uint64, members []member) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range members {
+		d.put(entry{m.Key, m.Name, epoch})
+	}
+}
+
+func (d *directory) put(found entry) {
+	var key protocol.Key
+	copy(key[:], found.Key)
+	place, known := d.places[key]
+	if !known {
+		d.places[key] = len(d.entries)
+		d.entries = append(d.entries, found)
+	} else if found.LastEpoch > d.entries[place].LastEpoch {
+		d.entries[place] = found
+	}
+}
+
+// nameOf returns the last name of a key in the epochs that have been read, or "".
+func (d *directory) nameOf(key protocol.Key) string {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if place, known := d.places[key]; known {
+		return d.entries[place].Name
+	}
+	return ""
 }
 
 // find returns the hosts that match the text, and how many epochs that covers.

@@ -98,6 +98,10 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 	view := epochView{Epoch: e, Status: h.status, Steps: track(e, h.status.GetNow())}
 	view.Awaits, view.LeftMs = awaited(e, h.status.GetNow())
 	view.Troubles = keeperTroubles(h)
+	if x.record.held {
+		view.Awaits, view.LeftMs = "Waiting for a quorum", 0
+		view.Troubles = append(view.Troubles, trouble{"Too few keepers answer.", "/keepers"})
+	}
 	if shown.GetSeal() != nil {
 		if shown.GetNumber() == e.GetNumber() {
 			view.Troubles = append(view.Troubles, epochTroubles(e)...)
@@ -109,7 +113,7 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 		}
 	}
 	live := !isSettled(e) || !view.Results.final
-	return page{template: "epoch", Title: fmt.Sprint("Epoch ", e.GetNumber()), Section: "Epochs", Data: view, Live: live}, nil
+	return page{template: "epoch", Title: fmt.Sprint("Epoch ", e.GetNumber()), Section: "Epochs", Data: view, Live: live, status: x.record.statusOf(e)}, nil
 }
 
 func track(e *pb.Epoch, now int64) []step {
@@ -197,7 +201,7 @@ func resultsOf(e *pb.Epoch, s *sealed) results {
 			r.Escalations.Rows = append(r.Escalations.Rows, item)
 		}
 	}
-	if hosts != nil {
+	if hosts != nil && !hosts.partial {
 		r.Turnout, r.final = new(turnoutChart(e, hosts.members)), hosts.final
 	}
 	return r
@@ -205,13 +209,13 @@ func resultsOf(e *pb.Epoch, s *sealed) results {
 
 // ageMs is how far behind a census may be, or 0 if that is not worth telling.
 func (c *census) ageMs() int64 {
-	if age := time.Since(c.takenAt); !c.final && age > 3*censusRest {
+	if age := time.Since(c.takenAt); !c.final && !c.partial && age > 3*censusRest {
 		return age.Round(time.Second).Milliseconds()
 	}
 	return 0
 }
 
-// epochs lists epochs, newest first. Without a quorum it lists the settled ones.
+// epochs lists epochs, newest first.
 func (x *Explorer) epochs(ctx context.Context, r *http.Request) (page, error) {
 	h := x.record.head()
 	place, next, err := x.askedTimeline(r, h)

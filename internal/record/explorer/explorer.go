@@ -25,6 +25,8 @@ const (
 	maxViewers = 4096
 	// pageTimeout bounds the making of one page, waiting for the budget included.
 	pageTimeout = 8 * time.Second
+	// heldTimeout bounds its second making, from what is held, if the first finds no quorum.
+	heldTimeout = 4 * time.Second
 	// roundGap is the least time between two makings of a page, and between two surveys.
 	roundGap = 100 * time.Millisecond
 	// headGap is the same for quorum reads of the open epoch. Nearly every page waits for one.
@@ -53,20 +55,20 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		viewers: make(chan struct{}, maxViewers), downloads: semaphore.NewWeighted(downloadsAtOnce),
 	}
 	for pattern, read := range map[string]pageReader{
-		"/{$}":                           x.orDecided(x.live),
-		"/epochs":                        x.epochs,
-		"/epochs/{epoch}":                x.orDecided(x.epoch),
-		"/epochs/{epoch}/hosts":          x.orDecided(x.hosts),
-		"/epochs/{epoch}/hosts/{host}":   x.orDecided(x.claim),
-		"/epochs/{epoch}/claims/{claim}": x.orDecided(x.claimByIndex),
-		"/hosts":                         x.latestHosts("all"),
-		"/escalations":                   x.latestHosts("escalated"),
-		"/hosts/{host}":                  x.history,
-		"/owners/{host}":                 x.owner,
-		"/keepers":                       x.keepers,
-		"/odds":                          calculator,
-		"/search":                        x.search,
-		"/":                              nothing,
+		"/{$}":                           (*Explorer).live,
+		"/epochs":                        (*Explorer).epochs,
+		"/epochs/{epoch}":                (*Explorer).epoch,
+		"/epochs/{epoch}/hosts":          (*Explorer).hosts,
+		"/epochs/{epoch}/hosts/{host}":   (*Explorer).claim,
+		"/epochs/{epoch}/claims/{claim}": (*Explorer).claimByIndex,
+		"/hosts":                         latestHosts("all"),
+		"/escalations":                   latestHosts("escalated"),
+		"/hosts/{host}":                  (*Explorer).history,
+		"/owners/{host}":                 (*Explorer).owner,
+		"/keepers":                       (*Explorer).keepers,
+		"/odds":                          (*Explorer).calculator,
+		"/search":                        (*Explorer).search,
+		"/":                              (*Explorer).nothing,
 	} {
 		x.mux.Handle("GET "+pattern, x.handler(read))
 	}
@@ -85,7 +87,7 @@ func (x *Explorer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // pageReader reads what one page shows.
-type pageReader func(context.Context, *http.Request) (page, error)
+type pageReader func(*Explorer, context.Context, *http.Request) (page, error)
 
 // handler makes a page once for all the viewers who are waiting for it.
 func (x *Explorer) handler(read pageReader) http.HandlerFunc {
@@ -99,15 +101,7 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 		}
 		// The copy outlives this viewer, since later rounds are read with it.
 		asked := r.Clone(x.record.ctx)
-		made, err := x.answers.join(r.URL.RequestURI(), func() answer {
-			ctx, cancel := context.WithTimeout(asked.Context(), pageTimeout)
-			defer cancel()
-			p, err := read(ctx, asked)
-			if err != nil {
-				p = problem(x.record.blame(err))
-			}
-			return x.render(p)
-		})
+		made, err := x.answers.join(r.URL.RequestURI(), func() answer { return x.render(x.readPage(asked, read)) })
 		if err != nil {
 			made = x.render(problem(err))
 		}
@@ -115,7 +109,7 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 	}
 }
 
-func nothing(context.Context, *http.Request) (page, error) {
+func (*Explorer) nothing(context.Context, *http.Request) (page, error) {
 	return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "there is no page at this address")
 }
 
@@ -123,7 +117,7 @@ func nothing(context.Context, *http.Request) (page, error) {
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
 	server := &http.Server{
 		Handler: New(ctx, c), MaxHeaderBytes: 16 << 10,
-		ReadTimeout: 10 * time.Second, WriteTimeout: 2*pageTimeout + 10*time.Second, IdleTimeout: time.Minute,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 2*(pageTimeout+heldTimeout) + 10*time.Second, IdleTimeout: time.Minute,
 	}
 	// Over plain HTTP, each request under way has a connection of its own.
 	return listen.Serve(ctx, server, listener, listen.Limit(maxViewers))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 
@@ -46,15 +47,38 @@ type factLog struct {
 	facts    []fact
 	soFar    progress
 	accepted protocol.Bitmap
-	// claimants has the key of each claim that has a fact.
-	claimants []protocol.Key
+	// claimants is filled in for each claim that has a fact.
+	claimants []claimant
+}
+
+type claimant struct {
+	key   protocol.Key
+	score uint64
+}
+
+func progressOf(e *pb.Epoch) progress {
+	n := e.GetCounts()
+	return progress{n.GetPassed() + n.GetFailed() + n.GetUndecided() + n.GetUpheld() + n.GetRejected() + n.GetAbandoned(), n.GetAccepted()}
+}
+
+// heldFacts returns the open epoch's facts that the explorer has read, or that the keeper which answers has.
+func (r *record) heldFacts(ctx context.Context, e *pb.Epoch) []fact {
+	if own := r.head().status.GetEpoch(); own.GetNumber() == e.GetNumber() {
+		// If that keeper fails too, the page needs time to show those that were read before.
+		ctx, cancel := context.WithTimeout(ctx, heldTimeout/2)
+		defer cancel()
+		_, _ = r.facts(ctx, own)
+	}
+	log := &r.detail(e).facts
+	log.mu.Lock()
+	defer log.mu.Unlock()
+	return slices.Clip(log.facts)
 }
 
 // facts returns exactly the facts that a summary counts, so they are as
 // complete as the quorum read that gave the summary.
 func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
-	n := e.GetCounts()
-	want := progress{n.GetPassed() + n.GetFailed() + n.GetUndecided() + n.GetUpheld() + n.GetRejected() + n.GetAbandoned(), n.GetAccepted()}
+	want := progressOf(e)
 	if want == (progress{}) {
 		return nil, nil
 	}
@@ -84,7 +108,9 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 			return fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
 		}
 		log.add(e, newFact(e, f))
-		copy(log.claimants[f.GetClaim()][:], f.GetHost())
+		host := &log.claimants[f.GetClaim()]
+		copy(host.key[:], f.GetHost())
+		host.score = f.GetScore()
 		if len(log.facts) == most || log.soFar.reaches(want) {
 			break
 		}
@@ -95,7 +121,7 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 func (l *factLog) add(e *pb.Epoch, f fact) {
 	if l.accepted == nil {
 		l.accepted = protocol.NewBitmap(int(e.GetSeal().GetClaims()))
-		l.claimants = make([]protocol.Key, e.GetSeal().GetClaims())
+		l.claimants = make([]claimant, e.GetSeal().GetClaims())
 	}
 	if f.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 		l.soFar.outcomes++

@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // historyView is a host's account, and one page of its statement and its epochs.
@@ -44,40 +43,23 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 	if view.timeline, newest, err = x.askedTimeline(r, h); err != nil {
 		return page{}, err
 	}
-	if newest == 0 {
-		return page{}, h.err
+	if x.record.held {
+		return x.heldHistory(ctx, r, view, host, newest)
 	}
-	if _, isKey := protocol.ParseKey(protocol.CanonicalHost(host)); view.NoQuorum && !isKey {
-		return x.searchInstead(ctx, h, host)
-	}
-	oldest, err := view.readEpochs(ctx, x.record, host, newest)
-	if err != nil {
+	if err := view.readLists(ctx, x.record, r, host, newest); err != nil {
 		return page{}, err
 	}
-	ask := &pb.ListStatementRequest{Host: host, FirstEpoch: oldest, LastEpoch: newest, PageSize: linesAPage, PageToken: r.URL.Query().Get("line")}
-	if err := view.readLines(ctx, x.record, ask); err != nil {
-		return page{}, err
-	}
-	// An idle account's page covers many epochs, and so should the step to the next.
-	view.placeNewer(r, max(newest-oldest+1, epochsAPage))
-	noAccount := h.err
-	if h.err == nil {
-		var found *pb.GetAccountResponse
-		found, noAccount = call(ctx, x.record, (*client.Client).GetAccount, &pb.GetAccountRequest{Host: hex.EncodeToString(view.Key)})
-		view.Account = found.GetAccount()
-	}
+	found, noAccount := call(ctx, x.record, (*client.Client).GetAccount, &pb.GetAccountRequest{Host: hex.EncodeToString(view.Key)})
+	view.Account = found.GetAccount()
 	switch {
 	case noAccount == nil:
 		view.Name = view.Account.GetName()
-	case !view.NoQuorum && pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
+	case pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
 		return page{}, noAccount
-	case len(view.Lines) > 0:
-		view.Name = view.Lines[0].GetName()
-	case len(view.Epochs) > 0:
-		view.Name = view.Epochs[0].GetName()
-	case view.Older == "" && view.From == 0:
+	case len(view.Lines) > 0 || len(view.Epochs) > 0 || view.Older != "":
+	case view.From == 0:
 		return page{}, noAccount
-	case view.Older == "" && !view.NoQuorum:
+	default:
 		// It may have had an account in later epochs than this page's.
 		last, err := explain.Absent(ctx, recordAPI{x.record}, h.open, hex.EncodeToString(view.Key), noAccount)
 		if err != nil {
@@ -85,16 +67,76 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 		}
 		view.Name = last.GetName()
 	}
-	return page{template: "history", Title: label(view.Name, view.Key), Section: "Hosts", Data: view, Live: view.From == 0}, nil
+	x.record.noteName(view.Account.GetName(), view.Key)
+	return view.page(), nil
+}
+
+func (v *historyView) page() page {
+	return page{template: "history", Title: label(v.Name, v.Key), Section: "Hosts", Data: v, Live: v.From == 0}
+}
+
+// heldHistory shows the lists as they were last read, or else those of the settled epochs. It adds what is held of the open one.
+func (x *Explorer) heldHistory(ctx context.Context, r *http.Request, blank historyView, host string, newest uint64) (page, error) {
+	open, view := x.record.head().open, blank
+	known := x.record.heldHost(open, host)
+	if view.readLists(ctx, x.record, r, host, newest) != nil {
+		if known.Key == nil {
+			return x.searchInstead(ctx, host)
+		}
+		view = blank
+		view.Key = known.Key
+		if settled := min(newest, x.record.settled.Load()); settled > 0 {
+			if err := view.readLists(ctx, x.record, r, hex.EncodeToString(known.Key), settled); err != nil {
+				return page{}, err
+			}
+		}
+	}
+	view.Name = cmp.Or(known.Name, view.Name)
+	if newest == open.GetNumber() && open.GetSeal() != nil {
+		view.addHeldEpoch(ctx, x.record, open)
+	}
+	return view.page(), nil
+}
+
+// addHeldEpoch puts the host's held record of the open epoch first, if there is one.
+func (v *historyView) addHeldEpoch(ctx context.Context, r *record, open *pb.Epoch) {
+	var shown *pb.HostRecord
+	earlier := v.Epochs
+	if len(earlier) > 0 && earlier[0].GetEpoch() == open.GetNumber() {
+		shown, earlier = earlier[0].HostRecord, earlier[1:]
+	}
+	if held, err := r.heldRecord(ctx, open, hex.EncodeToString(v.Key), shown); err == nil {
+		v.Epochs = append([]pastEpoch{{HostRecord: held}}, earlier...)
+	}
+}
+
+// readLists reads the host's epochs and lines from newest back, and takes its name from them.
+func (v *historyView) readLists(ctx context.Context, r *record, asked *http.Request, host string, newest uint64) error {
+	oldest, err := v.readEpochs(ctx, r, host, newest)
+	if err != nil {
+		return err
+	}
+	ask := &pb.ListStatementRequest{Host: host, FirstEpoch: oldest, LastEpoch: newest, PageSize: linesAPage, PageToken: asked.URL.Query().Get("line")}
+	if err := v.readLines(ctx, r, ask); err != nil {
+		return err
+	}
+	// An idle account's page covers many epochs, and so should the step to the next.
+	v.placeNewer(asked, max(newest-oldest+1, epochsAPage))
+	if len(v.Lines) > 0 {
+		v.Name = v.Lines[0].GetName()
+	} else if len(v.Epochs) > 0 {
+		v.Name = v.Epochs[0].GetName()
+	}
+	return nil
 }
 
 // searchInstead leads to the hosts that have had a name, when no quorum can say which has it now.
-func (x *Explorer) searchInstead(ctx context.Context, h head, name string) (page, error) {
+func (x *Explorer) searchInstead(ctx context.Context, name string) (page, error) {
 	if err := x.record.readDirectory(ctx, x.record.settled.Load()); err != nil {
 		return page{}, err
 	}
 	if found, _ := x.record.directory.find(name); len(found) == 0 {
-		return page{}, h.err
+		return page{}, errNoQuorum
 	}
 	return page{redirect: "/search?" + url.Values{"q": {name}}.Encode()}, nil
 }
@@ -103,7 +145,7 @@ func (x *Explorer) searchInstead(ctx context.Context, h head, name string) (page
 // history's page token is an epoch's number, and one that is settled needs no quorum.
 func (v *historyView) readEpochs(ctx context.Context, r *record, host string, newest uint64) (oldest uint64, _ error) {
 	ask := &pb.ListHistoryRequest{Host: host, PageSize: epochsAPage, PageToken: fmt.Sprint(newest)}
-	listed, err := call(ctx, r, (*client.Client).ListHistory, ask)
+	listed, err := callAndKeep(ctx, r, (*client.Client).ListHistory, ask)
 	if err != nil {
 		return 0, err
 	}

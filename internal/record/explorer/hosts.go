@@ -54,17 +54,20 @@ var filters = []filter{
 type hostsView struct {
 	table
 	pager
-	// Counting is set while there is no census.
-	Counting    bool
-	AgeMs       int64
-	Filters     []filter
-	Show, Query string
+	// Counting is set while there is no census, and Partial if one of facts stands in.
+	Counting, Partial bool
+	AgeMs             int64
+	Filters           []filter
+	Show, Query       string
 }
 
 // latestHosts leads to a list of the newest epoch that has one.
-func (x *Explorer) latestHosts(show string) pageReader {
-	return func(ctx context.Context, _ *http.Request) (page, error) {
+func latestHosts(show string) pageReader {
+	return func(x *Explorer, ctx context.Context, _ *http.Request) (page, error) {
 		e, err := x.record.lastSealed(ctx, x.record.head())
+		if settled := x.record.settled.Load(); x.record.held && settled > 0 && x.record.heldMembers(e) == nil {
+			e, err = x.record.settledEpoch(ctx, settled)
+		}
 		return page{redirect: fmt.Sprintf("/epochs/%d/hosts?show=%s", e.GetNumber(), show)}, err
 	}
 }
@@ -82,11 +85,12 @@ func (x *Explorer) hosts(ctx context.Context, r *http.Request) (page, error) {
 	if view.Epoch, err = x.askedSealedEpoch(ctx, r); err != nil {
 		return page{}, err
 	}
-	p := page{template: "hosts", Section: "Hosts", Data: &view, Live: true}
+	p := page{template: "hosts", Section: "Hosts", Data: &view, Live: true, status: x.record.statusOf(view.Epoch)}
 	err = x.record.study(ctx, view.Epoch, func(s *sealed) {
 		view.Counting = s.census == nil
 		if !view.Counting {
 			view.AgeMs, p.Live = s.census.ageMs(), !s.census.final
+			view.Partial = s.census.partial
 			view.Rows, view.pager = turnTo(r, number, view.pick(s))
 		}
 	})

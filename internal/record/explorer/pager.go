@@ -48,17 +48,15 @@ type timeline struct {
 	From uint64
 	// Newer and Older are addresses, or empty.
 	Newer, Older string
-	NoQuorum     bool
 	// newest is the last epoch that can be read.
 	newest uint64
 }
 
 // askedTimeline reads where a page starts. It also returns the newest epoch of the page that can be read.
 func (x *Explorer) askedTimeline(r *http.Request, h head) (t timeline, newest uint64, err error) {
-	if h.status == nil {
+	if h.err != nil {
 		return t, 0, h.err
 	}
-	t.NoQuorum = h.err != nil
 	newest = max(h.open.GetNumber(), x.record.settled.Load())
 	t.newest = newest
 	from := r.URL.Query().Get("from")

@@ -17,7 +17,7 @@ func TestAPanicSpoilsOnlyItsOwnPage(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.Play()
-	s.x.mux.Handle("GET /planted", s.x.handler(func(context.Context, *http.Request) (page, error) { panic("planted") }))
+	s.x.mux.Handle("GET /planted", s.x.handler(func(*Explorer, context.Context, *http.Request) (page, error) { panic("planted") }))
 	if shown := s.expect("/planted", http.StatusInternalServerError, "its log says where"); strings.Contains(shown, "goroutine") {
 		t.Errorf("a viewer is shown the stack: %s", shown)
 	}

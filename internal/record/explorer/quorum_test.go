@@ -24,14 +24,12 @@ func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
 	s.Open(e, s.Hosts...)
 	s.voteAllBut(e, s.Hosts[1], s.Hosts...)
 	s.Until("the verdict is shown", func() bool { return strings.Contains(textOf(s.fetch(page)), "128 valid") })
-	survivor := s.Leader().GetKeeper()
-	s.Stop(survivor%3 + 1)
-	s.Stop((survivor+1)%3 + 1)
-	s.Until("the quorum is missed", func() bool { return strings.Contains(textOf(s.fetch("/")), "No quorum") })
+	_, survivor := s.loseQuorum()
 	s.expect(page, http.StatusOK, "No quorum", "✓ passed")
-	s.expect("/", http.StatusServiceUnavailable, "Decided in epoch 1", "3 passed")
+	s.expect("/", http.StatusServiceUnavailable, "No quorum", "Epoch 1", "3 passed")
 	s.Stop(survivor)
-	s.expect("/epochs/1", http.StatusServiceUnavailable, "Decided in epoch 1", "3 passed")
+	s.expect("/epochs/1", http.StatusServiceUnavailable, "No quorum", "Epoch 1", "3 passed")
+	s.expectHeld(page, http.StatusOK, "✓ passed", "128 valid")
 }
 
 func TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum(t *testing.T) {
@@ -46,13 +44,10 @@ func TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum(t *testing.T
 	s.Until("it is accepted", func() bool { return strings.Contains(textOf(s.fetch(page)), "verdict to come") })
 	s.Until("all outcomes are read", func() bool { return strings.Contains(textOf(s.fetch("/")), " 4 accepted") })
 	accepted, passed := s.record(1, s.Hosts[0]).GetClaim().GetIndex(), s.record(1, s.Hosts[1]).GetClaim().GetIndex()
-	survivor := s.Leader().GetKeeper()
-	s.Stop(survivor%3 + 1)
-	s.Stop((survivor+1)%3 + 1)
-	s.Until("the quorum is missed", func() bool { return strings.Contains(textOf(s.fetch("/")), "No quorum") })
+	s.loseQuorum()
 	s.expect(fmt.Sprint("/epochs/1/claims/", passed), http.StatusOK, "No quorum", "✓ passed", fmt.Sprintf("%x", s.Hosts[1].Public()))
 	for _, path := range []string{page, fmt.Sprint("/epochs/1/claims/", accepted), fmt.Sprintf("/epochs/1/hosts/%x", s.Hosts[0].Public())} {
-		s.expect(path, http.StatusOK, "No quorum", "It is accepted", fmt.Sprintf("%x", s.Hosts[0].Public()))
+		s.expect(path, http.StatusOK, "No quorum", "✓ accepted, verdict not known", fmt.Sprintf("%x", s.Hosts[0].Public()))
 	}
 	s.expect("/epochs/1/claims/4", http.StatusServiceUnavailable)
 }

@@ -3,7 +3,6 @@ package explorer
 import (
 	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +23,7 @@ const (
 
 	studiesAtOnce = 4
 	keptSummaries = 4096
+	keptAnswers   = 4096
 	// keptEpochs bounds the epochs whose facts and census are in memory.
 	keptEpochs = 6
 	// keptMoments lets the live page and one other epoch both be served without going through their hosts again.
@@ -32,6 +32,13 @@ const (
 
 // record is all that the explorer asks of the keepers.
 type record struct {
+	*reads
+	// held is set for the record that pages fall back on without a quorum. See held.go.
+	held bool
+}
+
+// reads is how the explorer reads, and what it has read.
+type reads struct {
 	ctx    context.Context
 	client *client.Client
 
@@ -48,8 +55,12 @@ type record struct {
 	surveys rounds[*pb.NetworkStatus]
 	// settled is the last epoch that any keeper has shown to be settled.
 	settled atomic.Uint64
-	// sealed is the newest epoch that was seen open and sealed.
-	sealed    atomic.Pointer[pb.Epoch]
+	// heldHead has the open epoch at the furthest that it was seen.
+	heldHead atomic.Pointer[head]
+	// answers has what pages about single hosts last showed, and names their keys.
+	answers *lru.Cache[question, any]
+	names   *lru.Cache[string, []byte]
+
 	summaries *lru.Cache[uint64, *pb.Epoch]
 	details   *lru.Cache[uint64, *detail]
 	studied   *lru.Cache[moment, *sealed]
@@ -60,36 +71,40 @@ type record struct {
 type detail struct {
 	facts  factLog
 	census censusTaker
-	// named has the key of each claimant whose page was shown while the epoch was open, by name.
-	named sync.Map
 }
 
 func newRecord(ctx context.Context, c *client.Client) *record {
-	r := &record{
+	r := &reads{
 		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	r.heads.gap = headGap
 	r.source.Store(newSource(0, false))
+	r.heldHead.Store(&head{err: errNoQuorum})
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
 	r.studied, _ = lru.New[moment, *sealed](keptMoments)
-	return r
+	r.answers, _ = lru.New[question, any](keptAnswers)
+	r.names, _ = lru.New[string, []byte](keptAnswers)
+	return &record{reads: r}
 }
 
 // head is the newest state of the record.
 type head struct {
-	// open is the open epoch as a quorum has it, unless err says why not.
+	// open is the open epoch as a quorum has it or as it is held, unless err says why not.
 	open *pb.Epoch
 	err  error
 	// status is one keeper's own view, which needs no quorum. It is nil if none answered.
 	status *pb.GetStatusResponse
 }
 
-// head returns a head that shows all that was committed before the call.
+// head returns a head that shows all that was committed before the call, unless the record is the held one.
 func (r *record) head() head {
+	if r.held {
+		return *r.heldHead.Load()
+	}
 	latest, err := r.heads.join("", r.readHead)
 	if err != nil {
 		return head{err: err}
@@ -117,9 +132,7 @@ func (r *record) readHead() (h head) {
 		r.unserved.Store(false)
 	}
 	r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
-	if seen := cmp.Or(h.open, h.status.GetEpoch()); seen.GetSeal() != nil && seen.GetNumber() >= r.sealed.Load().GetNumber() {
-		r.sealed.Store(seen)
-	}
+	r.hold(h)
 	return h
 }
 
@@ -152,11 +165,9 @@ func (r *record) settledEpoch(ctx context.Context, number uint64) (*pb.Epoch, er
 	return answer.GetEpoch(), err
 }
 
-// lastSealed returns the newest epoch that has a seal, as of a head. Without a quorum, that is the last settled one.
+// lastSealed returns the newest epoch that has a seal, as of a head.
 func (r *record) lastSealed(ctx context.Context, h head) (*pb.Epoch, error) {
 	switch {
-	case h.err != nil && h.status != nil && r.settled.Load() > 0:
-		return r.settledEpoch(ctx, r.settled.Load())
 	case h.err != nil || h.open.GetSeal() != nil:
 		return h.open, h.err
 	case h.open.GetNumber() == 1:

@@ -9,6 +9,7 @@ import (
 	"html/template"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -17,7 +18,20 @@ import (
 //go:embed templates
 var templateFiles embed.FS
 
-var templates = template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*.html"))
+var templates, heldTemplates = parseTemplates(false), parseTemplates(true)
+
+// unconfirmed rewords the marks that deny a verdict or a resolution, which only a quorum can do.
+var unconfirmed = strings.NewReplacer("no verdict yet", "not known", "verdict to come", "verdict not known", "not resolved yet", "undecided")
+
+// parseTemplates returns the templates for pages that a quorum confirmed, or for those from the held record.
+func parseTemplates(held bool) *template.Template {
+	wording := strings.NewReplacer()
+	if held {
+		wording = unconfirmed
+	}
+	ofRecord := template.FuncMap{"held": func() bool { return held }, "worded": wording.Replace}
+	return template.Must(template.New("").Funcs(functions).Funcs(ofRecord).ParseFS(templateFiles, "templates/*.html"))
+}
 
 // page is what one address shows.
 type page struct {
@@ -27,6 +41,8 @@ type page struct {
 	Data           any
 	// Live makes the browser fetch the page again every second.
 	Live bool
+	// held is set if it was read from the held record.
+	held bool
 	// status is 200 unless set. With a redirect, nothing else is used.
 	status   int
 	redirect string
@@ -48,10 +64,14 @@ func (x *Explorer) render(p page) answer {
 		page
 		Network string
 	}{p, x.record.client.Network().GetName()}
+	set := templates
+	if p.held {
+		set = heldTemplates
+	}
 	err := errors.Join(
-		templates.ExecuteTemplate(&body, "top", frame),
-		templates.ExecuteTemplate(&body, p.template, p.Data),
-		templates.ExecuteTemplate(&body, "bottom", frame),
+		set.ExecuteTemplate(&body, "top", frame),
+		set.ExecuteTemplate(&body, p.template, p.Data),
+		set.ExecuteTemplate(&body, "bottom", frame),
 	)
 	if err != nil {
 		return answer{status: http.StatusInternalServerError, body: []byte(template.HTMLEscapeString(err.Error()))}

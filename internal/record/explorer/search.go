@@ -22,7 +22,7 @@ type searchView struct {
 	// Searched of the Sealed epochs have been read.
 	Searched, Sealed uint64
 	// NamesUnknown is set if the text could not be looked up as a whole name.
-	NoQuorum, NamesUnknown bool
+	NamesUnknown bool
 }
 
 // search leads to the host or the epoch that the text names, or else lists the hosts that it is part of.
@@ -40,11 +40,8 @@ func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
 	if address != "" {
 		return page{redirect: address}, nil
 	}
-	newest, err := x.record.lastSealed(ctx, h)
-	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_SEALED {
-		return page{}, err
-	}
-	if err := x.record.readDirectory(ctx, newest.GetNumber()); err != nil {
+	newest, err := x.record.readSearchable(ctx, h)
+	if err != nil {
 		return page{}, err
 	}
 	if x.record.studying.Acquire(ctx, 1) != nil {
@@ -58,9 +55,24 @@ func (x *Explorer) search(ctx context.Context, r *http.Request) (page, error) {
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	view := searchView{Query: text, Searched: searched, Sealed: newest.GetNumber(), NoQuorum: h.err != nil, NamesUnknown: namesUnknown}
+	view := searchView{Query: text, Searched: searched, Sealed: newest, NamesUnknown: namesUnknown}
 	view.Hosts, view.pager = turnTo(r, number, found)
 	return page{template: "search", Title: "Search", Section: "Hosts", Data: view, Live: searched < view.Sealed}, nil
+}
+
+// readSearchable gives the directory a turn, and returns the newest epoch that it can read.
+func (r *record) readSearchable(ctx context.Context, h head) (newest uint64, _ error) {
+	if r.held && h.err == nil {
+		r.directory.addMembers(h.open.GetNumber(), r.heldMembers(h.open))
+		newest = r.settled.Load()
+		_ = r.readDirectory(ctx, newest) // the page says how many epochs are read
+		return newest, nil
+	}
+	e, err := r.lastSealed(ctx, h)
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_SEALED {
+		return 0, err
+	}
+	return e.GetNumber(), r.readDirectory(ctx, e.GetNumber())
 }
 
 // addressOf returns the page of the account that has, or had, exactly this name, or else of the epoch, or "".
@@ -70,7 +82,7 @@ func (x *Explorer) addressOf(ctx context.Context, h head, text string) (address 
 	if number, err := positive(digits, ""); err == nil && number <= max(h.open.GetNumber(), x.record.settled.Load()) {
 		address = fmt.Sprint("/epochs/", number)
 	}
-	if h.err != nil || saysEpoch && address != "" {
+	if h.err != nil || x.record.held || saysEpoch && address != "" {
 		return address, true
 	}
 	// A name from an earlier release may end in a space.

@@ -103,6 +103,9 @@ func (r *record) try(ctx context.Context, s *source, read func(context.Context, 
 
 // read is fromSource within the budget.
 func (r *record) read(ctx context.Context, read func(context.Context, *client.Client) error) error {
+	if r.held && r.head().status == nil {
+		return errNoQuorum // no keeper answers
+	}
 	return r.spend(ctx, func() error { return r.fromSource(ctx, read) })
 }
 

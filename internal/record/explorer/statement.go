@@ -32,11 +32,11 @@ func (r recordAPI) GetEpoch(ctx context.Context, ask *pb.GetEpochRequest) (*pb.G
 }
 
 func (r recordAPI) GetHost(ctx context.Context, ask *pb.GetHostRequest) (*pb.GetHostResponse, error) {
-	return call(ctx, r.record, (*client.Client).GetHost, ask)
+	return callAndKeep(ctx, r.record, (*client.Client).GetHost, ask)
 }
 
 func (r recordAPI) ListStatement(ctx context.Context, ask *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	return call(ctx, r.record, (*client.Client).ListStatement, ask)
+	return callAndKeep(ctx, r.record, (*client.Client).ListStatement, ask)
 }
 
 // download sends a host's whole statement as CSV, oldest line first. Without a quorum it ends with the last settled epoch.
@@ -58,11 +58,19 @@ func (x *Explorer) download(w http.ResponseWriter, r *http.Request) {
 		refuse(h.err)
 		return
 	}
+	if h.err != nil {
+		ctx, cancel := context.WithTimeout(r.Context(), heldTimeout)
+		defer cancel()
+		if host, err = x.held().record.heldKey(ctx, host); err != nil {
+			refuse(err)
+			return
+		}
+	}
 	begun := false
 	list := func(ctx context.Context, ask *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 		defer cancel()
-		page, err := recordAPI{x.record}.ListStatement(ctx, ask)
+		page, err := call(ctx, x.record, (*client.Client).ListStatement, ask)
 		if err == nil && !begun {
 			begun = true
 			describeDownload(w.Header(), fmt.Sprintf("statement-%.6x-to-epoch-%d.csv", page.GetHost(), last))
