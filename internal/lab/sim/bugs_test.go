@@ -47,7 +47,7 @@ var bugs = map[string][]bt.Mutation{
 	"give out the seed before the seal":         {bt.Rewrite("seed-after-seal", "$purpose, $a = $seed, $b", "$0; case pb.Phase_PHASE_WORK: $purpose = $seed")},
 	"ignore outages":                            {bt.Drop("make-up-outage")},
 	"vouch for time without service":            {bt.Rewrite("note-service", "$note($now, $serves, $view)", "$note($now, $serves || true, $view)")},
-	"give grace without end":                    {bt.Rewrite("bounded-grace", "min($wanted, $left)", "$wanted")},
+	"add most of a phase for every stall":       {bt.Rewrite("bounded-grace", "min($wanted, $left)", "$wanted + 3000")},
 	"settle with claims open":                   {bt.Rewrite("all-closed", "$phase == $last && $closed && $due", "$phase >= $last - 1")},
 	"save a proof on one keeper":                {bt.Rewrite("proof-copies", "return $a", "return min(1, $a)")},
 	"acknowledge a proof without fsync":         {bt.Drop("sync-proofs")},
