@@ -56,6 +56,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The weight table](weight-table.md) | Under rules 2, weights moved by a fifth only under mass absence. |
 | [Pay](pay.md) | Under rules 2, a score was paid as the weight that it brought did its duties. |
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
+| [The service clock](service-clock.md) | Windows count the time for which a majority's heartbeats vouch, and no rule reads gaps. |
+| [Late votes](late-votes.md) | They never count, and are paid unless they cost a quorum. |
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
 | [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |

@@ -1,5 +1,7 @@
 # Bug 21b: up to 12 s of outage in a validation window excused no duty
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a reading of our own fault page, which listed it as a limit.
 
 **How it showed.** A host that would have voted in the window's last seconds lost that share of its pay to an outage of 5 to 12 s.

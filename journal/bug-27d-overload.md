@@ -1,5 +1,7 @@
 # Bug 27d: overloaded keepers abandoned honest claims
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** our own runs ([overload.md](overload.md), [lagging.md](lagging.md#an-overload-of-all-keepers)).
 
 **How it showed.** 60,000 hosts, five keepers and seven relays share four threads, with 72 s to validate and 20 s to escalate. Keepers take some hundreds of openings a second to the end, and the rest are abandoned and charged. No bond burns.

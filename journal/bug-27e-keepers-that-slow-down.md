@@ -1,5 +1,7 @@
 # Bug 27e: keepers that slowed down abandoned the rest
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** us, as what [the fix for overload](bug-27d-overload.md) left open.
 
 **How it showed.** Keepers took half of the openings at once, and then one a second. Those that still waited at the time of abandonment lost the epoch's pay and a fee. Votes that waited past the deadline lost their fifth of the pay.

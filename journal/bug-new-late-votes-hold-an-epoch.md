@@ -1,5 +1,7 @@
 # One slow disk let one validator hold every epoch open
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a model's independent test of the core, in [the keepers' word of a backlog](bug-27e-keepers-that-slow-down.md).
 
 **How it showed.** One follower of five had syncs of 0.75 s, and stayed ready. A validator sent it its votes one at a time, also after the deadline. The epoch settled as late as a word can make it: 54 s, with windows of 12 s.

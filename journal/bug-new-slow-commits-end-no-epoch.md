@@ -1,5 +1,7 @@
 # With very slow syncs on a majority, no epoch ends
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a model's independent test of other fixes, as one of [its leads](bug-58-leads.md#leads-from-the-tests-of-these-fixes).
 
 **How it shows.** We ran three real keepers. With syncs of 1 s the epoch ended. With 2 s its work started again 5 times in 110 s.

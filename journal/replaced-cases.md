@@ -165,3 +165,17 @@ Not yet read by another. Every status that they expect is the same.
 | `TestAShownVerdictOutlastsTheQuorum` | It looks for "No quorum" and the epoch, not for the old page's heading. It also wants the claim's page once no keeper answers. |
 | `TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum` | "It is accepted" became the mark "accepted, verdict not known". |
 | `TestBrowserFollowsAnEpochThroughAnOutage` | It counts the five passed squares of the usual page. It allowed no other square; now the others say "not known", and "no verdict" may be nowhere. It also waits for the warning to go. |
+## Tests changed for the service clock and late votes
+
+These have not yet been read by another.
+
+| was | is |
+| --- | --- |
+| The ledger's, core's and intake's tests of backlogs and congestion, and `KnownIssueOneSlowDiskHoldsAnEpoch` | `OneKeeperNeitherStretchesNorShortensAWindow`, `NoWindowClosesAheadOfAPostThatCameInTime`, `OverloadProlongsAnEpochOnlySoFar`, and `late_test.go`. Late openings alone no longer put off abandonment. |
+| `KnownIssueSlowCommitsEndNoEpoch`, and two tests of the leader's gaps | `SlowCommitsDelayTheSealOnceAndAreNoOutage`, `AnEpochEndsHoweverOftenTheRecordStalls`, `heartbeat_test.go` |
+| A quarter of lost work restarts it; the seal comes a quarter after an outage; an outage excuses duties | They state the new rules. The host's test of a restart has an outage of 70 s, not 30. The tournament's outages last a quarter of a phase, which 5 s used to add. |
+| The simulation's check that an outage leaves a gap, and two planted bugs about gaps | The checkers replay heartbeats. Two new bugs are planted. 8% of the schedules that were storms are now chronic faults. |
+| Second slots are owed after acceptance; silence settles at the deadline; a late vote costs pay (ledger, twin, tournament, explain, explorer, one audit forgery) | They state the new rules. |
+| `AnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue` | Reversed: such an epoch must alert. |
+| The gray test wants excused duties as the sign of an outage | It wants `outage_s`. |
+| Rigs that move keepers' clocks waited for an entry after each step | They wait until each keeper has seen the step. |

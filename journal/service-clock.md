@@ -1,0 +1,60 @@
+# Windows count the time in which hosts were served
+
+**Decision.** Each keeper logs the spans of time in which it served hosts. An epoch's clock moves only as a majority's spans arrive. No rule reads a gap between stamps.
+
+## The problem
+
+Under rules 4 a stamp was the date, the windows' clock and the only sign of service. Three faults followed, each shown on real processes by a model that had not written the code:
+
+| fault | result | cause |
+| --- | --- | --- |
+| three disks stall for 6.5 s every 150 s | no seal in 35 minutes, no alert, and `status` exited with 0 | any gap moved the seal to 150 s after it |
+| syncs of 2 or 3 s on a majority | the work started again without end | each slow commit was a gap |
+| one slow disk, and a cartel that opens late | up to 40 minutes late | one keeper's word of a backlog held the epoch |
+
+Overload leaves no gap, so three more detectors guessed at it. Each earlier patch had moved the fault.
+
+## Options
+
+Only the last was built. The others lost on arithmetic.
+
+| option | why not |
+| --- | --- |
+| Add time in proportion to each gap. | A slow commit is still a gap, and overload still none. |
+| One tick for each round of heartbeats. | With commits of 6 to 12 s the clock runs at a sixth to a twelfth of its speed. Five signed entries a second would also multiply an idle archive. |
+| Spans, served if a majority's spans cover them. | With two keepers down, any break of a third voids the time. A liar that reports early makes an outage. |
+| Add each outage and half again. | No window ends once the record is down two thirds of the time. |
+| **Spans, served if half of those who have reported vouch.** | |
+
+With spans, a slow log delays the end of a window once, by its latency. A lost heartbeat leaves no hole, since the next repeats its span. So heartbeats can be rare: a quarter of the time to the next deadline apart, and at most 15 s.
+
+An outage adds its own length. If the next deadline is near, hosts also get as long to come back. That comes from a budget of 30 s for each deadline, which is why every window ends.
+
+A heartbeat does not stand in the queue of posts. That queue is fair among connections, so it would pass a relay's whole backlog. It waits at a fence until all earlier posts of known hosts have left the queue, and then at another for their proofs.
+
+## What is still judged
+
+Only the keeper can say whether it served, and it needs one threshold for that. A log that takes 12 s every time serves hosts, who plan by their own posts' times. One that suddenly takes 12 s does not. So a heartbeat may take 2 s more than twice the last one.
+
+## One restart stays
+
+Pace must count all the time since the challenge, or an outage would pay. After an outage of an hour, a host whose funds bound its score would then get a seventh of its pay, and rich hosts would gain weight.
+
+We considered a floor under the pace, at the host's weight. It is unsound: one machine could then earn in full under two keys. So the work starts again, once, after an outage that is longer than the work before it and ends after the usual seal. That adds at most twice the outage.
+
+A shorter outage over the seal can still cost a capped host up to a third of one epoch's pay, by arithmetic. Under rules 4 it was a fifth, since those started again after 150 s.
+
+## Overload
+
+A keeper that refuses known hosts does not count the next 3 s. Junk can fill a queue too, and we do not tell the two apart: honest hosts are refused either way, and not waiting would hand the flooder the epoch. It takes a majority's queues, and adds at most 40 minutes, as before.
+
+## Results
+
+RESULTS
+
+## Wrong guesses
+
+- **A majority must itself serve.** When followers reach only the leader, that one serves every host, and the first version closed no window. A keeper that cannot store proofs now vouches while another can. An older fault case found this; the simulation did not.
+- **A pause shows in record time.** It does, but tests move that by hand in steps of 3.5 s, and every step became an outage. Pauses are now measured on the monotonic clock, and only a jump of over 5 s counts.
+- **A restart has dealt with its outage.** With phases of 2 s, the new one ended before hosts were back. The clock now stays before the outage, which then gives its grace to the new window.
+- **Two planted bugs were caught.** The schedules had failed for another reason. We reran them once that was mended.
