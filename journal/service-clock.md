@@ -36,11 +36,13 @@ A heartbeat does not stand in the queue of posts. That queue is fair among conne
 
 Only the keeper can say whether it served, and it needs one threshold for that. A log that takes 12 s every time serves hosts, who plan by their own posts' times. One that suddenly takes 12 s does not. So a heartbeat may take 2 s more than twice the last one.
 
-## One restart stays
+## Some restarts stay
 
 Pace must count all the time since the challenge, or an outage would pay. After an outage of an hour, a host whose funds bound its score would then get a seventh of its pay, and rich hosts would gain weight.
 
-We considered a floor under the pace, at the host's weight. It is unsound: one machine could then earn in full under two keys. So the work starts again, once, after an outage that is longer than the work before it and ends after the usual seal. That adds at most twice the outage.
+We considered a floor under the pace, at the host's weight. It is unsound: one machine could then earn in full under two keys. So the work starts again after an outage that is longer than the work before it and ends after the usual seal. That adds at most twice the outage.
+
+A model that tested this found two holes. We allowed one restart, by the attempt's number, so an order or an upgrade used it up: hosts got 7,090 of 30,000. And an outage that began before hosts had heard the challenge cut their pace to 55%. Nothing shows who had heard it, so that starts the work again too. Outages now have three restarts of their own.
 
 A shorter outage over the seal can still cost a capped host up to a third of one epoch's pay, by arithmetic. Under rules 4 it was a fifth, since those started again after 150 s.
 
@@ -57,4 +59,4 @@ RESULTS
 - **A majority must itself serve.** When followers reach only the leader, that one serves every host, and the first version closed no window. A keeper that cannot store proofs now vouches while another can. An older fault case found this; the simulation did not.
 - **A pause shows in record time.** It does, but tests move that by hand in steps of 3.5 s, and every step became an outage. Pauses are now measured on the monotonic clock, and only a jump of over 5 s counts.
 - **A restart has dealt with its outage.** With phases of 2 s, the new one ended before hosts were back. The clock now stays before the outage, which then gives its grace to the new window.
-- **Two planted bugs were caught.** The schedules had failed for another reason. We reran them once that was mended.
+- **Two planted bugs were caught.** The schedules had failed for another reason. Once that was mended, one took 1,042 schedules and we replaced the other with one like the original bug. The first now has a check of its own.

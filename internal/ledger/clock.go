@@ -19,6 +19,8 @@ type clock struct {
 	due [milestones]int64
 	// graceMs is what each milestone has been put off by for hosts to come back.
 	graceMs [milestones]int64
+	// restarts counts the times that an outage has made the work start again.
+	restarts int
 	// Each is set once its milestone has been dealt with.
 	pastMidpoint, pastSecondDeadline bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
@@ -44,6 +46,10 @@ const (
 	maxTickMs   = 1000
 	// After an outage hosts get as long again to come back. All such time before one milestone is at most this, so every window ends.
 	longestGraceMs = 30_000
+	// Hosts may not have heard a challenge until keepers have served for this long after it.
+	hearingTicks = 5
+	// Outages start an epoch's work again at most this often.
+	mostRestarts = 3
 )
 
 // TickMs returns the smallest time that matters beside an epoch's windows.
@@ -99,6 +105,7 @@ func (l *Ledger) serve(run span) {
 		return
 	case l.spoilsWork(outage):
 		// The clock stays before the outage, so that the new window leaves hosts time to come back.
+		l.clock.restarts++
 		l.restartWork()
 		return
 	case outage.since < outage.until:
@@ -125,12 +132,16 @@ func (l *Ledger) makeUpFor(outage span, next milestone) {
 	l.revise()
 }
 
-// spoilsWork reports whether an outage has outlasted both the usual work phase and the work before it. Pace counts all the time
-// since the challenge, so a host whose funds or memory bound its score would lose most of its pay. Work starts again only once.
+// spoilsWork reports whether the work should start again after an outage. Pace counts all the time since the challenge, so hosts
+// would lose pay if the outage kept that from them, or ran on until their funds or memory bound their scores.
+// It must be longer than the work before it, so that it adds at most twice its length.
 func (s *state) spoilsWork(outage span) bool {
-	workAt := s.summary.GetWorkAt()
-	return s.phase() == pb.Phase_PHASE_WORK && s.summary.GetAttempt() == 0 &&
-		outage.until > workAt+s.params().GetWorkMs() && outage.until-outage.since > outage.since-workAt
+	workAt, tickMs := s.summary.GetWorkAt(), TickMs(s.params())
+	beforeMs := max(outage.since-workAt, 0)
+	lostMs := outage.until - workAt - beforeMs
+	hidChallenge, outlastedWork := beforeMs <= hearingTicks*tickMs, outage.until > workAt+s.params().GetWorkMs()
+	return s.phase() == pb.Phase_PHASE_WORK && s.clock.restarts < mostRestarts &&
+		lostMs > max(beforeMs, tickMs) && (hidChallenge || outlastedWork)
 }
 
 // NextTick returns the record time at which the log needs an entry of any kind, if it needs one.

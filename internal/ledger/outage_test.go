@@ -21,6 +21,7 @@ func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	accept(t, tr.claimant.Claim(score, score))
 	usual := tr.epoch().Summary().GetSealAt()
+	tr.RunTo(tr.Now + 6000)
 	for range 10 {
 		tr.Outage(8000)
 		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
@@ -32,7 +33,7 @@ func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
 	}
 }
 
-func TestWorkStartsAgainOnceAfterAnOutageThatOutlastsIt(t *testing.T) {
+func TestWorkStartsAgainAfterAnOutageThatOutlastsItButNotWithoutEnd(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	old := tr.claimant.ClaimCommand(tr.claimant.Work(score, score))
 	accept(t, tr.Post(old))
@@ -44,8 +45,35 @@ func TestWorkStartsAgainOnceAfterAnOutageThatOutlastsIt(t *testing.T) {
 	}
 	equal(t, "refunded balance", tr.Open().Account(tr.claimant.Name).GetBalance(), ledgertest.Funds)
 	wantRefusal(t, tr.Post(old), pb.Reason_REASON_DRIFTED)
+	for range 5 {
+		tr.Outage(10 * window)
+		tr.Sign()
+	}
+	equal(t, "attempt after five more", tr.epoch().Summary().GetAttempt(), 3)
+}
+
+func TestRestartsByOrderUseUpNoneOfThoseForOutages(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	for fee := range uint64(3) {
+		p := ledgertest.Params()
+		p.Fee = fee
+		accept(t, tr.Order(&pb.Order{Id: fmt.Sprint("fee-", fee), Params: p, AtOnce: true}))
+		tr.Sign()
+	}
 	tr.Outage(10 * window)
-	equal(t, "attempt after a second one", tr.epoch().Summary().GetAttempt(), 1)
+	equal(t, "attempt", tr.epoch().Summary().GetAttempt(), 4)
+}
+
+func TestWorkStartsAgainAfterAnOutageThatMayHaveHiddenItsChallenge(t *testing.T) {
+	for _, c := range []struct {
+		afterMs, lengthMs int64
+		attempt           uint32
+	}{{0, window / 2, 1}, {5000, window / 2, 1}, {6000, window / 2, 0}, {0, 1000, 0}, {3000, 2000, 0}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		n.RunTo(n.Now + c.afterMs)
+		n.Outage(c.lengthMs)
+		equal(t, fmt.Sprintf("attempt after %+v", c), n.Open().Summary().GetAttempt(), c.attempt)
+	}
 }
 
 func TestAnEpochEndsHoweverOftenTheRecordStalls(t *testing.T) {
@@ -53,6 +81,7 @@ func TestAnEpochEndsHoweverOftenTheRecordStalls(t *testing.T) {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Tune: func(p *pb.Params) { p.WorkMs = 200_000 }})
 		accept(t, n.Hosts[0].Claim(score, score))
 		began, stalledMs := n.Now, int64(0)
+		n.RunTo(began + 6000)
 		const usualMs = 200_000 + window + window/2 + 2
 		for n.Open().Number() == 1 {
 			if n.Now-began > usualMs+stalledMs+min(stalledMs, 4*30_000) {

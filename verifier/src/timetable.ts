@@ -33,8 +33,7 @@ export class Timetable {
 
   /** Runs wholly by these params. */
   adopt(params: Params): void {
-    const tick = least(params.workMs, least(params.validationMs, params.escalationMs)) / TICKS_PER_WINDOW;
-    this.outageMs = OUTAGE_TICKS * least(greatest(tick, MIN_TICK_MS), MAX_TICK_MS);
+    this.outageMs = OUTAGE_TICKS * tickOf(params);
     this.validationMs = params.validationMs;
     this.escalationMs = params.escalationMs;
     this.periodMs = periodOf(params);
@@ -60,4 +59,9 @@ export class Timetable {
 
 function periodOf({ periodMs, workMs, validationMs, escalationMs }: Params): bigint {
   return periodMs || workMs + validationMs + escalationMs;
+}
+
+export function tickOf(params: Params): bigint {
+  const tick = least(params.workMs, least(params.validationMs, params.escalationMs)) / TICKS_PER_WINDOW;
+  return least(greatest(tick, MIN_TICK_MS), MAX_TICK_MS);
 }

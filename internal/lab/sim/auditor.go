@@ -65,11 +65,19 @@ func (a *auditor) proposed(p *process, data []byte) {
 		a.checkProofsSaved(p, batch)
 	}
 	for _, command := range batch.GetCommands() {
+		a.checkHeartbeat(p, command.GetHeartbeat())
 		if share := command.GetShare(); share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
 			if open := a.ledger.View(); share.GetEpoch() >= open.Number() && open.Summary().GetSealedAt() == 0 {
 				a.w.fail("P6", "keeper %d gave out its share of epoch %d's seed before the seal", p.id, share.GetEpoch())
 			}
 		}
+	}
+}
+
+// checkHeartbeat fails if a keeper vouches for a time at which it had no leader. Its reading of record time may step back a little.
+func (a *auditor) checkHeartbeat(p *process, h *pb.Heartbeat) {
+	if h != nil && h.GetSince()+replica.MaxClockErrorMs < p.leaderlessAt && p.leaderlessAt < h.GetUntil() {
+		a.w.fail("time", "keeper %d had no leader at %d ms, and says that it served then", p.id, p.leaderlessAt-startMs)
 	}
 }
 

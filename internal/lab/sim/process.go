@@ -25,6 +25,9 @@ type process struct {
 	proofs  *proofs.Store
 	started time.Duration
 
+	// leaderlessAt is the record time at which it last had no leader.
+	leaderlessAt int64
+
 	paused bool
 	held   []func() // what became due during the pause
 
@@ -156,6 +159,9 @@ func (p *process) archiveSettled() {
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
 	p.w.checkAccused(p, now.Faulty)
+	if now.Leader == 0 && !now.Lagging {
+		p.leaderlessAt = now.Record
+	}
 	if !now.Recovering {
 		p.damage = intact
 	}
