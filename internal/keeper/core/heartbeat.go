@@ -40,7 +40,7 @@ type pulse struct {
 	// spans are its latest times of service, oldest first. The last grows while serving is set.
 	spans   []span
 	serving bool
-	// lookedAt is the moment of the last Step, and sawTime its record time.
+	// lookedAt is the moment of the last Step, and sawTime the record time of the last in which it served.
 	lookedAt time.Duration
 	sawTime  atomic.Int64
 	// underWay holds the heartbeats that have not been applied, oldest first.
@@ -162,10 +162,10 @@ func (p *pulse) noteService(now Moment, serving bool, view *ledger.View) {
 		p.spans = append(p.spans[max(len(p.spans)+1-ledger.KeptSpans, 0):], span{now.Record, now.Record})
 	}
 	p.serving, p.lookedAt = serving, now.Now
-	p.sawTime.Store(now.Record)
+	p.sawTime.Store(p.servedUntil())
 }
 
-// KeptUpWith reports whether Step has seen a record time, and the record has done all that is due by then.
+// KeptUpWith reports whether this keeper has served up to a record time, and the record has done all that is due by then.
 // A test that moves the keepers' clocks by hand waits for that, or it would make an outage or skip a phase.
 func (c *Core) KeptUpWith(stamp int64) bool {
 	view, now := c.View(), c.pulse.sawTime.Load()
