@@ -159,7 +159,7 @@ func (p *process) archiveSettled() {
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
 	p.w.checkAccused(p, now.Faulty)
-	if now.Leader == 0 && !now.Lagging {
+	if now.Leader == 0 && !now.Lagging && !now.Recovering { // otherwise it may go by its own wrong clock
 		p.leaderlessAt = now.Record
 	}
 	if !now.Recovering {
