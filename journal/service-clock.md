@@ -52,7 +52,21 @@ A keeper that refuses known hosts does not count the next 3 s. Junk can fill a q
 
 ## Results
 
-RESULTS
+Five real keepers on one shared machine, at a load of about 100 on 32 cores, with the default phases. Each row is one run. A calm epoch takes 1,200 s.
+
+| fault | settled | honest hosts paid in full |
+| --- | --- | --- |
+| three disks stall for 6.5 s every 150 s, 52 s in all | after 1,217 s | 5 of 5 |
+| syncs of 3 s on three | after 1,267 s; 1,307 s while the leader still held stamps back | 5 of 5 |
+| one slow disk, and a cartel that opens late | 0 s after the time of abandonment | 3 of 3 |
+
+| cost | rules 4 | rules 5 |
+| --- | --- | --- |
+| an epoch with phases of 1 s, in three alternate runs of ten | 2,032, 2,037, 2,026 ms | 2,041, 2,046, 2,044 ms |
+| an idle epoch's entries, from release to settlement | 1,221 | 743 |
+| its record in the archive | 48 kB | 89 kB |
+
+The deadline takes one more commit. The record grew though it has fewer entries, since every batch now has a signature; we did not measure the two changes apart.
 
 ## Wrong guesses
 

@@ -127,11 +127,13 @@ func TestOneKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 		for turn := range len(others) + 1 {
 			for _, outageMs := range []int64{0, window / 2} {
 				n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-				workAt := n.Now
-				n.Now += window
-				beat(n, workAt+outageMs, others[:turn]...)
-				n.LogAs(liar, ledgertest.Heartbeat(workAt+window/2-outageMs, 1<<62))
-				beat(n, workAt+outageMs, others[turn:]...)
+				n.Now += window / 4
+				n.Beat()
+				from := n.Now
+				n.Now += 3 * window / 4
+				beat(n, from+outageMs, others[:turn]...)
+				n.LogAs(liar, ledgertest.Heartbeat(from+window/2-outageMs, 1<<62))
+				beat(n, from+outageMs, others[turn:]...)
 				equal(t, fmt.Sprintf("beside %v, in turn %d, the added time", others, turn), n.Open().Summary().GetOutageMs(), outageMs)
 			}
 		}

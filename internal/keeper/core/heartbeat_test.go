@@ -24,10 +24,10 @@ type rig struct {
 const rigStep = 10 * time.Millisecond
 
 // newRig returns a rig whose work phase has just begun.
-func newRig(window, delay time.Duration) *rig {
+func newRig(window time.Duration) *rig {
 	params := ledgertest.Params()
 	params.WorkMs, params.ValidationMs, params.EscalationMs = window.Milliseconds(), window.Milliseconds(), window.Milliseconds()
-	r := &rig{keeper: newSoleKeeper(params, func([]byte) {}), now: leading, delay: delay}
+	r := &rig{keeper: newSoleKeeper(params, func([]byte) {}), now: leading}
 	r.runUntil(pb.Phase_PHASE_WORK, time.Minute)
 	return r
 }
@@ -73,7 +73,10 @@ func (r *rig) wantSealLate(t *testing.T, least, most time.Duration) {
 
 func TestALogThatStaysSlowCountsAsAnOutageOnlyAtFirst(t *testing.T) {
 	for window, delay := range map[time.Duration]time.Duration{2 * time.Second: 400 * time.Millisecond, 5 * time.Minute: 12 * time.Second} {
-		newRig(window, delay).wantSealLate(t, 0, delay)
+		r := newRig(window)
+		r.work(window / 4)
+		r.delay = delay
+		r.wantSealLate(t, 0, delay)
 	}
 }
 
@@ -103,7 +106,7 @@ func TestHostsGetBackTheTimeInWhichAKeeperDidNotServe(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(time.Minute, 0)
+			r := newRig(time.Minute)
 			r.work(55 * time.Second)
 			fault(r)
 			// The fault ends 15 s after the usual seal, and hosts get about as long to come back as it lasted.
@@ -113,7 +116,7 @@ func TestHostsGetBackTheTimeInWhichAKeeperDidNotServe(t *testing.T) {
 }
 
 func TestNoWindowClosesAheadOfAPostThatCameInTime(t *testing.T) {
-	r := newRig(time.Minute, 0)
+	r := newRig(time.Minute)
 	r.work(time.Minute - time.Second/2)
 	left := r.Queued()
 	r.work(10*time.Second + time.Second/2)
@@ -123,7 +126,7 @@ func TestNoWindowClosesAheadOfAPostThatCameInTime(t *testing.T) {
 }
 
 func TestOverloadProlongsAnEpochOnlySoFar(t *testing.T) {
-	r := newRig(10*time.Second, 0)
+	r := newRig(10 * time.Second)
 	r.runUntil(pb.Phase_PHASE_VALIDATION, time.Minute)
 	r.each = r.Refused
 	r.work(39 * time.Second)
@@ -137,7 +140,7 @@ func TestOverloadProlongsAnEpochOnlySoFar(t *testing.T) {
 }
 
 func TestAnIdleEpochHasFewEntries(t *testing.T) {
-	r := newRig(10*time.Minute, 0)
+	r := newRig(10 * time.Minute)
 	r.runUntil(pb.Phase_PHASE_CHALLENGE, time.Hour)
 	t.Logf("%d entries", len(r.log))
 	if most := int(30*time.Minute/core.IdleTick) + 100; r.View().Number() != 2 || len(r.log) > most {
@@ -147,7 +150,7 @@ func TestAnIdleEpochHasFewEntries(t *testing.T) {
 
 func TestAKeeperThatCannotStoreProofsVouchesOnlyWhileAnotherTakesItsHosts(t *testing.T) {
 	for _, another := range []bool{false, true} {
-		r := newRig(time.Minute, 0)
+		r := newRig(time.Minute)
 		r.proofsHang = true
 		if another {
 			r.now.Lagging, r.now.Working = true, []uint64{2}
