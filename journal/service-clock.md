@@ -30,7 +30,7 @@ With spans, a slow log delays the end of a window once, by its latency. A lost h
 
 An outage adds its own length. If the next deadline is near, hosts also get as long to come back. That comes from a budget of 30 s for each deadline, which is why every window ends.
 
-A heartbeat does not stand in the queue of posts. That queue is fair among connections, so it would pass a relay's whole backlog. It waits at a fence until all earlier posts of known hosts have left the queue, and then at another for their proofs.
+A heartbeat does not stand in the queue of posts. That queue is fair among connections, so it would pass a relay's whole backlog. It waits at a fence until all earlier posts of known hosts have left the queue, and then at another until they are applied.
 
 ## What is still judged
 
@@ -73,4 +73,5 @@ The deadline takes one more commit. The record grew though it has fewer entries,
 - **A majority must itself serve.** When followers reach only the leader, that one serves every host, and the first version closed no window. A keeper that cannot store proofs now vouches while another can. An older fault case found this; the simulation did not.
 - **A pause shows in record time.** It does, but tests move that by hand in steps of 3.5 s, and every step became an outage. Pauses are now measured on the monotonic clock, and only a jump of over 5 s counts.
 - **A restart has dealt with its outage.** With phases of 2 s, the new one ended before hosts were back. The clock now stays before the outage, which then gives its grace to the new window.
+- **A post that is proposed before a heartbeat is logged before it.** A model that tested a faulty leader had it drop claims and pass heartbeats, and the time counted as served. A heartbeat now waits for earlier posts' results, and a post that is given up takes back the service since. That costs one more commit while posts are under way. The figures above are from before this.
 - **Two planted bugs were caught.** The schedules had failed for another reason. Once that was mended, one took 1,042 schedules and we replaced the other with one like the original bug. The first now has a check of its own.

@@ -225,6 +225,7 @@ func DecodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
 // with REASON_UNAVAILABLE if that takes too long, or with REASON_OVERLOADED if too many
 // proofs wait. The caller bounds how many commands are under way.
 func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
+	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
 		c.submitOpening(command, done)
 		return

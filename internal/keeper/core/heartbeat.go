@@ -32,8 +32,10 @@ const (
 
 // pulse is what a keeper knows of its own service. All but the fences and the atomic values belong to Step.
 type pulse struct {
-	// queued has the known hosts' posts that are not submitted yet, and saving the openings whose proofs are being stored.
-	queued, saving fence
+	// queued has the known hosts' posts that are not submitted yet, and submitted all posts from then until they have a result.
+	queued, submitted fence
+	// failedSince is the record time at which the earliest post was submitted that has been given up since the last Step, or nil.
+	failedSince atomic.Pointer[int64]
 	// refused is set when a known host's post finds no room. The keeper is then full until fullUntil.
 	refused   atomic.Bool
 	fullUntil time.Duration
@@ -56,13 +58,41 @@ type span struct{ since, until int64 }
 // beat is a heartbeat on its way to the log.
 type beat struct {
 	until int64
-	// dequeuedAt is when Step first saw that it had left the queue.
-	dequeuedAt                time.Duration
-	dequeued, logged, givenUp atomic.Bool
+	// The two fences set dequeued and cleared, and the log sets the others.
+	dequeued, cleared, logged, givenUp atomic.Bool
+	// waitsSince is when Step saw it leave the queue, and once it is sent, when it first was.
+	waitsSince time.Duration
+	sent       bool
 }
 
 // Queued notes that a known host's post waits to be submitted. No later heartbeat passes it until left is called, which must happen once.
 func (c *Core) Queued() (left func()) { return c.pulse.queued.enter() }
+
+// follow holds later heartbeats back until a post has its result. It returns what takes that result, and passes it on.
+func (p *pulse) follow(done func(ledger.Result)) func(ledger.Result) {
+	since, leave := p.sawTime.Load(), p.submitted.enter()
+	return func(result ledger.Result) {
+		for noted := isLogged(result); !noted; {
+			earlier := p.failedSince.Load()
+			noted = earlier != nil && *earlier <= since || p.failedSince.CompareAndSwap(earlier, new(since))
+		}
+		leave()
+		done(result)
+	}
+}
+
+// retract takes back the service since a post that was given up. No heartbeat has reported it, as each waited behind that post.
+func (p *pulse) retract() {
+	since := p.failedSince.Swap(nil)
+	if since == nil {
+		return
+	}
+	p.spans = slices.DeleteFunc(p.spans, func(s span) bool { return s.since >= *since })
+	if p.servedUntil() > *since {
+		p.spans[len(p.spans)-1].until = *since
+	}
+	p.serving = false
+}
 
 // Refused notes that a known host's post has found no room.
 func (c *Core) Refused() { c.pulse.refused.Store(true) }
@@ -80,12 +110,14 @@ func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecon
 func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p, heard := &c.pulse, view.Heard(c.config.ID)
 	p.noteLandings(now.Now, heard)
+	p.retract()
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
 	reported := heard
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)
-		if b.givenUp.Swap(false) {
-			c.send(b, heard)
+		again := b.givenUp.Swap(false)
+		if again || !b.sent && b.cleared.Load() {
+			c.send(b, heard, now.Now)
 		}
 	}
 	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), c.config.ID) != nil
@@ -98,7 +130,13 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	}
 	b := &beat{until: p.servedUntil()}
 	p.underWay, p.sentAt = append(p.underWay, b), now.Now
-	c.send(b, heard)
+	p.queued.after(func() {
+		b.dequeued.Store(true)
+		p.submitted.after(func() { b.cleared.Store(true) })
+	})
+	if b.cleared.Load() {
+		c.send(b, heard, now.Now)
+	}
 	return tickGap
 }
 
@@ -120,7 +158,7 @@ func (c *Core) serves(now Moment, view *ledger.View) bool {
 		p.fullUntil = now.Now + RetryWhenFull
 	}
 	patience := hitch(view) + slowdown*min(p.lastTook, submitLife)
-	overdue := func(b *beat) bool { return b.dequeuedAt != 0 && now.Now-b.dequeuedAt > patience }
+	overdue := func(b *beat) bool { return b.waitsSince != 0 && now.Now-b.waitsSince > patience }
 	logs := now.Ready() && now.Now-c.ticker.movedAt <= patience && !slices.ContainsFunc(p.underWay, overdue)
 	if c.config.Proofs.Stalled() {
 		// It lags for this only while another keeper can store proofs. Its hosts are then served there, even if most keepers are cut off.
@@ -141,10 +179,10 @@ func (p *pulse) noteLandings(now time.Duration, heard int64) {
 		if !b.dequeued.Load() {
 			return false
 		}
-		b.dequeuedAt = cmp.Or(b.dequeuedAt, now)
+		b.waitsSince = cmp.Or(b.waitsSince, now)
 		landed := b.logged.Load() || b.until <= heard
 		if landed {
-			p.lastTook = now - b.dequeuedAt
+			p.lastTook = now - b.waitsSince
 		}
 		return landed
 	})
@@ -183,7 +221,11 @@ func (p *pulse) servedUntil() int64 {
 }
 
 // send queues a command for each span that the record has not heard whole, so that a lost heartbeat leaves no hole.
-func (c *Core) send(b *beat, heard int64) {
+func (c *Core) send(b *beat, heard int64, now time.Duration) {
+	c.pulse.retract()
+	if !b.sent {
+		b.sent, b.waitsSince = true, now
+	}
 	var commands []*pb.Command
 	for _, s := range c.pulse.spans {
 		if until := min(s.until, b.until); until > max(s.since, heard) {
@@ -195,12 +237,7 @@ func (c *Core) send(b *beat, heard int64) {
 		b.logged.Store(isLogged(result))
 		b.givenUp.Store(!isLogged(result))
 	}
-	c.pulse.queued.after(func() {
-		b.dequeued.Store(true)
-		c.pulse.saving.after(func() {
-			for _, command := range commands {
-				c.outbox.add(command, landed)
-			}
-		})
-	})
+	for _, command := range commands {
+		c.outbox.add(command, landed)
+	}
 }

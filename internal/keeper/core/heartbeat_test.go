@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -17,6 +19,8 @@ type rig struct {
 	log        []replica.Entry
 	delay      time.Duration
 	proofsHang bool
+	// The log drops each batch that holds censored, if that is set.
+	censored []byte
 	// each is called before every step, if it is set.
 	each func()
 }
@@ -46,6 +50,9 @@ func (r *rig) step() {
 		r.each()
 	}
 	get(r.Step(r.now, func(data []byte) error {
+		if r.censored != nil && bytes.Contains(data, r.censored) {
+			return nil
+		}
 		r.log = append(r.log, replica.Entry{Index: uint64(len(r.log) + 1), Stamp: r.now.Record, Data: data})
 		return nil
 	}))
@@ -160,4 +167,16 @@ func TestAKeeperThatCannotStoreProofsVouchesOnlyWhileAnotherTakesItsHosts(t *tes
 			t.Errorf("another keeper serves: %v; sealed: %v", another, sealed)
 		}
 	}
+}
+
+func TestAKeeperVouchesForNoTimeAfterAPostThatTheLeaderDrops(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})
+	h := n.Hosts[0]
+	claim := get(ledger.NewVerifier(n.Network).Verify(h.ClaimCommand(h.Work(256, 256))))
+	r := newRig(time.Minute)
+	r.work(time.Minute - time.Second/2)
+	r.censored = h.Public()
+	r.Submit(claim, func(ledger.Result) {})
+	// It is given up after 15 s, and its host gets as long to come back.
+	r.wantSealLate(t, 29*time.Second, 31*time.Second)
 }

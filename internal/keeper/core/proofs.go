@@ -17,28 +17,23 @@ import (
 func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) {
 	logged := command.Command()
 	opening, generation := logged.GetOpening(), c.View().Roster().GetGeneration()
-	save := func(then func(*pb.Witness, error)) { c.config.Proofs.SaveOpening(opening, command.Proof(), then) }
+	save := func(then func(*pb.Witness)) {
+		c.config.Proofs.SaveOpening(opening, command.Proof(), func(witness *pb.Witness, err error) {
+			if err != nil {
+				done(ledger.Result{Err: err})
+				return
+			}
+			then(witness)
+		})
+	}
 	landed := func(result ledger.Result) {
 		if result.Err != nil || c.View().Roster().GetGeneration() == generation {
 			done(result)
 			return
 		}
-		save(func(_ *pb.Witness, err error) {
-			if err != nil {
-				result = ledger.Result{Err: err}
-			}
-			done(result)
-		})
+		save(func(*pb.Witness) { done(result) })
 	}
-	leave := c.pulse.saving.enter()
-	save(func(witness *pb.Witness, err error) {
-		defer leave()
-		if err != nil {
-			done(ledger.Result{Err: err})
-			return
-		}
-		c.outbox.addWitnessed(logged, witness, landed)
-	})
+	save(func(witness *pb.Witness) { c.outbox.addWitnessed(logged, witness, landed) })
 }
 
 // stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
