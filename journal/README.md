@@ -505,3 +505,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |
 | 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
 | 75 | [Without a quorum, the explorer's pages lost what they had shown](bug-75-pages-without-a-quorum.md) |
+|  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |

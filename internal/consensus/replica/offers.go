@@ -11,7 +11,7 @@ import (
 // A follower judges its leader by what becomes of its own proposals. None can rightly be stamped
 // before it was made. And one is passed over if it is still not committed after probes have gone to the
 // leader and back behind it, with nothing in its way. A slow link, disk or process delays the
-// probes or gives an excuse, so overload deposes nobody.
+// probes or gives an excuse, so overload deposes nobody. Nothing excuses committing much later proposals first.
 
 const (
 	// A proposal is passed over only after passOverTries, as some may be lost, and passOverTicks without an excuse.
@@ -28,9 +28,11 @@ type offers struct {
 	byHash map[digest]*offered
 	// When the leader last had an excuse for any proposal, and for a large one.
 	excusedTick, largeExcusedTick int64
-	// servedTick is when one was last committed, or none waited.
+	// servedTick is when the oldest was last committed, or none waited.
 	servedTick int64
-	passedOver bool
+	// newestCommitted is when the newest that is committed was first tried.
+	newestCommitted int64
+	passedOver      bool
 }
 
 type offered struct {
@@ -86,12 +88,22 @@ func (n *Node) tickOffers() {
 		all.excusedTick = n.ticks
 	}
 	all.passedOver = false
+	var committed []*offered
 	for hash, o := range all.byHash {
 		if o.index != 0 && o.index <= n.hard.GetCommit() {
-			all.servedTick = n.ticks
 			delete(all.byHash, hash)
-		} else if all.isPassedOver(o, leader.path.returnedTick) {
-			all.passedOver = true
+			committed = append(committed, o)
+		}
+	}
+	oldestWaiting := n.ticks
+	for _, o := range all.byHash {
+		oldestWaiting = min(oldestWaiting, o.firstTick)
+		all.passedOver = all.passedOver || all.isPassedOver(o, leader.path.returnedTick)
+	}
+	for _, o := range committed {
+		all.newestCommitted = max(all.newestCommitted, o.firstTick)
+		if o.firstTick <= oldestWaiting {
+			all.servedTick = n.ticks
 		}
 	}
 	maps.DeleteFunc(all.byHash, func(_ digest, o *offered) bool { return n.ticks-o.lastTick > forgetOfferTicks })
@@ -108,7 +120,9 @@ func (all *offers) isPassedOver(o *offered, returnedTick int64) bool {
 	if o.large {
 		since = max(since, all.largeExcusedTick)
 	}
-	return o.tries >= passOverTries && returnedTick > max(o.triedTick, since+passOverTicks)
+	// Only a large proposal can rightly take longer than later ones.
+	overtaken := !o.large && o.index == 0 && min(all.newestCommitted, o.lastTick) > o.triedTick+passOverTicks
+	return o.tries >= passOverTries && (overtaken || returnedTick > max(o.triedTick, since+passOverTicks))
 }
 
 // hasExcuse reports whether a sound leader might be unable to get a proposal committed and tell this follower of it promptly.

@@ -78,6 +78,31 @@ func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
 	}
 }
 
+func TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed(t *testing.T) {
+	for limit, itemOf := range map[time.Duration]func(string) string{10 * time.Second: small, 3 * time.Minute: large} {
+		c := naming(t, 5)
+		c.divert = func(m Message) bool {
+			if m.From == 1 && m.kind == kindProbe {
+				m.echoTick = 0
+				c.flying = append(c.flying, flight{m, c.nowMs})
+				return true
+			}
+			return censor(c.ids...)(m) && !strings.Contains(string(must(m.Encode())), "heartbeat")
+		}
+		for took := time.Duration(0); took < limit && c.leads(1); took += time.Second {
+			for _, id := range []uint64{2, 3} {
+				// A post is given up after 15 s, and comes again in another batch.
+				_ = c.keepers[id].Propose([]byte(itemOf(fmt.Sprint("claim ", id, took.Truncate(15*time.Second)))))
+				_ = c.keepers[id].Propose(fmt.Append(nil, "heartbeat ", id, took))
+			}
+			c.run(time.Second)
+		}
+		if c.leads(1) {
+			t.Errorf("it still leads after %v", limit)
+		}
+	}
+}
+
 func TestOneFaultyLeaderThatHoldsTimeBackIsDeposed(t *testing.T) {
 	c := naming(t, 5)
 	leader, frozen := c.keepers[1], c.commit(1).Stamp
