@@ -9,10 +9,10 @@ import { same } from "../verifier/src/frame.js";
 import { claimHash, openingHash } from "../verifier/src/hashes.js";
 import { hasFailed, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../verifier/src/puzzle.js";
 import { ALL_SAMPLES } from "../verifier/src/samples.js";
-import { compactWork, wideWork, type Work } from "../verifier/test/invent/work.js";
 import type { Attempt } from "./attempt.js";
 import { Refused } from "./refusal.js";
 import { RULES } from "./rules.js";
+import { Tree } from "./tree.js";
 
 /** How long work may keep the host's other tasks waiting. */
 const SLICE_MS = 20;
@@ -21,21 +21,22 @@ const LAST_POST_MS = 10_000;
 
 export class Claimant {
   private readonly job: Uint8Array;
-  private readonly outputs: Uint8Array[] = [];
+  private readonly tree: Tree;
   private hasFailedUnit = false;
 
   constructor(private readonly attempt: Attempt) {
     this.job = jobOf(attempt.keepers.networkId, attempt.epoch, attempt.challenge, attempt.key.public);
+    this.tree = new Tree(saltOf(attempt.keepers.networkId, attempt.epoch, attempt.key.public));
   }
 
   /** Works towards maxScore until the seal, and raises the claim on the way. */
   async claim(maxScore: bigint): Promise<void> {
-    const { watcher, params, signal } = this.attempt;
+    const { watcher, epoch, params, signal } = this.attempt;
     let posted = Number(watcher.standing.score);
     let postedAt = watcher.now();
     while (watcher.epoch.phase === Phase.WORK) {
-      const goal = Number(this.affordable(this.hasFailedUnit ? BigInt(this.outputs.length) : maxScore));
-      const score = Math.min(this.outputs.length, goal);
+      const goal = Number(this.affordable(this.hasFailedUnit ? BigInt(this.tree.units) : maxScore));
+      const score = Math.min(this.tree.units, goal);
       const due = score === goal || watcher.now() >= this.nextPostAt(postedAt);
       if (due && score > posted && score >= params.minScore) {
         postedAt = watcher.now();
@@ -44,6 +45,10 @@ export class Claimant {
         else posted = score;
       } else if (score < goal) {
         await this.work(goal);
+        if (this.tree.units === goal) {
+          const limit = BigInt(goal) === maxScore ? "--max-score" : "a lack of funds";
+          console.error(`epoch ${epoch}: ${limit} stops the work at a score of ${goal}`);
+        }
       } else {
         await watcher.next(signal);
       }
@@ -57,10 +62,10 @@ export class Claimant {
     const { score, root, opened } = watcher.standing;
     if (score === 0n || opened) return;
     // After a restart, the outputs have to be computed again.
-    while (this.outputs.length < score && !this.hasFailedUnit) await this.work(Number(score));
-    if (this.outputs.length < score) throw new Error("the module fails on a unit of the claim");
+    while (this.tree.units < score && !this.hasFailedUnit) await this.work(Number(score));
+    if (this.tree.units < score) throw new Error("the module fails on a unit of the claim");
 
-    const { outputs, proof } = this.tree(Number(score)).open(picksOf(seal.id, key.public, score));
+    const { outputs, proof } = this.tree.open(Number(score), picksOf(seal.id, key.public, score));
     const opening = create(OpeningSchema, { epoch, sealId: seal.id, host: key.public, score, root, outputs, proof });
     const runAgain = shortRunner(params, this.job, opening);
     if (!ALL_SAMPLES.every((sample) => same(runAgain(sample), shortOutput(outputs, sample)))) {
@@ -84,13 +89,6 @@ export class Claimant {
     return low;
   }
 
-  private tree(score: number): Work {
-    const { keepers, key, watcher, epoch } = this.attempt;
-    const outputs = this.outputs.slice(0, score);
-    if (watcher.epoch.wideOpenings) return wideWork(outputs);
-    return compactWork(saltOf(keepers.networkId, epoch, key.public), outputs);
-  }
-
   /** One post in each quarter of the phase, and a last one before the seal, which an outage may move. */
   private nextPostAt(postedAt: number): number {
     const quarterMs = Number(this.attempt.params.workMs) / 4;
@@ -101,12 +99,12 @@ export class Claimant {
   private async work(goal: number): Promise<void> {
     const { params, signal } = this.attempt;
     const end = performance.now() + SLICE_MS;
-    while (this.outputs.length < goal && performance.now() < end) {
-      const output = unitOutput(params, this.job, this.outputs.length);
+    while (this.tree.units < goal && performance.now() < end) {
+      const output = unitOutput(params, this.job, this.tree.units);
       // A claim that has such a unit as a sample cannot be opened, so this host claims only the units before it.
       this.hasFailedUnit = hasFailed(params, output);
       if (this.hasFailedUnit) break;
-      this.outputs.push(output);
+      this.tree.add(output);
     }
     await letOthersRun(undefined, { signal });
   }
@@ -114,7 +112,7 @@ export class Claimant {
   /** Returns the reason if the claim is refused. */
   private async post(score: number): Promise<Reason | undefined> {
     const { keepers, key, epoch, challenge, signal } = this.attempt;
-    const { root } = this.tree(score);
+    const root = this.tree.root(score);
     const claim = create(ClaimSchema, { epoch, challenge, host: key.public, score: BigInt(score), root });
     claim.signature = key.sign(claimHash(keepers.networkId, claim));
     try {

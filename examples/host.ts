@@ -8,7 +8,7 @@ import { reason } from "../verifier/src/errors.js";
 import { readNetwork } from "../verifier/src/export.js";
 import { EMPTY, same } from "../verifier/src/frame.js";
 import { goodbyeHash } from "../verifier/src/hashes.js";
-import { isModuleOf, namesModule } from "../verifier/src/puzzle.js";
+import { MAX_SCORE, isModuleOf, namesModule } from "../verifier/src/puzzle.js";
 import type { Attempt } from "./attempt.js";
 import { Claimant } from "./claimant.js";
 import { networkOption, parseCount, run } from "./cli.js";
@@ -70,13 +70,13 @@ await run(async () => {
     options: {
       ...networkOption,
       dir: { type: "string", default: "assay-host" },
-      "max-score": { type: "string", default: "100000" },
+      "max-score": { type: "string" },
       "last-epoch": { type: "string" },
     },
   });
   const settings: Settings = {
     folder: values.dir,
-    maxScore: parseCount("--max-score", values["max-score"]),
+    maxScore: values["max-score"] === undefined ? MAX_SCORE : parseCount("--max-score", values["max-score"]),
     lastEpoch: values["last-epoch"] === undefined ? Infinity : parseCount("--last-epoch", values["last-epoch"]),
   };
   const keepers = new Keepers(await readNetwork(values.network));

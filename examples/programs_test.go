@@ -130,6 +130,22 @@ func TestTheExampleHostClaimsAgainAfterAnUnfundedRefusal(t *testing.T) {
 	})
 }
 
+func TestByDefaultTheExampleHostWorksAsFarAsItsFundsGo(t *testing.T) {
+	const affordable = 250_003
+	m := newMarket(t)
+	stake := protocol.Stake(m.Epoch().GetParams(), affordable)
+	m.run(m.example("credit", "--operator-key", m.Layout.OperatorKey(), "--id", "first", m.key, fmt.Sprint(stake)))
+	m.start(m.example("host", "--dir", m.dir))
+	m.Until("all of its funds are staked", func() bool {
+		return m.account().GetStaked() == stake && m.Epoch().GetCounts().GetClaims() == goHosts+1
+	})
+	m.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	m.awaitVotes(goHosts + 1)
+	if c := m.record(1, m.key).GetClaim(); c.GetScore() < affordable || c.GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_PASSED {
+		t.Errorf("its claim has the score %d, and the verdict %v", c.GetScore(), c.GetVerdict())
+	}
+}
+
 var buildExamples = sync.OnceValues(func() ([]byte, error) {
 	if output, err := exec.Command("../verifier/node_modules/.bin/tsc", "-p", ".").CombinedOutput(); err != nil {
 		return output, err
