@@ -6,11 +6,13 @@ import (
 	"errors"
 	"iter"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Export yields all that is needed to recompute a settled epoch. Every keeper
-// sends the same items, so after a failure it goes on from another. If one
+// sends the same items, so after a failure it goes on where it was cut. If one
 // no longer holds the epoch's openings, it asks the others. An error ends it.
 // Through a relay it ends with no error only if it is whole, but its content is the relay's word.
 func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
@@ -39,21 +41,22 @@ func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq
 }
 
 // ExportMessages yields an export as keepers send it, with a large checkpoint in parts. It holds one message at a time.
+// Through relays a request may skip nothing, since only the whole export shows that none of it was left out.
 func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
-		yielded, relayed := 0, newRelayedExport(c, request, yield)
+		yielded, relayed := uint64(0), newRelayedExport(c, request, yield)
 		resume := func(e *endpoint) (bool, error) {
 			switch {
-			case e.relay && yielded == 0:
+			case e.relay && yielded == 0 && request.GetSkip() == 0:
 				return relayed.resume(ctx, e)
 			case e.relay || relayed.yielded > 0:
 				return false, ErrExportAgain // the first relay has come, or the last has gone
 			}
-			before, seen := yielded, 0
-			err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
-				seen++
-				if seen <= before {
-					return nil
+			before, rest := yielded, restOf(request, yielded, nil)
+			err := receive(ctx, c, e, rest, recordStreams.Export, func(message *pb.ExportResponse) error {
+				if startsOver(rest, message) {
+					yield(nil, ErrExportAgain)
+					return errStop
 				}
 				yielded++
 				if !yield(message, nil) {
@@ -71,6 +74,22 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 			yield(nil, err)
 		}
 	}
+}
+
+// restOf asks for what follows some messages of the answer to a request. Their digest may be nil.
+func restOf(request *pb.ExportRequest, received uint64, digest []byte) *pb.ExportRequest {
+	if received == 0 {
+		return request
+	}
+	rest := proto.CloneOf(request)
+	rest.Skip += received
+	rest.SkippedDigest = digest
+	return rest
+}
+
+// startsOver reports whether a server has skipped nothing though it was asked to, as one before version 5 does.
+func startsOver(request *pb.ExportRequest, message *pb.ExportResponse) bool {
+	return request.GetSkip() > 0 && message.GetNetwork() != nil
 }
 
 // searchKeepers tries each keeper once for something that only some still hold. No relay's refusal ends the search, as none is signed.

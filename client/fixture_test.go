@@ -285,13 +285,13 @@ func (m *mock) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream
 }
 
 // Export sends entries 0 to 9, or if the keeper is cut off, fails halfway.
-func (m *mock) Export(_ context.Context, _ *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+func (m *mock) Export(_ context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
 	if m.pruned {
 		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND, Message: "pruned"})
 	}
 	opening := &pb.Command{Kind: &pb.Command_Opening{Opening: &pb.Opening{Outputs: make([]byte, m.padding)}}}
 	batch := &pb.Batch{Commands: []*pb.Command{opening}}
-	for index := range uint64(10) {
+	for index := r.GetSkip(); index < 10; index++ {
 		if index == 5 && m.cutOff.Load() {
 			panic(http.ErrAbortHandler)
 		}

@@ -2,13 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"hash"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -36,9 +31,9 @@ type relayedExport struct {
 	client  *Client
 	request *pb.ExportRequest
 	yield   func(*pb.ExportResponse, error) bool
-	// yielded counts messages, and digest is their hash.
-	yielded int
-	digest  []byte
+	// yielded counts messages, and digest lets a keeper confirm them when the export resumes.
+	yielded uint64
+	digest  protocol.ExportDigest
 	// index and facts are what the last checkpoint must say, if those messages are all that lead to it.
 	index, facts uint64
 	// holds counts the relays that were left as slow.
@@ -48,7 +43,7 @@ type relayedExport struct {
 }
 
 func newRelayedExport(c *Client, request *pb.ExportRequest, yield func(*pb.ExportResponse, error) bool) *relayedExport {
-	return &relayedExport{client: c, request: request, yield: yield}
+	return &relayedExport{client: c, request: request, yield: yield, digest: protocol.NewExportDigest()}
 }
 
 // resume takes the rest of the export from one relay. After the last message, its error is errStop.
@@ -58,17 +53,22 @@ func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool,
 	limit := (attemptLimit + 2*x.client.signed.patience()) << min(x.holds, exportDoublings)
 	timer, deadline := time.AfterFunc(limit, func() { cancel(errExportHeld) }), time.Now().Add(limit)
 	defer timer.Stop()
-	before, seen, sum := x.yielded, 0, sha256.New()
+	before, rest := x.yielded, restOf(x.request, x.yielded, x.digest.Sum())
 	var ended error
-	err = receive(limited, x.client, e, x.request, recordStreams.Export, func(message *pb.ExportResponse) error {
+	err = receive(limited, x.client, e, rest, recordStreams.Export, func(message *pb.ExportResponse) error {
 		// The reader's time is not the relay's.
 		timer.Stop()
-		left := time.Until(deadline) + time.Duration(addTo(sum, message))*time.Second/slowestExport
-		seen++
-		if ended = x.take(message, seen, sum); ended != nil {
+		left := time.Until(deadline)
+		if ended = x.check(rest, message); ended != nil {
 			return errStop
 		}
-		left = min(left, limit)
+		x.yielded++
+		size := x.digest.Add(message)
+		if !x.yield(message, nil) || message.GetAfter() != nil {
+			ended = errStop
+			return errStop
+		}
+		left = min(left+time.Duration(size)*time.Second/slowestExport, limit)
 		deadline = time.Now().Add(left)
 		timer.Reset(left)
 		return nil
@@ -79,6 +79,8 @@ func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool,
 		return progress, x.leave(e, errExportCut)
 	case ended != nil:
 		return progress, ended
+	case before > 0 && pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT:
+		return progress, ErrExportAgain
 	case errors.Is(context.Cause(limited), errExportHeld):
 		x.holds++
 		return progress || x.holds <= exportDoublings, x.leave(e, errExportHeld)
@@ -95,14 +97,12 @@ func (x *relayedExport) leave(e *endpoint, reason error) error {
 	return e.unavailable(reason)
 }
 
-// take handles the n-th message of a stream, whose messages so far have the given hash.
-func (x *relayedExport) take(message *pb.ExportResponse, n int, sum hash.Hash) error {
+// check refuses a message that cannot follow those before it, and notes what the last checkpoint must say.
+func (x *relayedExport) check(request *pb.ExportRequest, message *pb.ExportResponse) error {
 	after := message.GetAfter()
 	switch {
-	case n <= x.yielded && after != nil, n == x.yielded && !slices.Equal(sum.Sum(nil), x.digest):
+	case startsOver(request, message):
 		return ErrExportAgain
-	case n <= x.yielded:
-		return nil
 	case after != nil && (after.GetEpoch() != x.request.GetEpoch()+1 || after.GetIndex() != x.index || after.GetFactCount() != x.facts):
 		return errExportCut
 	case message.GetBefore() != nil:
@@ -112,19 +112,5 @@ func (x *relayedExport) take(message *pb.ExportResponse, n int, sum hash.Hash) e
 	case message.GetFact() != nil:
 		x.facts++
 	}
-	x.yielded, x.digest = n, sum.Sum(x.digest[:0])
-	if !x.yield(message, nil) || after != nil {
-		return errStop
-	}
 	return nil
-}
-
-// addTo hashes a message, and returns its size. Of the network it takes only the ID, as keepers may differ in the rest.
-func addTo(sum hash.Hash, message *pb.ExportResponse) (size int) {
-	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(message) // it has just been decoded
-	if network := message.GetNetwork(); network != nil {
-		encoded = protocol.NetworkID(network)
-	}
-	size, _ = sum.Write(encoded)
-	return size
 }

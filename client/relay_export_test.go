@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -27,8 +28,8 @@ func (m *mock) intercept(procedure string, handler http.Handler) {
 func serveExport(m *mock, pause func(entry uint64) time.Duration) {
 	const procedure = assayv1connect.RecordServiceExportProcedure
 	m.intercept(procedure, connect.NewServerStreamHandlerSimple(procedure,
-		func(ctx context.Context, _ *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-			for index := uint64(1); index <= relayedEntries; index++ {
+		func(ctx context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+			for index := r.GetSkip() + 1; index <= relayedEntries; index++ {
 				sleep(ctx, pause(index))
 				if err := stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Entry{Entry: &pb.Entry{Index: index}}}); err != nil || ctx.Err() != nil {
 					return ctx.Err()
@@ -93,6 +94,29 @@ func TestASlowReaderOfAnExportCostsItsRelayNothing(t *testing.T) {
 			if item.GetEntry().GetIndex() == 1 {
 				time.Sleep(2 * time.Minute)
 			}
+		}
+	})
+}
+
+func TestAServerThatCannotResumeAnExportRepeatsNothingInIt(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const procedure = assayv1connect.RecordServiceExportProcedure
+		network, mocks := startRelays(t, 2)
+		client, preferred := newClient(t, network, mocks, Options{})
+		for _, m := range preferred {
+			m.intercept(procedure, connect.NewServerStreamHandlerSimple(procedure,
+				func(_ context.Context, _ *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+					return stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Network{Network: network}})
+				}))
+		}
+		items, failure := 0, error(nil)
+		for _, failure = range client.Export(t.Context(), 1) {
+			if items++; items > 2 {
+				break
+			}
+		}
+		if items != 2 || !errors.Is(failure, ErrExportAgain) {
+			t.Errorf("the export yields %d times, and ends with %v", items, failure)
 		}
 	})
 }

@@ -197,6 +197,8 @@ func (r refusals) afterSettlement(claim *pb.Claim, opening *pb.Opening, ballot *
 	export := &pb.ExportRequest{Epoch: 1}
 	r.c.Until("the first openings are pruned", func() bool { return r.call(connectJSON, export).failure().Code != "" })
 	r.expect("NOT_FOUND", export)
+	r.expect("CONFLICT", &pb.ExportRequest{Epoch: 1, WithoutOpenings: true, Skip: farAhead},
+		&pb.ExportRequest{Epoch: 1, WithoutOpenings: true, Skip: 2, SkippedDigest: []byte("another")})
 }
 
 func (r refusals) ofAnyCall() {

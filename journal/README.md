@@ -506,3 +506,5 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
 | 75 | [Without a quorum, the explorer's pages lost what they had shown](bug-75-pages-without-a-quorum.md) |
 |  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |
+| 76 | [An export began again after each cut, and one with a full socket held up the next](bug-76-exports-resume.md) |
+| 66 | [The example host stopped at a score of 100,000](bug-66-the-example-host.md) |

@@ -179,3 +179,7 @@ These have not yet been read by another.
 | `AnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue` | Reversed: such an epoch must alert. |
 | The gray test wants excused duties as the sign of an outage | It wants `outage_s`. |
 | Rigs that move keepers' clocks waited for an entry after each step | They wait until each keeper has seen the step. |
+
+## Exports that resume
+
+Not yet read by another. The two mock servers of exports in `client` now honour `skip`, as keepers do. No check has changed.

@@ -40,8 +40,7 @@ func AwaitRoomForCheckpoints(ctx context.Context, rows uint64) (release func(), 
 	watch.Go(func() {
 		for wake.Sleep(ctx, evictionInterval, nil) {
 			if room.waiting.Load() > 0 && c.hold.Stalled() {
-				// This ends only the stream. Its connection may be a relay's or a proxy's, with others' calls.
-				_ = c.response.SetWriteDeadline(time.Now()) // it fails only once the stream has ended
+				c.endStalledAnswer()
 			}
 		}
 	})
@@ -50,4 +49,14 @@ func AwaitRoomForCheckpoints(ctx context.Context, rows uint64) (release func(), 
 		watch.Wait()
 		room.Release(bytes)
 	}, nil
+}
+
+// endStalledAnswer ends only the stream if it can, since the connection may be a relay's or a proxy's, with others' calls.
+// But net/http ends a stream of HTTP/2 only once it has written the reset, which a stalled socket prevents.
+func (c *call) endStalledAnswer() {
+	if c.connection.writing.Stalled() {
+		c.connection.hangUp()
+		return
+	}
+	_ = c.response.SetWriteDeadline(time.Now()) // it fails only once the stream has ended
 }

@@ -2,6 +2,9 @@ package serve
 
 import (
 	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +12,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -68,5 +73,47 @@ func TestAStalledExportMakesWayAndItsConnectionGoesOn(t *testing.T) {
 	}
 	if stalled.Err() == nil {
 		t.Error("the export that was cut short ended as if it were whole")
+	}
+}
+
+// pausedConn reads nothing more once paused is set, like a stopped process, or curl into a full pipe.
+type pausedConn struct {
+	net.Conn
+	paused *atomic.Bool
+	ended  <-chan struct{}
+}
+
+func (c pausedConn) Read(p []byte) (int, error) {
+	if c.paused.Load() {
+		<-c.ended
+	}
+	return c.Conn.Read(p)
+}
+
+func TestAnExportWithAFullSocketMakesWay(t *testing.T) {
+	t.Parallel()
+	f, paused := newFixtureOf(t, MinMemory, hugeExports{}), new(atomic.Bool)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	dial := func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := net.Dial(network, address)
+		return pausedConn{conn, paused, ctx.Done()}, err
+	}
+	// The stream's window is larger than the socket's buffers.
+	web := &http.Client{Transport: &http.Transport{
+		TLSClientConfig: get(pki.ClientConfig(f.ca)), ForceAttemptHTTP2: true, DialContext: dial,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 * mib},
+	}}
+	plain := connect.WithAcceptCompression("gzip", nil, nil)
+	stalled := get(api.NewRecordServiceClient(web, f.url, plain).Export(ctx, &pb.ExportRequest{Epoch: 1}))
+	if !stalled.Receive() {
+		t.Fatal(stalled.Err())
+	}
+	paused.Store(true)
+	start := time.Now()
+	next, err := api.NewRecordServiceClient(f.connect(64*kib), f.url, plain).Export(ctx, &pb.ExportRequest{Epoch: 2})
+	served := err == nil && next.Receive()
+	if waited := time.Since(start); !served || waited > 2*admit.StallTime {
+		t.Errorf("the next export waited %v, and was served: %v", waited, served)
 	}
 }

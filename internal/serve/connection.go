@@ -21,6 +21,8 @@ type connection struct {
 	net.Conn
 	client  *admit.Client
 	records units
+	// writing is how long a write of HTTP/2 has waited for room in the socket.
+	writing admit.ClientWait
 	// open ends when the connection is closed.
 	open   context.Context
 	closed context.CancelFunc

@@ -38,6 +38,12 @@ func (c *http2Connection) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (c *http2Connection) Write(p []byte) (int, error) {
+	c.socket.writing.AwaitClient()
+	defer c.socket.writing.Resume()
+	return c.Conn.Write(p)
+}
+
 // NetConn returns the connection beneath, as that of package tls does.
 func (c *http2Connection) NetConn() net.Conn { return c.Conn }
 

@@ -135,12 +135,7 @@ func (s *Service) Export(ctx context.Context, r *pb.ExportRequest, stream *conne
 		return err
 	}
 	defer release()
-	return s.Core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), func(item *pb.ExportResponse) error {
-		for _, message := range pb.SplitExportItem(item) {
-			if err := stream.Send(message); err != nil {
-				return err
-			}
-		}
-		return nil
+	return serve.SendExport(ctx, r, stream.Send, func(take func(*pb.ExportResponse) error) error {
+		return s.Core.Export(r.GetEpoch(), !r.GetWithoutOpenings(), take)
 	})
 }

@@ -75,8 +75,7 @@ type Hold struct {
 	client *Client
 	// forStrangers is set on a relay's call that carries strangers' questions.
 	forStrangers bool
-	// waitingSince is when, in Unix nanoseconds, it began to wait for its client, or 0.
-	waitingSince atomic.Int64
+	ClientWait
 
 	// The memory's lock guards the rest.
 	held  [pools]int64
@@ -185,18 +184,6 @@ func (h *Hold) Release() {
 	m.holds.Remove(h.place)
 	h.place = nil
 	m.leave(h.client.address)
-}
-
-// AwaitClient notes that the call waits, from now, for its client to send or to read.
-func (h *Hold) AwaitClient() { h.waitingSince.Store(time.Now().UnixNano()) }
-
-// Resume notes that the call no longer waits for its client.
-func (h *Hold) Resume() { h.waitingSince.Store(0) }
-
-// Stalled reports whether the call has waited for its client for over StallTime.
-func (h *Hold) Stalled() bool {
-	since := h.waitingSince.Load()
-	return since != 0 && since < time.Now().Add(-StallTime).UnixNano()
 }
 
 // EvictStalled hangs up on the clients that have stalled in a pool that is short of room.

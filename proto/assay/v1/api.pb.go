@@ -2742,8 +2742,13 @@ type ExportRequest struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Leaves out the proofs of openings, which keepers hold only for recent epochs, and under rules 1 and 2 their outputs.
 	WithoutOpenings bool `protobuf:"varint,2,opt,name=without_openings,json=withoutOpenings,proto3" json:"without_openings,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// To resume: how many messages of the stream the client has, parts included. They are not sent again.
+	Skip uint64 `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"`
+	// If set, the keeper refuses unless the skipped messages have this SHA-256. It is over their
+	// binary forms, with fields in order of number, and with the network's ID in place of the first.
+	SkippedDigest []byte `protobuf:"bytes,4,opt,name=skipped_digest,json=skippedDigest,proto3" json:"skipped_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -2788,6 +2793,20 @@ func (x *ExportRequest) GetWithoutOpenings() bool {
 		return x.WithoutOpenings
 	}
 	return false
+}
+
+func (x *ExportRequest) GetSkip() uint64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetSkippedDigest() []byte {
+	if x != nil {
+		return x.SkippedDigest
+	}
+	return nil
 }
 
 // Some of the accounts and orders of a checkpoint that is too large for one message.
@@ -3305,10 +3324,12 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
-	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"P\n" +
+	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\x8b\x01\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\"\x98\x01\n" +
+	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12%\n" +
+	"\x0eskipped_digest\x18\x04 \x01(\fR\rskippedDigest\"\x98\x01\n" +
 	"\x0eCheckpointPart\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12*\n" +

@@ -1,0 +1,66 @@
+package relay_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// shortConn ends once it has read so many bytes.
+type shortConn struct {
+	net.Conn
+	left int
+	cuts *atomic.Int64
+}
+
+func (c *shortConn) Read(p []byte) (int, error) {
+	if c.left == 0 {
+		c.cuts.Add(1)
+		_ = c.Close()
+		return 0, net.ErrClosed
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
+	return n, err
+}
+
+func TestAnExportOutlastsItsConnections(t *testing.T) {
+	t.Parallel()
+	const connectionBytes = 96 << 10
+	n := newNetwork(t, keepertest.Options{Hosts: 150}, 1)
+	e := n.Seal(n.Hosts...)
+	// One post at a time keeps every entry smaller than a connection.
+	for _, h := range n.Hosts {
+		n.Open(e, h)
+	}
+	for _, h := range n.Hosts {
+		n.Vote(e, h)
+	}
+	n.RunTo(2, pb.Phase_PHASE_WORK)
+	whole := get(exportThrough(t.Context(), n.Client, 1))
+	for _, direct := range []bool{true, false} {
+		var cuts atomic.Int64
+		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &shortConn{conn, connectionBytes, &cuts}, nil
+		}
+		c := get(client.New(n.file(), client.Options{Direct: direct, Dial: dial, Patience: 5 * time.Second}))
+		got, err := exportThrough(t.Context(), c, 1)
+		c.Close()
+		if cuts.Load() < 2 || !slices.EqualFunc(got, whole, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
+			t.Errorf("direct %v: after %d cuts the export has %d of %d items, and the error %v", direct, cuts.Load(), len(got), len(whole), err)
+		}
+	}
+}
