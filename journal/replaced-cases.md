@@ -143,7 +143,8 @@ A revoked payments key may repeat its order, which changes nothing, and is still
 
 ## Tests changed for followers that check, and for the end of gaps
 
-None has yet been read by another.
+A model that wrote none of these read them. The replica's tests are as strict, apart from the gaps that no rule reads any more. The
+flipped bits were narrowed after a schedule had failed. That is sound: the fault is new, and two faulty keepers of three are outside every promise.
 
 | test | change |
 | --- | --- |
@@ -165,9 +166,11 @@ Not yet read by another. Every status that they expect is the same.
 | `TestAShownVerdictOutlastsTheQuorum` | It looks for "No quorum" and the epoch, not for the old page's heading. It also wants the claim's page once no keeper answers. |
 | `TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum` | "It is accepted" became the mark "accepted, verdict not known". |
 | `TestBrowserFollowsAnEpochThroughAnOutage` | It counts the five passed squares of the usual page. It allowed no other square; now the others say "not known", and "no verdict" may be nowhere. It also waits for the warning to go. |
+
 ## Tests changed for the service clock and late votes
 
-These have not yet been read by another.
+[Another model's reading](#tests-changed-for-the-service-clock-as-another-read-them) is above. It also found the alert's and the gray test as strict. It did not
+read the changes to the twin, `explain`, the explorer or the rigs.
 
 | was | is |
 | --- | --- |

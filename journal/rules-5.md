@@ -85,5 +85,8 @@ differed on 8 of the 18 that are upgraded, and in one older test:
 | Who may sign once an epoch begins again | Only its rosters of that moment. The verifier was wrong. |
 | A malformed opening of rules 3 whose proof is empty | The audit had come to take it for a pruned one, and exited with 2. Mended. |
 
+One later rule, the restart after an outage that may have hidden the challenge, went into the ledger and the verifier together. It
+was only read against the page afterwards, so their agreement on it shows less.
+
 Reading found two more. The page made signers of every roster that was ordered, and the ledger only of those that stand after an
 entry; the page now follows it. And the clock of a genesis began at 0, which would have given epoch 1 up to 30 s of grace.
