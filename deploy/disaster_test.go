@@ -230,6 +230,10 @@ func (d *doomed) recover(due byName, flags ...string) {
 	runIn(t, ".", nil, append([]string{program, "init", "--force", "--dir", string(layout), "--from-backup", copyOf(t, d.backup.folder), "--deal", freePair(t)}, flags...)...)
 	defer startProcess(t, exec.Command(program, "keeper", "--config", filepath.Join(layout.Keeper(1), "keeper.toml")))()
 	defer p.moveTo(layout)()
+	if len(get(p.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest))).GetPaymentsKey()) > 0 {
+		t.Error("the old payments key is in force, though a copy of the backup could lack its revocation")
+	}
+	p.allow()
 
 	if !d.adopted {
 		get(0, p.tryAdoption(p.Client))

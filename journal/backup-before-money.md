@@ -29,7 +29,6 @@ Only this design was built. The others were weighed by reading.
 The log is stored as immutable pieces behind put, get, list and delete, with no lock. The settled epochs are immutable files too,
 but are still read through `disk.FS`, under a lock and a manifest. Object storage needs that half moved as well.
 
-The payments key now passes to the new network if the backup was listed, as its revocation waits for the backup too.
 Every older backup takes the steps of an upgrade that need no keeper, so back pay and forgotten earnings are worked out in one place.
 Receipts are still taken again by the payout script, since a network with no backup still pays.
 
@@ -58,6 +57,8 @@ since the relay gives up with the same words. The test now counts its failed bat
 
 ## Wrong guesses
 
+- The payments key at first passed to the new network if the backup was listed. A tester founded one from last night's snapshot of such a
+  backup, and a key that had been revoked since could debit. `init` now only prints the command that names it again.
 - At first a survivor gave only what its disk knew to be committed. But a disk learns that with the next entry, up to 5 s later. A tester
   lost the last confirmed debit in 9 of 9 runs with no listed backup, though all five disks held it. A single copy missed it too, and now
   takes the commit index from the running keepers.

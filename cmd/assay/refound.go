@@ -35,11 +35,13 @@ func succeed(ctx context.Context, folder string, survivors []string) (start *ope
 
 	start = operator.Succeeding(books.Checkpoint)
 	if books.Awaited {
-		// Only then can no revocation have been lost.
-		start.PaymentsKey = books.GetPaymentsKey()
-		report += "Payments waited for this backup, so if the old network ended then, no confirmed order is lost. Any payments key stays in force.\n"
+		report += "Payments waited for this backup, so if the old network ended then, no confirmed order is lost.\n"
 	} else {
-		report += "Payments did NOT wait for this backup, so any later order is lost. No payments key is in force.\n"
+		report += "Payments did NOT wait for this backup, so any later order is lost.\n"
+	}
+	if key := books.GetPaymentsKey(); len(key) > 0 {
+		// It does not pass on by itself, since an old copy of the backup may lack its revocation.
+		report += fmt.Sprintf("No payments key is in force. If the last is still good, run: assay keys payments %x\n", key)
 	}
 	if books.Unrecalled != nil {
 		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)

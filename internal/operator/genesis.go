@@ -28,9 +28,7 @@ type Start struct {
 	// Module is the one that Params names, if any.
 	Module   []byte
 	Accounts []*pb.Account
-	// PaymentsKey may debit from the start, if it is set.
-	PaymentsKey []byte
-	orders      []*pb.PastOrder
+	orders   []*pb.PastOrder
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
 	// origin has the units of the weights, if they are known.
@@ -106,7 +104,6 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
-	genesis.PaymentsKey = s.PaymentsKey
 	return genesis, nil
 }
 
