@@ -136,11 +136,12 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	}
 
 	d.hangs.Lock()
+	_, err := direct.Transfer(ctx, "too much", []weights.Amount{{Name: "host-1", Amount: 1 << 60, Deposit: true}}, operator.Debit)
+	wantWithheld(t, "a refusal", err)
 	for way, o := range map[string]operator.Operator{"directly": direct, "through a relay": throughRelay} {
 		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))
 		wantWithheld(t, "an adoption "+way, adopt(o))
 	}
-	wantWithheld(t, "a payments key", direct.SetPaymentsKey(ctx, acme.Public()))
 	if counted := names(`assay_relay_(\w+)_total{kind="orders"} [1-9]`, relay.metrics()); !slices.Equal(counted, []string{"batches", "questions"}) {
 		t.Errorf("the relay was not asked, or took the answer for a keeper's failure: it counts %v", counted)
 	}
@@ -216,4 +217,23 @@ func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
 	if books := get(b.Books(t.Context())); books.GetEpoch() != 4 || len(books.GetOrders()) != 3 {
 		t.Errorf("the backup ends in epoch %d with the orders %v", books.GetEpoch(), books.GetOrders())
 	}
+}
+
+func TestAKeeperThatIsPausedWithABackupsLockHoldsUpNoEpochsCopy(t *testing.T) {
+	t.Parallel()
+	d := newBackupDisk(t)
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	awaitBackups(c, 1)
+	pausedKeepersLock := get(disk.Lock(d.folder))
+	c.Play()
+	c.Play()
+	c.Until("the backup has both epochs", func() bool {
+		return len(get(filepath.Glob(filepath.Join(d.folder, "archive", "*.index")))) == 2
+	})
+	get(0, debit(t, c.AsOperator(), "payout"))
+	c.Stop(1)
+	get(0, pausedKeepersLock.Close())
+	b := get(backup.Open(d.folder))
+	defer b.Close()
+	get(0, b.Verify(t.Context()))
 }

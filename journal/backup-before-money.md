@@ -27,7 +27,7 @@ Only this design was built. The others were weighed by reading.
 | Entries that a survivor's disk does not know to be committed? | Replayed from the disk that would win an election, but not stored | Leaving them out: see the wrong guesses. Storing them: a later leader's entries would then look like another history. |
 
 The log is stored as immutable pieces behind put, get, list and delete, with no lock. The settled epochs are immutable files too,
-but are still read through `disk.FS`, under a lock and a manifest. Object storage needs that half moved as well.
+but are still read through `disk.FS`, beside a manifest. Object storage needs that half moved as well.
 
 Every older backup takes the steps of an upgrade that need no keeper, so back pay and forgotten earnings are worked out in one place.
 Receipts are still taken again by the payout script, since a network with no backup still pays.
@@ -57,6 +57,11 @@ since the relay gives up with the same words. The test now counts its failed bat
 
 ## Wrong guesses
 
+- Refusals did not wait for the backup, since an order signed for one network is void in the next. But a cut-off leader's log can hold the
+  order, and as the only survivor it had a refused credit carried out. Now the backup has the refusal first, and that log does not continue the backup's.
+- Epochs were copied under the folder's lock, so one paused keeper stopped the copies of all. Copying now needs no lock: a keeper waits 1 s
+  for it, only to spare double work. Just deleting and the choice of the ID need it. The price is that several keepers may copy a large epoch at once.
+- A new network's file said version 5, which hosts of version 4 refuse, though no field had changed. It says 4 again.
 - The payments key at first passed to the new network if the backup was listed. A tester founded one from last night's snapshot of such a
   backup, and a key that had been revoked since could debit. `init` now only prints the command that names it again.
 - At first a survivor gave only what its disk knew to be committed. But a disk learns that with the next entry, up to 5 s later. A tester
@@ -72,7 +77,7 @@ since the relay gives up with the same words. The test now counts its failed bat
 
 ## What stays
 
-- A survivor's last entries can hold an order that was never confirmed. If only lost disks knew that a later try was refused, the new network has it carried out.
+- With no listed backup, a lone survivor's last entries can hold an order of which only the lost disks knew that it was refused.
 - A keeper's word on a backup is believed. A faulty one can claim an entry that the backup lacks, or list a backup that holds up payments
   until the operator removes that keeper and forgets it. It moves no funds.
 - `init` cannot tell a stale copy of a listed backup from the backup. It prints the time at which the log ends.

@@ -18,6 +18,8 @@ const (
 	Version5 = 5
 	// Version is the one that this program writes and runs under.
 	Version = Version5
+	// NetworkFileVersion is the last version that changed the network file. New ones have it, so that hosts need no upgrade for nothing.
+	NetworkFileVersion = Version4
 	// HostRules is the last version that changed what a host must do. Hosts and keepers work together if theirs are equal.
 	HostRules = Version3
 	// ModuleRules is the first version whose programs give a module's right outputs. Earlier ones could be wrong

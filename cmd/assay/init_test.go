@@ -20,3 +20,13 @@ func TestInitWritesTheKeepersConfigsBeforeTheNetworkFile(t *testing.T) {
 		noError(t, err)
 	}
 }
+
+func TestHostsOfVersion4CanReadANewNetworksFile(t *testing.T) {
+	t.Parallel()
+	layout := setup.Layout(t.TempDir())
+	_, err := outputOf(initCommand(), "--dir", string(layout), "--hosts", fileHolding(t, "name,weight\na,1000\n"), "--deal", "127.0.0.1:7410")
+	noError(t, err)
+	if network, err := (&networkFile{layout.Network()}).read(); err != nil || network.GetVersion() > 4 {
+		t.Errorf("it has version %d (%v)", network.GetVersion(), err)
+	}
+}

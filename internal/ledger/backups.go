@@ -22,7 +22,7 @@ func (v *View) Backups() []*pb.Backup { return v.backups }
 // Backup returns the backup that is listed under an ID, or nil.
 func (v *View) Backup(id uint64) *pb.Backup { return v.findBackup(id) }
 
-// BookedIndex returns the last entry that carried out an order or settled an epoch. A backup that has it has all funds as they stand.
+// BookedIndex returns the last entry that decided an order or settled an epoch. A backup that has it has all funds as they stand.
 func (v *View) BookedIndex() uint64 { return max(v.orderIndex, v.before.GetIndex()) }
 
 // BackupLacking returns a listed backup that lacks an entry, or nil if there is none.
@@ -37,6 +37,13 @@ func (v *View) BackupLacking(index uint64) *pb.Backup {
 
 // WantsBackup reports whether a keeper's word on a backup would change the list.
 func (v *View) WantsBackup(word *pb.Backup) bool { return !v.Upgrading() && v.isNews(word) }
+
+// noteIfOrder is called for each command that has changed the ledger, as a final refusal does too.
+func (l *Ledger) noteIfOrder(cmd *pb.Command) {
+	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil {
+		l.orderIndex = l.index
+	}
+}
 
 func (s *state) findBackup(id uint64) *pb.Backup {
 	for _, b := range s.backups {

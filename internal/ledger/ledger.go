@@ -172,6 +172,7 @@ func (l *Ledger) run(entry *Reading) []Result {
 		change, err := l.plan(cmd, l.foundIn(entry, i))
 		if change != nil {
 			change(l)
+			l.noteIfOrder(cmd)
 		}
 		results[i] = l.result(cmd, change, err)
 	}

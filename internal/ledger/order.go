@@ -77,7 +77,6 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o, past.GetShort())
-	l.orderIndex = l.index
 	if o.ForgetBackup != nil {
 		l.forgetBackup(o.GetForgetBackup())
 	}

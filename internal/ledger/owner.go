@@ -196,7 +196,6 @@ func (s *state) ownersFee(o *pb.OwnerOrder, owner *account) uint64 {
 func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account) {
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
-	l.orderIndex = l.index
 	fee := l.ownersFee(o, owner)
 	l.remember(owner)
 	owner.changeTies(func(t *ties) {

@@ -38,7 +38,7 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
-	// backups is replaced whole. orderIndex is the last entry of this epoch that carried out an order.
+	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.

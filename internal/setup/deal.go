@@ -126,7 +126,7 @@ func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
 		return nil, err
 	}
 	network := &pb.Network{
-		Version: protocol.Version, Name: plan.Name, Keepers: roster.GetKeepers(), CaPem: string(authority.CertPEM),
+		Version: protocol.NetworkFileVersion, Name: plan.Name, Keepers: roster.GetKeepers(), CaPem: string(authority.CertPEM),
 		GroupKey:    beacon.Group{Commits: roster.GetCommits()}.Key(),
 		OperatorKey: keys.Public(operator),
 		GenesisHash: protocol.CheckpointHash(genesis),

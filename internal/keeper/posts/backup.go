@@ -16,17 +16,17 @@ const backupWait = 2 * time.Second
 // ErrNotBackedUp answers an order whose entry a backup lacks. Every keeper would say the same.
 var ErrNotBackedUp error = &pb.Refusal{
 	Reason: pb.Reason_REASON_UNAVAILABLE,
-	Message: "the order is on the record, but a backup lacks it, so do not act on it yet; " +
+	Message: "the order's outcome is on the record, but a backup lacks it; " +
 		"repeat it once `assay status` shows that every backup is up to date",
 }
 
-// needsBackup reports whether a client may act on a post's result in a way that a refounding could not undo.
+// needsBackup reports whether a post is an order on funds that the record has decided. A refounding must undo no refusal either.
 func (p *post) needsBackup() bool {
-	if o := p.command.GetOrder(); o != nil {
-		return p.result.Err == nil && (len(o.GetTransfers()) > 0 || o.PaymentsKey != nil)
+	switch pb.ReasonOf(p.result.Err) {
+	case pb.Reason_REASON_MALFORMED, pb.Reason_REASON_BAD_SIGNATURE, pb.Reason_REASON_TOO_EARLY, pb.Reason_REASON_OVERLOADED, pb.Reason_REASON_UNAVAILABLE:
+		return false
 	}
-	// An owner learns from a conflict that an earlier try was carried out.
-	return p.command.GetOwnerOrder() != nil && (p.result.Err == nil || pb.ReasonOf(p.result.Err) == pb.Reason_REASON_CONFLICT)
+	return len(p.command.GetOrder().GetTransfers()) > 0 || p.command.GetOwnerOrder() != nil
 }
 
 // withholdUnlessBackedUp replaces the results that need the backups, if those do not get their entries soon.

@@ -41,10 +41,16 @@ type Backup struct {
 	log      *Log
 	tail     tail
 	lock     io.Closer
+	// unlocked is set if another process has the lock. Files may then only be added.
+	unlocked bool
 }
 
 // commit writes the manifest first, so that a new folder is known for a backup whenever it is cut short.
 func (b *Backup) commit() error {
+	// Another keeper may have named a file, and not yet synced the folder.
+	if err := b.folder.Sync(); err != nil {
+		return err
+	}
 	b.Version = manifestVersion
 	if err := keys.Replace(filepath.Join(b.dir, manifestFile), b.encode(b.Network)); err != nil {
 		return err
@@ -122,7 +128,11 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err := setup.ClaimForRestore(data, network); err != nil {
 		return err
 	}
-	_, target, err := openArchive(data)
+	folder, err := archiveFolder(data)
+	if err != nil {
+		return err
+	}
+	target, err := archive.Open(folder)
 	if err != nil {
 		return err
 	}

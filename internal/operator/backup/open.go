@@ -2,12 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
@@ -70,8 +72,30 @@ func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
 	return b, nil
 }
 
+// openShared opens a network's backup to add to it. It waits briefly for the lock, as its holder may be copying the same epoch.
+// But that may be paused, so it goes on without. Nothing may then be deleted, since the holder may be reading.
+func openShared(ctx context.Context, dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+	const patience = time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	lock, err := disk.LockContext(ctx, dir)
+	if err != nil && !errors.Is(err, disk.ErrLocked) {
+		return nil, err
+	}
+	b := &Backup{dir: dir, lock: lock, unlocked: err != nil}
+	if err := b.adopt(network, genesis); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	return b, nil
+}
+
 // Close unlocks the folder.
-func (b *Backup) Close() error { return b.lock.Close() }
+func (b *Backup) Close() error {
+	if b.unlocked {
+		return nil
+	}
+	return b.lock.Close()
+}
 
 func (b *Backup) read() (err error) {
 	layout := setup.Layout(b.dir)
@@ -159,9 +183,16 @@ func (b *Backup) readManifest() error {
 // findEpochs opens the archive. Its files outrank a manifest that names fewer
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
 func (b *Backup) findEpochs() (err error) {
-	if b.folder, b.archive, err = openArchive(b.dir); err != nil {
+	if b.folder, err = archiveFolder(b.dir); err != nil {
 		return err
 	}
+	if !b.unlocked {
+		// A keeper that is writing one of these without the lock tries again.
+		if _, err := disk.RemoveDrafts(b.folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	b.archive = archive.Share(b.folder)
 	files, err := b.archive.Files()
 	for _, f := range files {
 		if f.Part == archive.Index {
@@ -171,12 +202,7 @@ func (b *Backup) findEpochs() (err error) {
 	return err
 }
 
-// openArchive opens the archive of a locked data folder or backup, which keep theirs alike.
-func openArchive(dir string) (disk.FS, *archive.Archive, error) {
-	folder, err := disk.OS(filepath.Join(dir, setup.ArchiveFolder))
-	if err != nil {
-		return nil, nil, err
-	}
-	opened, err := archive.Open(folder)
-	return folder, opened, err
+// archiveFolder returns that of a data folder or a backup, which keep theirs alike.
+func archiveFolder(dir string) (disk.FS, error) {
+	return disk.OS(filepath.Join(dir, setup.ArchiveFolder))
 }

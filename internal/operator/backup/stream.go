@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
-	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,8 +24,7 @@ const (
 	leastID, mostID = 100_000_000, 999_999_999
 )
 
-// Stream is a backup folder as a running keeper feeds it. It locks the folder only while it copies epochs,
-// so other keepers can feed it too, and commands can read it.
+// Stream is a backup folder as a running keeper feeds it. Other keepers can feed it too, and commands can read it.
 type Stream struct {
 	// Folder is the backup, and Data the keeper's data folder.
 	Folder, Data string
@@ -41,23 +40,35 @@ type Stream struct {
 
 // CopyEpochs implements [backups.Target].
 func (s *Stream) CopyEpochs(ctx context.Context) error {
-	b, err := OpenOrCreate(s.Folder, s.Network, s.Genesis)
+	if err := s.create(ctx); err != nil {
+		return err
+	}
+	b, err := openShared(ctx, s.Folder, s.Network, s.Genesis)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
-	_, err = readID(ctx, b.log.store)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+rand.N(mostID-leastID+1)))
-	}
-	if err != nil {
-		return err
-	}
 	u, err := b.newUpdate(s.Data, s.KeepOpenings)
 	if err != nil {
 		return err
 	}
 	return u.run(ctx)
+}
+
+// create starts the backup and gives it an ID, unless it has one. That takes the lock, so that keepers agree on the ID.
+func (s *Stream) create(ctx context.Context) error {
+	if _, err := os.Stat(filepath.Join(s.Folder, entriesFolder, idFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	b, err := OpenOrCreate(s.Folder, s.Network, s.Genesis)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	if _, err := readID(ctx, b.log.store); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+rand.N(mostID-leastID+1)))
 }
 
 func readID(ctx context.Context, s store) (uint64, error) {
@@ -95,7 +106,7 @@ func (s *Stream) findStart() error {
 	}
 	end := s.Genesis
 	if b.Epoch > 0 {
-		folder, err := disk.OS(filepath.Join(s.Folder, setup.ArchiveFolder))
+		folder, err := archiveFolder(s.Folder)
 		if err != nil {
 			return err
 		}

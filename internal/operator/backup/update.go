@@ -72,8 +72,10 @@ func (u update) run(ctx context.Context) error {
 	if err := errors.Join(skipped, err); err != nil {
 		return err
 	}
-	if err := u.archive.Prune(u.firstOpenings); err != nil {
-		return err
+	if !u.unlocked {
+		if err := u.archive.Prune(u.firstOpenings); err != nil {
+			return err
+		}
 	}
 	return errors.Join(u.from.doubt, u.checkOpenings())
 }
@@ -86,7 +88,7 @@ func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
 		}
 	}
 	end, skipped, err := u.copyEpochs(ctx)
-	if err := errors.Join(u.explain(err), u.commit()); err != nil {
+	if err := errors.Join(u.explain(err), u.commit()); err != nil || u.unlocked {
 		return skipped, err
 	}
 	return skipped, u.log.Prune(ctx, end.GetIndex())

@@ -13,6 +13,7 @@
 package archive
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -66,8 +67,10 @@ func ParseName(name string) (File, bool) {
 
 // Archive is a folder of settled epochs.
 type Archive struct {
-	dir         disk.FS
-	drafts      atomic.Uint64
+	dir    disk.FS
+	drafts atomic.Uint64
+	// writer keeps its drafts apart from those of other processes.
+	writer      string
 	directories directories
 	// naming is held while a file's name is visible but not yet durable.
 	naming sync.RWMutex
@@ -83,6 +86,13 @@ func Open(dir disk.FS) (*Archive, error) {
 
 // View is Open for a folder that another process may be using, and must only be read.
 func View(dir disk.FS) *Archive { return &Archive{dir: dir, directories: newDirectories()} }
+
+// Share is View for a folder into which other processes may be copying the same files. It may copy too.
+func Share(dir disk.FS) *Archive {
+	a := View(dir)
+	a.writer = rand.Text()
+	return a
+}
 
 // FilesOf returns an epoch's files in the order of copying.
 func FilesOf(epoch uint64) (files []File) {
@@ -233,7 +243,7 @@ func (a *Archive) Remove(f File) error {
 }
 
 func (a *Archive) newDraft(f File) (*disk.Draft, error) {
-	return disk.NewDraft(a.dir, fmt.Sprint(f.Name(), ".", a.drafts.Add(1)))
+	return disk.NewDraft(a.dir, fmt.Sprint(f.Name(), ".", a.writer, a.drafts.Add(1)))
 }
 
 func (a *Archive) commit(draft *disk.Draft, f File) error {

@@ -1076,7 +1076,7 @@ type GetStatusResponse struct {
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
 	// Keepers that `roster` lacks, and that go on counting until their successor has caught up.
 	Leaving []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
-	// The backups that answers to orders wait for, and the last entry that carried out an order or settled an epoch.
+	// The backups that answers to orders wait for, and the last entry that decided an order or settled an epoch.
 	Backups     []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	BookedIndex uint64    `protobuf:"varint,91,opt,name=booked_index,json=bookedIndex,proto3" json:"booked_index,omitempty"`
 	// Why this keeper cannot write its backup, if it cannot.
