@@ -21,7 +21,7 @@ func claimWithin(t *testing.T, c *Client, deadline time.Duration) error {
 func TestShortDeadlinesKeepNoClientWithServersThatHang(t *testing.T) {
 	for _, relays := range []bool{false, true} {
 		for hung, leftAfter := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 5500 * time.Millisecond} {
-			for _, deadline := range []time.Duration{100 * time.Millisecond, lateAfter, 2 * time.Second, 5 * time.Second} {
+			for _, deadline := range []time.Duration{100 * time.Millisecond, probeAfter, 2 * time.Second, 5 * time.Second} {
 				for _, busy := range []bool{false, true} {
 					t.Run(fmt.Sprintf("relays %v, %d hung, deadline %v, busy %v", relays, hung, deadline, busy), func(t *testing.T) {
 						virtual(t, func(t *testing.T) { leaveHungServers(t, relays, hung, leftAfter, deadline, busy) })
@@ -64,14 +64,14 @@ func TestRareShortCallsLeaveARelayWhoseDialRunsOut(t *testing.T) {
 			m.handshake = 2 * attemptLimit
 		}
 		for range 2 {
-			_ = claimWithin(t, c, lateAfter)
+			_ = claimWithin(t, c, probeAfter)
 			time.Sleep(2 * attemptLimit)
 		}
-		must[any](t)(nil, claimWithin(t, c, lateAfter))
+		must[any](t)(nil, claimWithin(t, c, probeAfter))
 	})
 }
 
-func TestShortDeadlinesCostNoDialWhileAKeeperAnswersProbes(t *testing.T) {
+func TestShortDeadlinesCostOneDialWhileAKeeperAnswersProbes(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})
@@ -84,7 +84,7 @@ func TestShortDeadlinesCostNoDialWhileAKeeperAnswersProbes(t *testing.T) {
 			_ = claimWithin(t, c, time.Second/10)
 		}
 		dials, probes = total(mocks, dialsOf)-dials, preferred[0].probes.Load()-probes
-		if dials > 0 || probes > seconds {
+		if dials > 1 || probes > seconds || preferred[0].claims.Load() > 10 {
 			t.Errorf("%d s of calls took %d dials and %d probes", seconds, dials, probes)
 		}
 	})
@@ -152,17 +152,17 @@ func TestShortCallsLeaveAServerThatGivesOnlyItsStatus(t *testing.T) {
 	}
 }
 
-func TestShortCallsStayWithAKeeperThatAnswersSome(t *testing.T) {
+func TestShortCallsLeaveAKeeperThatAnswersOnlySome(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})
 		preferred[0].onClaim = answerAfter(5500 * time.Millisecond)
 		const calls = 40
 		for i := range calls {
-			_ = claimWithin(t, c, time.Duration(2+i%5)*time.Second)
+			must[any](t)(nil, claimWithin(t, c, time.Duration(2+i%5)*time.Second))
 		}
-		if got := preferred[0].claims.Load(); got != calls {
-			t.Errorf("it got %d of the calls", got)
+		if posts := total(mocks, claimsOf); posts != calls+1 {
+			t.Errorf("%d calls took %d posts", calls, posts)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -11,31 +10,28 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
-	"kestrelgrid.example/assay/internal/wire/frames"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const (
-	// lateAfter is how long an answer may be overdue, with nothing arriving, before its endpoint is probed.
-	lateAfter = time.Second
-	// longestProbeGap is the most that the time between one attempt's probes grows to.
-	longestProbeGap = 4 * time.Second
-	// attemptLimit is how long a keeper that is alive may take over one answer, or over a dial.
-	// It outlasts a keeper's queue of handshakes.
-	attemptLimit = 30 * time.Second
+	// attemptLimit is how long a server may take over one answer, or over a dial.
+	attemptLimit = hedge.Limit
 	// silenceLimit is how long a probe waits when there is no other endpoint to compare with.
 	silenceLimit = 5 * time.Second
+	// probeAfter is how long an attempt that cannot be hedged may be quiet before a probe is sent in its place.
+	probeAfter = time.Second
 )
 
 var (
-	errSilent   = errors.New("it does not answer")
-	errNotReady = errors.New("it has no quorum, or has fallen behind")
-	errLeft     = errors.New("the client has left it")
-	errLate     = errors.New("it is slow to answer")
+	errSilent    = errors.New("it does not answer")
+	errNotReady  = errors.New("it has no quorum, or has fallen behind")
+	errLeft      = errors.New("the client has left it")
+	errLate      = errors.New("it is slow to answer")
+	errOvertaken = errors.New("another has answered first")
 )
 
-// attempt is one request to one endpoint. It probes an endpoint that is late, since a plain timeout would either
-// be slow to leave a paused keeper, or make the clients of a busy one send all again. A prompt answer costs it one timer.
+// attempt is one request to one endpoint.
 type attempt struct {
 	// ctx is bound to the attempt and its endpoint. It ends with the reason when the attempt is given up.
 	ctx      context.Context
@@ -44,23 +40,12 @@ type attempt struct {
 	endpoint *endpoint
 	request  proto.Message
 	start    time.Time
-	// wait is how long the endpoint may hold the request, and patience how much longer a relay may take.
-	wait, patience time.Duration
-	// upload is what the request may need on a slow link. It is worked out at once, as the caller may change the request later.
-	upload time.Duration
-	// stream is set if the answer may go on for ever.
-	stream bool
-	// wasConnected is set if the request did not have to wait for a dial.
-	wasConnected bool
+	// wait is how long the endpoint may hold the request.
+	wait time.Duration
+	// hedged is set if another endpoint was asked first.
+	hedged bool
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
-	overHTTP atomic.Bool
-
-	// caller is the call's own context.
-	caller context.Context
-
-	// timer starts the monitor at lateAt.
-	timer       *time.Timer
-	lateAt      time.Time
+	overHTTP    atomic.Bool
 	stopLeaving func() bool
 }
 
@@ -70,25 +55,15 @@ type boundAttempt struct{}
 func attemptOf(ctx context.Context) *attempt { return ctx.Value(boundAttempt{}).(*attempt) }
 
 // begin starts an attempt. The caller must end it once.
-func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, wait time.Duration, stream bool) *attempt {
+func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, wait time.Duration) *attempt {
 	e.use()
-	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait, upload: uploadTime(request), stream: stream}
+	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
-	a.caller, a.wasConnected = ctx, e.connected()
 	c.cluster.catchUp(e)
-	if e.relay {
-		a.patience = c.signed.patienceFor(request)
-	}
 	if wait > 0 && c.only == 0 {
 		// A poll moves with its client, which would otherwise hold two connections until the poll ended.
 		a.stopLeaving = c.route.afterLeaving(e, func() { a.cancel(errLeft) })
 	}
-	due := lateAfter
-	if wait > 0 && a.wasConnected {
-		due += wait
-	}
-	a.lateAt = a.start.Add(due)
-	a.timer = time.AfterFunc(due, func() { a.cancel(a.monitor()) })
 	return a
 }
 
@@ -96,10 +71,6 @@ func (a *attempt) end() {
 	if a.stopLeaving != nil {
 		a.stopLeaving()
 	}
-	if !a.abandoned() || time.Until(a.lateAt) > lateAfter { // a poll that is cut short was owed no answer
-		a.timer.Stop()
-	}
-	a.leaveIfNeverInTime()
 	a.cancel(nil)
 	a.endpoint.release()
 }
@@ -114,82 +85,102 @@ func (a *attempt) report(response proto.Message, err error) {
 	}
 }
 
-// monitor runs while an attempt is late. It returns the reason to give the attempt up.
-func (a *attempt) monitor() error {
-	e, ctx, due := a.endpoint, a.ctx, a.start.Add(a.wait)
-	e.use()
-	defer e.release()
-	defer e.cluster.seekIfSilent(e).Stop()
-	if !a.stream {
-		// Two patiences leave time for two comparisons with other relays.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadlineCause(ctx, due.Add(attemptLimit+2*a.patience+a.upload), errLate)
-		defer cancel()
-	}
-	gaps, wasUnready, tested := retry.Doubling(lateAfter, longestProbeGap), false, false
-	for ctx.Err() == nil {
-		e.cluster.catchUp(e) // a stream may be its client's only call
-		awaitOwnBacklog(ctx, time.Now())
-		// On a slow link a probe would wait behind other answers, so any byte is a sign of life.
-		quiet := a.lane().quietFor()
-		if quiet < lateAfter && a.lane().connected() {
-			sleep(ctx, max(lateAfter-quiet, time.Until(due)))
-			continue
-		}
-		err := a.checkEndpoint(ctx)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		// A keeper holds its calls through a short election, so it has to be unready twice.
-		unready := errors.Is(err, errNotReady)
-		if err != nil && (!unready || wasUnready && a.leavesUnready(ctx)) {
-			return err
-		}
-		wasUnready = unready
-		if !tested && !unready && a.mayHaveStalled(due) {
-			tested = true
-			if e.stalls(ctx) {
-				return errStalled
+// whileQuiet runs check, ever more rarely, while an answer is owed and nothing arrives. An error gives the attempt up.
+func (a *attempt) whileQuiet(check func() error) *time.Timer {
+	return time.AfterFunc(a.wait+probeAfter, func() {
+		e := a.endpoint
+		e.use()
+		defer e.release()
+		for gaps := retry.Doubling(probeAfter, longestPause); a.ctx.Err() == nil; sleep(a.ctx, gaps.NextBackOff()) {
+			e.cluster.catchUp(e) // a stream may be its client's only call
+			if a.lane().heardSince(time.Now().Add(-probeAfter)) {
+				continue
+			}
+			if err := check(); err != nil {
+				a.cancel(err)
 			}
 		}
-		sleep(ctx, max(gaps.NextBackOff(), time.Until(due.Add(lateAfter))))
-	}
-	a.compareIfAbandoned()
-	return context.Cause(ctx)
+	})
 }
 
-// leavesUnready reports whether to give up on an endpoint that is not ready. A relay needs only one keeper for
-// an export, and may be looking for one that does not hang. So it is left only for a relay that is ready.
-func (a *attempt) leavesUnready(ctx context.Context) bool {
-	if !a.stream || !a.endpoint.relay {
-		return true
+// requireLife fails if a probe brings no byte. A call to one keeper may be for one that is not ready.
+func (a *attempt) requireLife() error {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(a.ctx, silenceLimit)
+	defer cancel()
+	_ = a.lane().probe(ctx) // a failed dial fails the call by itself
+	if a.ctx.Err() == nil && ctx.Err() != nil && !a.lane().heardAt().After(start) {
+		return errSilent
 	}
-	route := a.client.route
-	others := route.others(a.endpoint)
-	return len(others) > 0 && route.moveIfPrompt(ctx, a.endpoint, others[rand.N(len(others))], silenceLimit) == nil
+	return nil
 }
 
-// uploadTime is what a large order may need on a slow link. The server shows meanwhile that it is alive.
-func uploadTime(request proto.Message) time.Duration {
-	if order, isOrder := request.(*pb.PostOrderRequest); isOrder {
-		return frames.UploadTime(int64(proto.Size(order)))
+// requireService fails if another endpoint says that it is ready before a stream's own does. Bytes of the stream count for as much.
+func (a *attempt) requireService() error {
+	if a.client.asksOnly(a.endpoint) {
+		return a.requireLife()
 	}
-	return 0
-}
-
-// checkEndpoint returns errSilent or errNotReady if a probe shows it, and otherwise nil.
-func (a *attempt) checkEndpoint(ctx context.Context) error {
-	if a.client.only != 0 {
-		start := time.Now()
-		limited, cancel := context.WithTimeout(ctx, silenceLimit)
-		defer cancel()
-		_ = a.lane().examine(limited) // a call to one keeper may be for one that is not ready
-		if ctx.Err() == nil && a.lane().quietFor() >= silenceLimit && time.Since(start) >= silenceLimit {
-			return errSilent
-		}
+	start := time.Now()
+	winner, unready := a.client.raceProbes(a.ctx, a.lane())
+	switch {
+	case winner == nil || winner == a.endpoint:
+		return nil
+	case unready:
+		return errNotReady
+	case a.lane().heardSince(start):
 		return nil
 	}
-	return a.compare(ctx)
+	return errSilent
+}
+
+// raceProbes hedges a probe in place of a call that cannot be sent twice. It returns the first endpoint to say that it is ready,
+// or nil, and whether the lane's own has said that it is not.
+func (c *Client) raceProbes(ctx context.Context, own lane) (winner *endpoint, unready bool) {
+	var ready atomic.Pointer[endpoint]
+	request := new(pb.GetStatusRequest)
+	_, _ = callHedged(ctx, c.unobserved(), own.endpoint, request, 0, func(ctx context.Context, e *endpoint) (proto.Message, error) {
+		err := lane{e, e == own.endpoint && own.overHTTP}.probe(ctx)
+		// A keeper holds its calls through a short election, and a relay needs only one keeper for an export.
+		for e == own.endpoint && errors.Is(err, errNotReady) {
+			unready = true
+			sleep(ctx, probeAfter)
+			err = own.probe(ctx)
+		}
+		if err == nil {
+			ready.CompareAndSwap(nil, e)
+		}
+		return request, err
+	})
+	return ready.Load(), unready
+}
+
+// noteAbandoned follows a call whose deadline has passed, perhaps too soon for a hedge. Its request must not be sent
+// again, so probes are raced for the next call. That call also counts the time that this one has waited. Client.Close ends the race.
+func (c *Client) noteAbandoned(own lane, waited time.Duration) {
+	closed := c.cluster.onClose.Wait()
+	if c.cluster.closed.Load() || !c.route.noteOwed(own.endpoint, waited) {
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		wake.Sleep(ctx, 2*attemptLimit, closed)
+	}()
+	go func() {
+		defer cancel()
+		defer c.route.probing.Store(false)
+		c.raceProbes(ctx, own)
+		if c.cluster.closed.Load() {
+			c.Close() // which took the probes for calls
+		}
+	}()
+}
+
+// unobserved returns a client for calls that the caller has not made.
+func (c *Client) unobserved() *Client {
+	quiet := *c
+	quiet.options.Observe = nil
+	return &quiet
 }
 
 func sleep(ctx context.Context, d time.Duration) { wake.Sleep(ctx, d, nil) }

@@ -14,29 +14,52 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, request) })
 }
 
-// call sends a request to one endpoint after another. Each may hold it for waitMs before it is late.
+// call sends a request until an endpoint answers. Each may hold it for waitMs before it is late.
+// Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	wait := time.Duration(max(waitMs, 0)) * time.Millisecond
-	var answer R
+	return callBy(ctx, c, func(e *endpoint) (R, error) {
+		wait := time.Duration(min(max(waitMs, 0), attemptLimit.Milliseconds())) * time.Millisecond // no server holds it for longer
+		if c.asksOnly(e) {
+			return callOnce(ctx, c, e, request, wait, send)
+		}
+		return callHedged(ctx, c, e, request, wait, send)
+	})
+}
+
+// callBy is failover for a call with one answer.
+func callBy[R any](ctx context.Context, c *Client, try func(*endpoint) (R, error)) (answer R, _ error) {
 	err := c.failover(ctx, func(e *endpoint) (_ bool, err error) {
-		answer, err = callOnce(ctx, c, e, request, wait, send)
+		answer, err = try(e)
 		return false, err
 	})
 	return answer, err
 }
 
-// callOnce sends a request to one endpoint.
+// callHedged sends a request to one endpoint, and to others too if that is late.
+func callHedged[R proto.Message](ctx context.Context, c *Client, e *endpoint, request proto.Message, wait time.Duration,
+	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
+	r := race{ctx: ctx, client: c, request: request, send: func(ctx context.Context, e *endpoint) (proto.Message, error) { return send(ctx, e) }}
+	response, err := r.run(e, wait)
+	if err != nil {
+		return none, err
+	}
+	return response.(R), nil
+}
+
+// callOnce sends a request to one endpoint alone.
 func callOnce[R proto.Message](ctx context.Context, c *Client, e *endpoint, request proto.Message, wait time.Duration,
 	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
-	a := c.begin(ctx, e, request, wait, false)
+	a := c.begin(ctx, e, request, wait)
 	defer a.end()
+	limit := c.signed.terms(request, history{}).Longest()
+	defer time.AfterFunc(wait+limit, func() { a.cancel(errLate) }).Stop()
+	defer a.whileQuiet(a.requireService).Stop()
 	response, err := send(a.ctx, e)
 	err = a.refusalFor(ctx, err)
 	a.report(response, err)
 	if err != nil {
 		return none, err
 	}
-	a.noteAnswerTime()
 	return response, nil
 }

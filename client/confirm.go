@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -54,63 +55,39 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 	}
 	select {
 	case <-checks.done:
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if home := c.route.current(); home.avoided() {
-		c.route.leave(home)
-	}
-	return nil
 }
 
 // askAll closes done without the keepers that are slow. What they say later still counts.
 func askAll(keepers []*endpoint, done chan<- struct{}) {
 	defer close(done)
-	type answer struct {
-		from *endpoint
-		ok   bool
-	}
-	answers := make(chan answer, len(keepers))
+	answers := make(chan bool, len(keepers))
 	for _, e := range keepers {
-		go func() { answers <- answer{e, e.askForRoster()} }()
+		go func() { answers <- e.askForRoster() }()
 	}
 	limit := time.NewTimer(confirmLimit)
 	defer limit.Stop()
-	var answeredAt []time.Time
-	for pending := slices.Clone(keepers); len(pending) > 0; {
+	missing := protocol.Majority(len(keepers))
+	for range keepers {
 		select {
-		case a := <-answers:
-			pending = slices.DeleteFunc(pending, func(e *endpoint) bool { return e == a.from })
-			if !a.ok {
+		case answered := <-answers:
+			if !answered {
 				continue
 			}
-			if answeredAt = append(answeredAt, time.Now()); len(answeredAt) == protocol.Majority(len(keepers)) {
+			missing--
+			if missing == 0 {
 				limit.Reset(confirmGrace)
 			}
 		case <-limit.C:
-			if len(answeredAt) > 0 && time.Since(answeredAt[0]) >= headStart {
-				noteSilent(pending)
-			}
 			return
 		}
 	}
 }
 
-// noteSilent spares the first call a second wait for keepers that are far behind another with their answers.
-// One whose handshake is pending may only have a queue.
-func noteSilent(keepers []*endpoint) {
-	for _, e := range keepers {
-		if e.quietFor() >= headStart && !e.inHandshake() {
-			e.silentAt.Store(new(time.Now()))
-		}
-	}
-}
-
 func (e *endpoint) askForRoster() (answered bool) {
-	e.use()
-	defer e.release()
-	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
-	defer cancel()
-	_, err := e.probe(ctx)
-	return err == nil
+	err := e.probe(silenceLimit)
+	return err == nil || errors.Is(err, errNotReady)
 }

@@ -13,7 +13,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
@@ -66,12 +65,10 @@ func (t target) secure(network []byte) *tls.Config {
 // endpoint is one server of the API.
 type endpoint struct {
 	link
-	// comparing is held by the one call that looks for an endpoint to take this one's place.
-	comparing sync.Mutex
 	// kept makes the endpoint a user of its own link once Client.At has asked for it. The link then closes only when idle for long.
 	kept sync.Once
-	// silentAt is when another endpoint last answered while this one did not.
-	silentAt atomic.Pointer[time.Time]
+	// beatenAt is when another endpoint last answered while this one did not.
+	beatenAt atomic.Pointer[time.Time]
 	// strangerAskedAt is when another server at its address was last asked for the list of relays.
 	strangerAskedAt atomic.Pointer[time.Time]
 }
@@ -111,16 +108,11 @@ func (e *endpoint) bind(ctx context.Context) context.Context {
 	return context.WithValue(ctx, boundEndpoint{}, e)
 }
 
-// probe asks for the endpoint's status, which it gives without the log. An error means that no answer came.
-func (e *endpoint) probe(ctx context.Context) (ready bool, err error) {
-	return e.probeBy(ctx, callPlainly)
-}
-
-func (e *endpoint) probeBy(ctx context.Context, caller envelope.Caller) (ready bool, err error) {
-	status, err := caller.GetStatus(e.bind(ctx), new(pb.GetStatusRequest))
-	if isRefusal(err) {
-		return pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED, nil
-	}
-	e.cluster.learn(status.GetRoster())
-	return Serves(status), err
+// probe is that of a lane, for a caller that holds no connection and has no deadline.
+func (e *endpoint) probe(limit time.Duration) error {
+	e.use()
+	defer e.release()
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	return lane{endpoint: e}.probe(ctx)
 }

@@ -17,10 +17,7 @@ const (
 	// pauseGrowth keeps a pause near a quarter of the trouble so far, so hosts are back soon after a short outage.
 	pauseGrowth = 1.25
 	// overloadLimit is how long a call is refused as overloaded before the client tries another keeper, or half its patience if that is less.
-	// All keepers feed one log, so as a rule the others are as busy.
 	overloadLimit = 4 * time.Second
-	// overloadDoublings is how often that time doubles in a run of short calls which no endpoint serves.
-	overloadDoublings = 4
 )
 
 // Pause waits for half to all of d, so that clients which failed together do not return
@@ -35,15 +32,13 @@ type failures struct {
 	pauses   retry.Pauses
 	// unpaused counts the tries since the last pause.
 	unpaused int
-	// leaveAt is when an overloaded endpoint is left, and overloadMoves how many the call has left.
-	leaveAt       time.Time
-	overloadMoves int
+	overload overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
 	return &failures{
-		giveUpAt: time.Now().Add(patience), leaveAt: time.Now().Add(min(overloadLimit, patience/2)),
-		pauses: retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
+		giveUpAt: time.Now().Add(patience),
+		pauses:   retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
 }
 
@@ -53,10 +48,10 @@ func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 // by its jitter, or the client would sit out two of them with a keeper that cannot serve.
 func (f *failures) pause(ctx context.Context, refusal error) error {
 	d, start := f.pauses.NextBackOff(), time.Now()
-	if err := Pause(ctx, d, refusal); err != nil || d < stayAfterMove {
+	if err := Pause(ctx, d, refusal); err != nil || d < moveEvery {
 		return err
 	}
-	sleep(ctx, stayAfterMove-time.Since(start))
+	sleep(ctx, moveEvery-time.Since(start))
 	return ctx.Err()
 }
 
@@ -78,6 +73,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		c.cluster.noteOutcome(e, err)
 		if err == nil {
 			c.route.noteAnswer(e)
+			c.cluster.catchUp(e)
 		}
 		if errors.Is(err, errKeeperGone) {
 			return c.askOtherRelays(ctx, e, try)
@@ -105,18 +101,13 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		}
 		failed.unpaused = 0
 		if err := failed.pause(ctx, err); err != nil {
-			c.noteCutShort(e, err)
 			return err
 		}
 	}
 }
 
-// noteCutShort lets calls add up whose deadlines are too short for any one of them to leave an overloaded endpoint.
-func (c *Client) noteCutShort(e *endpoint, err error) {
-	if c.only == 0 && errors.Is(err, context.DeadlineExceeded) {
-		c.route.leaveIfLongOverloaded(e)
-	}
-}
+// asksOnly reports whether no other endpoint may answer in the place of e.
+func (c *Client) asksOnly(e *endpoint) bool { return c.only != 0 || c.named != 0 && !e.relay }
 
 // asksOnce reports whether a call ends with its first try at an endpoint.
 func (c *Client) asksOnce(e *endpoint) bool {
@@ -146,10 +137,9 @@ func (c *Client) next() *endpoint {
 func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *failures) (atOnce bool) {
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED:
-		c.route.noteOverload(e)
-		if time.Now().After(failed.leaveAt) {
-			failed.overloadMoves++
-			failed.leaveAt = time.Now().Add(overloadLimit << failed.overloadMoves)
+		servesNone := c.route.noteOverload(e)
+		refusesThis := failed.overload.refused(time.Now(), e, min(overloadLimit, c.options.Patience/2))
+		if servesNone || refusesThis {
 			c.route.leave(e)
 		}
 		return false
@@ -165,4 +155,24 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 		c.route.leave(e)
 	}
 	return c.route.current() != e
+}
+
+// overloadStay is a stay at a server that has no room. All keepers feed one log, so as a rule the others are as busy, and each stay is twice the last.
+type overloadStay struct {
+	server *endpoint
+	since  time.Time
+	length time.Duration
+}
+
+// refused notes a refusal, and reports whether it is time to leave.
+func (s *overloadStay) refused(now time.Time, by *endpoint, first time.Duration) bool {
+	if s.since.IsZero() || s.server != nil && s.server != by {
+		s.since = now
+	}
+	s.server, s.length = by, max(s.length, first)
+	if now.Sub(s.since) < s.length {
+		return false
+	}
+	s.server, s.since, s.length = nil, now, min(2*max(s.length, overloadLimit), idleLimit)
+	return true
 }

@@ -178,7 +178,7 @@ func TestOverloadOfEveryKeeperIsWaitedOut(t *testing.T) {
 	})
 }
 
-func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
+func TestOnlyTheFirstCallIsHedgedWhenAllKeepersAreSlow(t *testing.T) {
 	for name, slow := range map[string]func(*mock){
 		"on posts":      func(m *mock) { m.onClaim = answerAfter(20 * time.Second) },
 		"on every call": func(m *mock) { m.delay.Store(int64(8 * time.Second)) },
@@ -203,7 +203,7 @@ func TestNothingIsSentTwiceToKeepersThatAreSlowButAlive(t *testing.T) {
 					t.Errorf("the client went on dialling once it knew its keeper to be slow: %v", dials)
 				}
 				time.Sleep(time.Second)
-				if total(mocks, claimsOf) != 10 || preferred[0].claims.Load() != 10 || total(mocks, liveOf) != 1 {
+				if total(mocks, claimsOf) > 10+2 || preferred[0].claims.Load() != 10 || total(mocks, liveOf) != 1 {
 					t.Errorf("ten calls took %d posts, and left %d connections", total(mocks, claimsOf), total(mocks, liveOf))
 				}
 			})

@@ -53,9 +53,7 @@ func (c *Client) KeepUp(ctx context.Context) {
 // keepUpBeside runs KeepUp for a keeper's stream, which carries no roster. The caller's observer is not told of the polls.
 func (c *Client) keepUpBeside(ctx context.Context) {
 	if c.only == 0 {
-		unobserved := *c
-		unobserved.options.Observe = nil
-		go unobserved.KeepUp(ctx)
+		go c.unobserved().KeepUp(ctx)
 	}
 }
 
@@ -72,13 +70,13 @@ func (c *cluster) followAll(followed *pb.Followed) {
 // A relay adds them to every answer, and a keeper only to that of Watch.
 func (c *cluster) catchUp(e *endpoint) {
 	last := c.watchedAt.Load()
-	if e.relay || c.direct || time.Since(*last) < catchUpEvery || !c.watchedAt.CompareAndSwap(last, new(time.Now())) {
+	if e.relay || c.direct || time.Since(*last) < catchUpEvery || !e.connected() || !c.watchedAt.CompareAndSwap(last, new(time.Now())) {
 		return
 	}
 	e.use()
 	go func() {
 		defer e.release()
-		ctx, cancel := context.WithTimeout(context.Background(), attemptLimit)
+		ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
 		defer cancel()
 		request := &pb.WatchRequest{KnownGeneration: c.knownGeneration(), KnownRelays: c.members.Load().relays.GetGeneration()}
 		if watched, err := callPlainly.Watch(e.bind(ctx), request); err == nil {

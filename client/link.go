@@ -42,6 +42,8 @@ type link struct {
 	// heardFrames and heardHTTP are when the last byte arrived on each lane, counted from born.
 	born                   time.Time
 	heardFrames, heardHTTP atomic.Int64
+	// handshakeTook is how long the last handshake took, from when TCP had connected.
+	handshakeTook atomic.Int64
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
 	hasStranger atomic.Bool
 
@@ -56,8 +58,8 @@ type link struct {
 type pendingDial struct {
 	cancel context.CancelFunc
 	done   chan struct{}
-	// accepted is set once TCP has connected, so that only the handshake is left.
-	accepted atomic.Bool
+	// acceptedAt is set once TCP has connected, so that only the handshake is left.
+	acceptedAt atomic.Pointer[time.Time]
 	// err is set before done is closed.
 	err error
 }
@@ -86,26 +88,16 @@ func (l *link) hangUp() {
 }
 
 func (l *link) hangUpLocked() {
-	l.closeHTTPLocked()
-	l.closeFramesLocked()
-}
-
-// closeHTTPLocked ends the dial too: beside a connection of frames, that is one of HTTP.
-func (l *link) closeHTTPLocked() {
 	if l.dialling != nil {
 		l.dialling.cancel()
 	}
 	for _, connection := range l.connections {
 		go connection.Close() // which may wait for a full socket
 	}
-	l.connections, l.dialling = nil, nil
-}
-
-func (l *link) closeFramesLocked() {
 	if l.framed != nil {
 		l.framed.Close()
 	}
-	l.framed = nil
+	l.connections, l.dialling, l.framed = nil, nil, nil
 }
 
 // closeIfIdle hangs up unless a call is under way on a connection.
@@ -133,11 +125,18 @@ func (l *link) connectedLocked() bool {
 	return l.framed != nil || len(l.connections) > 0
 }
 
+// inDial reports whether a dial is under way.
+func (l *link) inDial() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.dialling != nil
+}
+
 // inHandshake reports whether the endpoint's machine has accepted a dial that is not finished.
 func (l *link) inHandshake() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.dialling != nil && l.dialling.accepted.Load()
+	return l.dialling != nil && l.dialling.acceptedAt.Load() != nil
 }
 
 // quietFor returns how long nothing has arrived.
@@ -213,6 +212,9 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 	defer dial.cancel()
 	framed, connection, err := l.handshake(ctx, dial, protocols)
 	l.hasStranger.Store(errors.Is(err, pki.ErrOtherRelay))
+	if err == nil {
+		l.handshakeTook.Store(int64(time.Since(*dial.acceptedAt.Load())))
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -245,7 +247,7 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 		if err != nil {
 			return nil, err
 		}
-		dial.accepted.Store(true)
+		dial.acceptedAt.Store(new(time.Now()))
 		return meteredConn{Conn: conn, link: l, overHTTP: overHTTP}, nil
 	}
 	takeOver := func(_ string, conn *tls.Conn) http.RoundTripper {

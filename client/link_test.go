@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -168,9 +169,9 @@ func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 		}
 		c, preferred := newClient(t, network, mocks, Options{Dial: dial})
 		err := claim(t, c)
-		preferred[0].onClaim = answerAfter(time.Second)
+		preferred[0].onClaim = answerAfter(hedge.LeastDelay / 2)
 		conn, _ := conns.Load(preferred[0].address())
-		time.AfterFunc(time.Second/2, func() { _ = conn.(net.Conn).Close() })
+		time.AfterFunc(hedge.LeastDelay/4, func() { _ = conn.(net.Conn).Close() })
 		err = errors.Join(err, claim(t, c))
 		if err != nil || preferred[0].dials.Load() != 2 || dialsBesideRoster(mocks) != 2 {
 			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), dialsBesideRoster(mocks), err)
@@ -211,11 +212,12 @@ func TestSlowLinkThatCarriesBytesIsNotLeft(t *testing.T) {
 			t.Errorf("got %d items: %v", items, err)
 		}
 		// Each keeper is asked for the roster, with a probe. If that is done in frames, the export needs a second connection.
-		connections := int32(1)
+		// If not, the claim waits behind the export for 20 s, and is hedged.
+		connections, others := int32(1), int32(2)
 		if preferred[0].speaksFrames() {
-			connections++
+			connections, others = 2, 1
 		}
-		if preferred[0].dials.Load() != connections || preferred[1].dials.Load() != 1 {
+		if preferred[0].dials.Load() != connections || preferred[1].dials.Load() != others {
 			t.Errorf("the keepers were dialled %d and %d times", preferred[0].dials.Load(), preferred[1].dials.Load())
 		}
 		if probes := preferred[0].probes.Load() - 1; probes != 0 {

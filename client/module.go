@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -14,8 +15,6 @@ import (
 const (
 	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within attemptLimit.
 	modulePart = 64 << 10
-	// partWait is how much longer than any other answer a relay may take over a part.
-	partWait = 15 * time.Second
 	// challengeAfter is how long relays may take over a module before another is tried. It doubles with each try.
 	challengeAfter = 5 * time.Second
 	// mostDownloads is how many unfinished modules are kept. A host needs the open epoch's and the next one's.
@@ -136,7 +135,7 @@ func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, 
 	for range rivals {
 		rival := rivals[d.nextRival%len(rivals)]
 		d.nextRival++
-		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/fasterFactor)
+		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/hedge.SlowFactor)
 		if err == nil {
 			d.arrived, d.size = whole, len(whole)
 			c.route.move(source, rival)
@@ -159,9 +158,7 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 	for !d.complete() {
 		r := d.nextPart(kind)
 		limited, cancel := context.WithTimeout(ctx, limit)
-		answer, err := callOnce(limited, c, e, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
-			return getPart(ctx, e, r)
-		})
+		answer, err := callForPart(limited, c, e, r)
 		cancel()
 		if Retryable(err) && !e.connected() {
 			return nil, errDown
@@ -176,13 +173,13 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 	return d.arrived, nil
 }
 
-// fetchPart adds a module's next part.
+// fetchPart adds a module's next part. No part can be checked by itself, so none is hedged: the quickest liar would win.
 func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
 	r := d.nextPart(kind)
 	var source *endpoint
-	answer, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
+	answer, err := callBy(ctx, c, func(e *endpoint) (*pb.GetModuleResponse, error) {
 		source = e
-		return getPart(ctx, e, r)
+		return callForPart(ctx, c, e, r)
 	})
 	if err == nil {
 		d.add(answer, source)
@@ -190,9 +187,13 @@ func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error 
 	return err
 }
 
+func callForPart(ctx context.Context, c *Client, e *endpoint, r *pb.GetModuleRequest) (*pb.GetModuleResponse, error) {
+	return callOnce(ctx, c, e, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) { return getPart(ctx, e, r) })
+}
+
 func getPart(ctx context.Context, e *endpoint, r *pb.GetModuleRequest) (answer *pb.GetModuleResponse, err error) {
 	if e.relay {
-		answer, err = callRelay(ctx, attemptOf(ctx), partWait, callForModule.GetModule, r)
+		answer, err = callRelay(ctx, callForModule.GetModule, r)
 	} else {
 		answer, err = callForModule.GetModule(ctx, r)
 	}

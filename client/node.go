@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -20,10 +21,17 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 	c.cluster.watchedAt.Store(new(time.Now()))
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
 		request := proto.CloneOf(r)
+		request.WaitMs = attemptOf(ctx).wait.Milliseconds()
 		request.KnownGeneration = min(r.GetKnownGeneration(), c.cluster.knownGeneration())
 		request.KnownRelays = c.Relays().GetGeneration()
 		response, err := e.unary().Watch(ctx, request)
+		if err == nil && !e.relay {
+			c.signed.noteTime(response.GetNow(), attemptOf(ctx).start)
+		}
 		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})
+		if err == nil {
+			c.signed.noteEpoch(response.GetEpoch(), response.GetHosts())
+		}
 		return response, err
 	})
 }
@@ -50,7 +58,13 @@ func (c *Client) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb
 
 // PostOrder carries out the operator's order.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
-	return callUnary(ctx, c, r, envelope.Caller.PostOrder)
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
+		response, err := e.unary().PostOrder(ctx, r)
+		if response.GetRepeated() && attemptOf(ctx).hedged {
+			sleep(ctx, hedge.LeastDelay) // it may repeat this very call, whose first answer would say so
+		}
+		return response, err
+	})
 }
 
 // GetBriefs returns what a validator needs to check claims.
@@ -64,7 +78,12 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 		if e.relay {
 			return briefsThroughRelay(ctx, r)
 		}
-		return e.unary().GetBriefs(ctx, r)
+		request := r
+		if a := attemptOf(ctx); a.hedged {
+			request = proto.CloneOf(r)
+			request.WaitMs = a.wait.Milliseconds()
+		}
+		return e.unary().GetBriefs(ctx, request)
 	})
 }
 
@@ -72,7 +91,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
 		if e.relay {
-			return callRelay(ctx, attemptOf(ctx), 0, relayCopy.GetProgress, r)
+			return callRelay(ctx, relayCopy.GetProgress, r)
 		}
 		return e.unary().GetProgress(ctx, r)
 	})

@@ -39,7 +39,7 @@ func TestShortCallsMoveEverMoreRarelyWhenAllAreOverloaded(t *testing.T) {
 		moves := 0
 		for range 50 { // too short a time for it to go back to its first choice
 			home := c.route.current()
-			if _ = claimWithin(t, c, time.Second); !c.route.isHome(home) {
+			if _ = claimWithin(t, c, time.Second); c.route.current() != home {
 				moves++
 			}
 		}

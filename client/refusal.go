@@ -30,8 +30,6 @@ func (a *attempt) refusalFor(caller context.Context, err error) error {
 		return err
 	case a.ctx.Err() != nil:
 		return e.unavailable(context.Cause(a.ctx))
-	case e.avoided() && !e.connected():
-		return e.unavailable(errSilent)
 	}
 	refusal := refusalOf(err)
 	if refusal.GetReason() != pb.Reason_REASON_UNAVAILABLE {

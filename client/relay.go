@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -39,7 +40,7 @@ func askKeeper(ctx context.Context, procedure string, request, response proto.Me
 		return a.askSealed(ctx, question, response)
 	}
 	question.Keeper = a.client.named
-	return a.ask(ctx, question, a.wait, response)
+	return a.ask(ctx, question, response)
 }
 
 var (
@@ -49,12 +50,6 @@ var (
 
 // askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
 func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
-	// All tries share one patience, or a relay could deny each keeper in turn, just in time.
-	ctx, answered, err := a.timeRelay(ctx, 0)
-	if err != nil {
-		return err
-	}
-	defer answered()
 	keepers := a.client.Keepers()
 	for _, i := range rand.Perm(len(keepers)) {
 		if !a.endpoint.relay && keepers[i].GetId() != a.endpoint.id {
@@ -64,7 +59,7 @@ func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response
 		if err != nil {
 			continue // the network file gives this keeper no identity
 		}
-		err = a.ask(ctx, sealed, 0, response)
+		err = a.ask(ctx, sealed, response)
 		if !errors.Is(err, errKeeperGone) {
 			return err
 		}
@@ -72,11 +67,11 @@ func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response
 	return errNoOpener
 }
 
-func (a *attempt) ask(ctx context.Context, question *pb.Question, wait time.Duration, response proto.Message) error {
+func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto.Message) error {
 	c := a.client.cluster
 	request := &pb.AskRequest{Question: question, KnownGeneration: c.knownGeneration(), KnownRelays: a.client.Relays().GetGeneration()}
 	start := time.Now()
-	reply, err := callRelay(ctx, a, wait, sendQuestion, request)
+	reply, err := callRelay(ctx, sendQuestion, request)
 	if err != nil {
 		return err
 	}
@@ -95,14 +90,8 @@ func (a *attempt) ask(ctx context.Context, question *pb.Question, wait time.Dura
 	return err
 }
 
-// callRelay makes a call that a relay may hold for wait. Once that has taken a patience longer, the client looks for a
-// faster relay, since nothing tells a dropped call from a slow one. No error that it returns is final, as none is signed.
-func callRelay[Q, R any](ctx context.Context, a *attempt, wait time.Duration, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
-	ctx, answered, err := a.timeRelay(ctx, wait)
-	if err != nil {
-		return none, err
-	}
-	defer answered()
+// callRelay makes a call to a relay. No error that it returns is final, as none is signed.
+func callRelay[Q, R any](ctx context.Context, send func(context.Context, Q) (R, error), request Q) (none R, _ error) {
 	response, err := send(ctx, request)
 	if err == nil {
 		return response, nil
@@ -114,42 +103,8 @@ func callRelay[Q, R any](ctx context.Context, a *attempt, wait time.Duration, se
 	if isRefusal(err) {
 		refusal.Message = fmt.Sprintf("the relay says %.300q", refusal.GetMessage())
 	}
-	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), a.client.signed.patience().Milliseconds())
+	refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), attemptOf(ctx).client.signed.patience().Milliseconds())
 	return none, refusal
-}
-
-// timed is the key that marks a context whose calls are timed already.
-type timed struct{}
-
-// timeRelay starts the time that a relay has for the calls of the returned context. It runs from
-// the handshake on: if that is slow, a further one at another relay would only add to the cause.
-func (a *attempt) timeRelay(ctx context.Context, wait time.Duration) (_ context.Context, answered func(), _ error) {
-	if _, err := a.endpoint.open(ctx); err != nil {
-		return nil, nil, err
-	}
-	if !a.endpoint.relay || ctx.Value(timed{}) != nil {
-		return ctx, func() {}, nil
-	}
-	ctx, cancel := context.WithCancel(context.WithValue(ctx, timed{}, true))
-	late := time.AfterFunc(wait+a.patience+a.upload, func() { a.leaveIfSlow(ctx) })
-	return ctx, func() {
-		late.Stop()
-		cancel()
-	}, nil
-}
-
-// leaveIfSlow gives the attempt up if a faster relay is found before ctx ends.
-func (a *attempt) leaveIfSlow(ctx context.Context) {
-	route := a.client.route
-	wasHome := route.current() == a.endpoint
-	if !route.leaveIfSlow(ctx, a.endpoint, a.patience) {
-		return
-	}
-	if wasHome {
-		a.client.signed.noteMove()
-	}
-	route.demote(a.endpoint)
-	a.cancel(errLate)
 }
 
 // rejectRelay leaves a relay that has lied, and returns the reason. The relay becomes the client's last choice.
@@ -173,23 +128,21 @@ func (a *attempt) checkNewsDelay(watched *pb.WatchResponse, now int64, took time
 		newsAt = min(newsAt, begun)
 	}
 	watched.Now = now
-	a.client.signed.noteEpoch(e)
+	a.client.signed.noteEpoch(e, watched.GetHosts())
 	patience, route := a.client.signed.patience(), a.client.route
 	if now-newsAt <= patience.Milliseconds() {
 		return
 	}
 	// All hosts are busiest just after news, and the next news is a phase away. So the move waits for a random time.
 	first := route.demote(a.endpoint)
-	time.AfterFunc(rand.N(patience), func() {
-		_ = route.moveIfPrompt(context.Background(), a.endpoint, first, patience/fasterFactor) // if not, route.current tries again
-	})
+	time.AfterFunc(rand.N(patience), func() { route.moveIfPrompt(a.endpoint, first, patience/hedge.SlowFactor) })
 }
 
 // pollFacts hands take each answer to a question for the facts from a cursor on, which take must move.
 func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*pb.StreamFactsResponse) error) error {
-	for {
+	for ; e.relay; e = c.route.current() {
 		request := &pb.StreamFactsRequest{Cursor: *cursor}
-		response, err := callOnce(ctx, c, e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
+		response, err := callHedged(ctx, c, e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
 			return envelope.Caller(askKeeper).NextFacts(ctx, request)
 		})
 		if err != nil {
@@ -200,4 +153,5 @@ func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, tak
 			return err
 		}
 	}
+	return e.unavailable(errLeft)
 }

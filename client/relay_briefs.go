@@ -21,8 +21,8 @@ var errDamagedBriefs = errors.New("its briefs are not those that were asked for"
 // About every other claim it asks a keeper, so a relay can neither withhold a brief nor call a claim done.
 func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	a := attemptOf(ctx)
-	wait := min(a.wait, a.patience)
-	unsigned, err := callRelay(ctx, a, wait, relayCopy.GetBriefs, &pb.GetBriefsRequest{
+	wait := min(a.wait, a.client.signed.patience())
+	unsigned, err := callRelay(ctx, relayCopy.GetBriefs, &pb.GetBriefsRequest{
 		Epoch: r.GetEpoch(), Round: r.GetRound(), Claims: r.GetClaims(), WaitMs: wait.Milliseconds(),
 	})
 	if err != nil {
@@ -47,7 +47,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 		return nil, err
 	}
 	signed := new(pb.GetBriefsResponse)
-	if err := a.ask(ctx, question, 0, signed); err != nil {
+	if err := a.ask(ctx, question, signed); err != nil {
 		return nil, err
 	}
 	if len(taken.GetBriefs()) > 0 {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -22,8 +23,6 @@ const (
 	seekStagger, busyStagger = 500 * time.Millisecond, 4 * time.Second
 	// seekWait is how long, after the search has asked its last server, a call that is about to give up waits for it.
 	seekWait = 2 * time.Second
-	// A process that acts on a timer starvedAfter late is short of CPU.
-	starvedAfter = 100 * time.Millisecond
 )
 
 // seeker is the search for a later list of relays, in case all that the client knows are gone.
@@ -90,8 +89,8 @@ func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
 
 // judgeSilence draws no conclusion in a process that runs late, as the answer may lie unread. The call's failure will start a search.
 func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
-	runtime.Gosched() // see awaitOwnBacklog
-	if time.Since(due) < starvedAfter && c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
+	runtime.Gosched() // Go runs timers ahead of the network
+	if time.Since(due) < hedge.LeastDelay && c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
 		c.seek()
 	}
 }

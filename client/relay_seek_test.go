@@ -54,7 +54,7 @@ func TestAClientOfHungRelaysAsksAKeeperInTimeWhateverItsDeadlines(t *testing.T) 
 					_, _ = c.PostClaim(ctx, new(pb.PostClaimRequest))
 					cancel()
 				}
-				if took := time.Since(start); took < seekAfter || took > seekAfter+3*lateAfter {
+				if took := time.Since(start); took < seekAfter || took > seekAfter+3*probeAfter {
 					t.Errorf("the keeper had the claim after %v of virtual time", took)
 				}
 			})
@@ -138,7 +138,7 @@ func TestASubscriberHearsOfARosterBeforeItsOnlyKeeperGoes(t *testing.T) {
 		mocks[0].roster = signedRoster(network, 2, network.GetKeepers()...)
 		network.Keepers = network.GetKeepers()[:1]
 		c, _ := newClient(t, network, mocks, Options{})
-		time.AfterFunc(lateAfter/2, mocks[0].stop)
+		time.AfterFunc(probeAfter/2, mocks[0].stop)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for _, err := range c.Facts(ctx, mockFacts) {
@@ -213,7 +213,7 @@ func TestAClientOfAnOverloadedNetworkDialsFewKeepers(t *testing.T) {
 	for late, want := range map[time.Duration]int32{3 * time.Second: 1, 7 * time.Second: 2} {
 		t.Run(late.String(), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
-				c, keepers := overloaded(t, seekAfter+lateAfter+late)
+				c, keepers := overloaded(t, seekAfter+probeAfter+late)
 				defer c.Close()
 				if err := claim(t, c); err != nil {
 					t.Fatal(err)

@@ -72,10 +72,10 @@ func TestARelayThatDropsACallIsLeftForOneThatIsPrompt(t *testing.T) {
 		second func(*mock)
 		limit  time.Duration
 	}{
-		"is well":   {func(*mock) {}, firstPatience},
-		"is down":   {(*mock).stop, firstPatience},
-		"is paused": {func(m *mock) { m.paused.Store(true) }, 2 * firstPatience},
-		"drops too": {func(m *mock) { m.onClaim = dropCall }, 2 * firstPatience},
+		"is well":   {func(*mock) {}, silenceLimit},
+		"is down":   {(*mock).stop, silenceLimit},
+		"is paused": {func(m *mock) { m.paused.Store(true) }, 2 * silenceLimit},
+		"drops too": {func(m *mock) { m.onClaim = dropCall }, 2 * silenceLimit},
 	} {
 		t.Run("the next "+name, func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
@@ -106,7 +106,7 @@ func TestOverloadOfEveryRelayCostsOnlyTime(t *testing.T) {
 			}
 		}
 		time.Sleep(queue)
-		if total(mocks, claimsOf) != posts || preferred[0].claims.Load() != posts || total(mocks, liveOf) != 1 {
+		if total(mocks, claimsOf) > posts+1 || preferred[0].claims.Load() != posts || total(mocks, liveOf) != 1 {
 			t.Errorf("%d calls took %d posts, and left %d connections", posts, total(mocks, claimsOf), total(mocks, liveOf))
 		}
 	})
@@ -123,9 +123,9 @@ func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
 		{1_000_000, 80 * time.Second, 20 * time.Second, 10 * time.Second},
 	} {
 		var w signedState
-		w.noteEpoch(&pb.Epoch{SealedAt: 1, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.window.Milliseconds()}})
-		if w.postPatience() != c.post || w.patience() != c.poll {
-			t.Errorf("%+v: a post gets %v, and a poll %v", c, w.postPatience(), w.patience())
+		w.noteEpoch(&pb.Epoch{SealedAt: 1, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.window.Milliseconds()}}, 0)
+		if post := w.terms(new(pb.PostOpeningRequest), history{}).Patience; post != c.post || w.patience() != c.poll {
+			t.Errorf("%+v: a post gets %v, and a poll %v", c, post, w.patience())
 		}
 	}
 }
@@ -133,15 +133,15 @@ func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
 func TestTheFirstCallEndsTheWaitForOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w signedState
-		w.noteEpoch(&pb.Epoch{Number: 1})
+		w.noteEpoch(&pb.Epoch{Number: 1}, 0)
 		if !w.awaitCalls(t.Context(), 1, time.Second) || w.awaitCalls(t.Context(), 2, time.Second) {
 			t.Error("only epoch 1 is known to have no call")
 		}
-		time.AfterFunc(time.Second, func() { w.noteEpoch(&pb.Epoch{Number: 1, Counts: &pb.Counts{Called: 1}}) })
+		time.AfterFunc(time.Second, func() { w.noteEpoch(&pb.Epoch{Number: 1, Counts: &pb.Counts{Called: 1}}, 0) })
 		if w.awaitCalls(t.Context(), 1, time.Minute) {
 			t.Error("the call was missed")
 		}
-		w.noteEpoch(&pb.Epoch{Number: 2})
+		w.noteEpoch(&pb.Epoch{Number: 2}, 0)
 		time.Sleep(epochLife + 1)
 		if w.awaitCalls(t.Context(), 2, time.Second) {
 			t.Error("an old reading was trusted")
@@ -173,7 +173,7 @@ func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 			c := newCluster(&pb.Network{Relays: list}, Options{}).client(Options{})
 			home, other := c.route.current(), c.Share(c.options)
 			other.route.current()
-			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour, false), other.begin(t.Context(), home, nil, time.Hour, false)
+			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour), other.begin(t.Context(), home, nil, time.Hour)
 			_ = poll.rejectRelay(errLate)
 			synctest.Wait()
 			if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 )
 
 const (
-	// A move costs a handshake, so a client that has just moved puts up with refusals for stayAfterMove. That outlasts
+	// A move costs a handshake, so a client that has just moved puts up with refusals for moveEvery. That outlasts
 	// most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
-	stayAfterMove = 1200 * time.Millisecond
-	// avoidFor is how long an endpoint that was found silent is passed over.
+	moveEvery = 1200 * time.Millisecond
+	// avoidFor is how long an endpoint that another has beaten is passed over.
 	avoidFor = 10 * time.Second
 	// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
 	// By then the trouble that moved it, and perhaps all other clients, is over.
@@ -28,9 +29,8 @@ const (
 type route struct {
 	cluster *cluster
 	spread  []byte
-	debt    atomic.Pointer[debt]
-	// raced is set once rivals have been asked about a slow keeper, until a call gets a prompt answer.
-	raced atomic.Bool
+	// probing is set while probes are raced for an abandoned call.
+	probing atomic.Bool
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.
@@ -42,15 +42,18 @@ type route struct {
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
 	stay      time.Duration
 	refusedAt time.Time
-	// overloadedAt is when home first refused a call as overloaded, and overloadMoves how many
-	// endpoints have been left for that as calls ran out of time. An answer resets both.
-	overloadedAt  time.Time
-	overloadMoves int
+	// overload and owed let calls add up whose deadlines are short: home has refused them, or has kept them waiting. An answer resets both.
+	overload overloadStay
+	owed     time.Duration
 	// atHome ends when the client leaves its home.
 	atHome    context.Context
 	leaveHome context.CancelFunc
-	// trustedUntil is when the client may next ask a rival about a silent endpoint.
-	trustedUntil time.Time
+
+	times  hedge.AnswerTimes
+	hedges hedge.Budget
+	// Calls that are late together share the token that was taken for paidFor at paidAt.
+	paidFor *endpoint
+	paidAt  time.Time
 }
 
 // current returns the client's home.
@@ -61,16 +64,18 @@ func (r *route) current() *endpoint {
 	if r.home != r.order[0] && time.Now().After(r.returnAt) {
 		r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 		// Without this, a rolling restart would leave the loads uneven for good.
-		go r.moveIfPrompt(context.Background(), r.home, r.order[0], silenceLimit) //nolint:errcheck // it is tried again at returnAt
+		go r.moveIfPrompt(r.home, r.order[0], silenceLimit)
 	}
 	return r.home
 }
 
-// isHome is like current, but starts nothing.
-func (r *route) isHome(e *endpoint) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.home == e
+// moveIfPrompt moves the client from one endpoint to another, if that connects and says that it is ready within limit.
+func (r *route) moveIfPrompt(from, to *endpoint, limit time.Duration) {
+	to.use()
+	defer to.release()
+	if r.current() == from && to.probe(limit) == nil {
+		r.move(from, to)
+	}
 }
 
 // followRoster ranks the endpoints by a hash of the client's own, so the clients of a lost one spread evenly over the rest.
@@ -92,26 +97,86 @@ func (r *route) followRoster() {
 	}
 }
 
-// others returns the endpoints that follow e in the client's order, with those lately found silent last.
+// others returns the endpoints that follow e in the client's order, with those lately beaten last.
 func (r *route) others(e *endpoint) []*endpoint {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.followRoster()
 	at := slices.Index(r.order, e)
-	var heard, silent []*endpoint
+	var sound, beaten []*endpoint
 	for _, other := range slices.Concat(r.order[at+1:], r.order[:max(at, 0)]) {
 		if other.avoided() {
-			silent = append(silent, other)
+			beaten = append(beaten, other)
 		} else {
-			heard = append(heard, other)
+			sound = append(sound, other)
 		}
 	}
-	return append(heard, silent...)
+	return append(sound, beaten...)
 }
 
+func (e *endpoint) avoid() { e.beatenAt.Store(new(time.Now())) }
+
 func (e *endpoint) avoided() bool {
-	at := e.silentAt.Load()
+	at := e.beatenAt.Load()
 	return at != nil && time.Since(*at) < avoidFor
+}
+
+// history is what a route knows that bears on the next call to an endpoint.
+type history struct {
+	times hedge.AnswerTimes
+	// owed is how long the endpoint has kept abandoned calls waiting.
+	owed time.Duration
+	// moved is set if the client has had no answer since it last moved.
+	moved    bool
+	slowdown time.Duration
+}
+
+func (r *route) history(e *endpoint) history {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := history{times: r.times, moved: r.stay > 0, slowdown: r.cluster.slowdown()}
+	if r.home == e && !r.probing.Load() {
+		h.owed = r.owed
+	}
+	return h
+}
+
+func (r *route) noteAnswerTime(took time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.times.Note(took)
+}
+
+// noteOwed adds the wait of an abandoned call, and reports whether the caller is to race probes. The first since an answer does.
+func (r *route) noteOwed(e *endpoint, waited time.Duration) (probe bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.home != e {
+		return false
+	}
+	r.owed = min(r.owed+waited, attemptLimit/2)
+	return r.owed <= waited && r.probing.CompareAndSwap(false, true)
+}
+
+// payForHedge returns the time from which a hedge may go to an endpoint. If that has come, it reports whether it took a token.
+func (r *route) payForHedge(now time.Time, e *endpoint) (paid bool, readyAt time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.paidFor == e && now.Sub(r.paidAt) < hedge.LeastDelay || e.inDial() {
+		return false, now
+	}
+	if readyAt := r.hedges.ReadyAt(); now.Before(readyAt) {
+		return false, readyAt
+	}
+	r.hedges.Take(now)
+	r.paidFor, r.paidAt = e, now
+	return true, now
+}
+
+func (r *route) refundHedge() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hedges.GiveBack()
 }
 
 // noteAnswer notes that an endpoint has served a call.
@@ -120,7 +185,7 @@ func (r *route) noteAnswer(e *endpoint) {
 	defer r.mu.Unlock()
 	if r.home == e {
 		r.stay, r.refusedAt = 0, time.Time{}
-		r.overloadedAt, r.overloadMoves = time.Time{}, 0
+		r.overload, r.owed = overloadStay{}, 0
 	}
 }
 
@@ -134,26 +199,11 @@ func (r *route) noteRefusal(e *endpoint) (mayLeave bool) {
 	return time.Since(r.refusedAt) >= r.stay
 }
 
-// noteOverload notes that an endpoint has had no room for a call.
-func (r *route) noteOverload(e *endpoint) {
+// noteOverload notes that an endpoint has had no room for a call, and reports whether it has served none for a whole stay.
+func (r *route) noteOverload(e *endpoint) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home == e && r.overloadedAt.IsZero() {
-		r.overloadedAt = time.Now()
-	}
-}
-
-// leaveIfLongOverloaded holds a run of short calls to the limits of one long one, for an endpoint that has had room for none.
-func (r *route) leaveIfLongOverloaded(e *endpoint) {
-	r.mu.Lock()
-	due := r.home == e && !r.overloadedAt.IsZero() && time.Since(r.overloadedAt) >= overloadLimit<<r.overloadMoves
-	if due {
-		r.overloadedAt, r.overloadMoves = time.Time{}, min(r.overloadMoves+1, overloadDoublings)
-	}
-	r.mu.Unlock()
-	if due {
-		r.leave(e)
-	}
+	return r.home == e && r.overload.refused(time.Now(), e, overloadLimit)
 }
 
 // leave moves to the next endpoint, unless another call has left e already.
@@ -171,7 +221,7 @@ func (r *route) move(from, to *endpoint) {
 		return
 	}
 	r.setHome(to)
-	r.stay, r.refusedAt = stayAfterMove, time.Time{}
+	r.stay, r.refusedAt = moveEvery, time.Time{}
 	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 }
 
@@ -182,8 +232,16 @@ func (r *route) setHome(e *endpoint) {
 		r.leaveHome()
 		r.home.release()
 	}
-	r.home, r.overloadedAt = e, time.Time{}
+	r.home, r.owed = e, 0
 	r.atHome, r.leaveHome = context.WithCancel(context.Background())
+}
+
+// changes returns a channel that is closed when the client next moves.
+func (r *route) changes() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followRoster()
+	return r.atHome.Done()
 }
 
 // afterLeaving calls f once e is not the client's home, as context.AfterFunc does.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Each test here fails without one of the rules that journal/dial-storm.md measures.
@@ -19,14 +21,15 @@ func TestSlowKeeperIsProbedEverMoreRarely(t *testing.T) {
 	})
 }
 
-func TestCallStaysThroughAShortElection(t *testing.T) {
+func TestCallInALargeNetworkStaysThroughAShortElection(t *testing.T) {
 	const election = 2500 * time.Millisecond
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 2)
 		c, preferred := newClient(t, network, mocks, Options{})
+		c.signed.noteEpoch(new(pb.Epoch), 4000)
 		preferred[0].onClaim = answerAfter(election)
 		time.AfterFunc(election/5, func() { preferred[0].behind.Store(true) })
-		time.AfterFunc(election/5+lateAfter, func() { preferred[0].behind.Store(false) })
+		time.AfterFunc(election/5+probeAfter, func() { preferred[0].behind.Store(false) })
 		if err := claim(t, c); err != nil || preferred[0].probes.Load() == 0 || total(mocks, claimsOf) != 1 {
 			t.Errorf("after %d probes and %d posts: %v", preferred[0].probes.Load(), total(mocks, claimsOf), err)
 		}
@@ -72,8 +75,8 @@ func TestPausesStayShortAndEndWithAMove(t *testing.T) {
 			if last.Keeper != 0 && pause > 0 {
 				pauses++
 			}
-			grown := pause > 0 && float64(firstPause)*math.Pow(pauseGrowth, float64(pauses-1)) >= float64(stayAfterMove)
-			if last.Keeper != 0 && pause > firstPause+outage*2/3 || grown && pause < stayAfterMove {
+			grown := pause > 0 && float64(firstPause)*math.Pow(pauseGrowth, float64(pauses-1)) >= float64(moveEvery)
+			if last.Keeper != 0 && pause > firstPause+outage*2/3 || grown && pause < moveEvery {
 				t.Errorf("a pause of %v came %v into the outage", pause, outage)
 			}
 			last = a

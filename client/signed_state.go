@@ -9,26 +9,18 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// docs/relays.md states these values.
 const (
-	// A relay may take one part in patienceParts of the open phase over an answer, but at least leastPatience.
-	// Until the client has seen an epoch, it may take firstPatience.
+	// A server that shows signs of life may take one part in patienceParts of the open phase over an answer. docs/limits.md states it.
 	patienceParts = 8
-	leastPatience = 2 * time.Second
-	firstPatience = 5 * time.Second
-	// After the seal, all hosts' posts wait in relays for their turn at the keepers. A post may take
-	// queueAClaim for each sealed claim, which is five times what 8-core keepers need, but only one
-	// part in queueParts of the window: an opening must have time to make the midpoint elsewhere.
-	queueAClaim = 200 * time.Microsecond
-	queueParts  = 4
 	// epochLife is how long an epoch that was read counts as current. A host's polls are shorter.
 	epochLife = 30 * time.Second
 )
 
-// signedState is the record time and the epoch that keepers last signed for one client. It says how late a relay is.
+// signedState is the record time and the epoch that keepers last gave one client. It says how late a server is.
 type signedState struct {
 	mu sync.Mutex
 	// recordMs was record time at readAt.
@@ -38,8 +30,8 @@ type signedState struct {
 	epoch  *pb.Epoch
 	seenAt time.Time
 	seen   wake.Signal
-	// moves counts the relays that the client has left as slow in this epoch.
-	moves int
+	// crowd is how many hosts may call at one moment.
+	crowd uint32
 
 	briefs briefSources
 }
@@ -57,59 +49,67 @@ func (s *signedState) noteTime(readingMs int64, askedAt time.Time) int64 {
 	return s.recordMs
 }
 
-func (s *signedState) noteEpoch(e *pb.Epoch) {
+func (s *signedState) noteEpoch(e *pb.Epoch, hosts uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e.GetNumber() != s.epoch.GetNumber() {
-		s.moves = 0
-	}
 	if e.GetRevision() >= s.epoch.GetRevision() || time.Since(s.seenAt) > epochLife {
 		s.epoch, s.seenAt = e, time.Now()
+		s.crowd = max(hosts, e.GetCounts().GetClaims(), e.GetSeal().GetClaims())
 	}
 	s.seen.Fire()
 }
 
-func (s *signedState) noteMove() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.moves++
-}
-
-// patience returns how long a relay may take over an answer. It doubles with each relay after the
-// first that is left: if the others are no faster, the keepers are slow, and each move adds to that.
+// patience returns how long a server that shows signs of life may take over an answer.
 func (s *signedState) patience() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	patience := firstPatience
-	if params := s.epoch.GetParams(); params != nil {
-		phaseMs := params.GetWorkMs()
-		if s.epoch.GetSealedAt() != 0 {
-			phaseMs = params.GetValidationMs()
-		}
-		patience = max(time.Duration(phaseMs/patienceParts)*time.Millisecond, leastPatience)
+	params := s.epoch.GetParams()
+	if params == nil {
+		return silenceLimit
 	}
-	const mostDoublings = 4
-	return min(patience<<min(max(s.moves-1, 0), mostDoublings), attemptLimit)
+	phaseMs := params.GetWorkMs()
+	if s.epoch.GetSealedAt() != 0 {
+		phaseMs = params.GetValidationMs()
+	}
+	return min(max(time.Duration(phaseMs/patienceParts)*time.Millisecond, hedge.LongestQuiet), attemptLimit)
 }
 
-// patienceFor returns how long a relay may take over a request.
-func (s *signedState) patienceFor(request proto.Message) time.Duration {
-	switch request.(type) {
-	case *pb.PostOpeningRequest, *pb.PostBallotRequest:
-		return s.postPatience()
-	}
-	return s.patience()
-}
-
-// postPatience is patience for an opening or a ballot. In a large epoch it is longer,
-// since hosts that leave an honest queue send all again and join another at its end.
-func (s *signedState) postPatience() time.Duration {
+// terms returns how long servers may take over a request.
+func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	patience := s.patience()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	queue := time.Duration(s.epoch.GetSeal().GetClaims()) * queueAClaim
-	window := time.Duration(s.epoch.GetParams().GetValidationMs()) * time.Millisecond
-	return max(patience, min(queue, window/queueParts, envelope.LongestQueue))
+	t := hedge.NewTerms(past.times, s.crowd, proto.Size(request), patience)
+	t.Moved = past.moved
+	if !past.times.Known && s.epoch == nil {
+		t.Cold = past.slowdown * hedge.LongestQuiet
+	}
+	switch request.(type) {
+	case *pb.PostOpeningRequest, *pb.PostBallotRequest:
+		// Hosts that leave an honest queue join another at its end. But an opening must have time to make the midpoint elsewhere.
+		toMidpoint := time.Duration(s.epoch.GetParams().GetValidationMs()/2) * time.Millisecond
+		t.Patience = max(t.Patience, min(time.Duration(s.crowd)*hedge.QuietAHost, toMidpoint/2, envelope.LongestQueue))
+	}
+	return t
+}
+
+// untilNews returns the time until a Watch may bring a challenge or a seed, if one of those is next.
+func (s *signedState) untilNews(request proto.Message) (_ time.Duration, expected bool) {
+	if watch, isWatch := request.(*pb.WatchRequest); !isWatch || len(watch.GetHost()) == 0 {
+		return 0, false // only a host loses by late news
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	until := func(recordMs int64) time.Duration {
+		return time.Duration(max(recordMs-s.recordMs, 0))*time.Millisecond - time.Since(s.readAt)
+	}
+	switch s.epoch.GetPhase() {
+	case pb.Phase_PHASE_WAITING, pb.Phase_PHASE_CHALLENGE:
+		return until(s.epoch.GetDueAt()), true
+	case pb.Phase_PHASE_WORK, pb.Phase_PHASE_SEALED:
+		return until(s.epoch.GetSealAt()), true
+	}
+	return 0, false
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

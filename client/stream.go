@@ -68,8 +68,9 @@ func receive[Q proto.Message, R any, P interface {
 	proto.Message
 }](ctx context.Context, c *Client, e *endpoint, request Q,
 	open func(context.Context, Q) (*connect.ServerStreamForClient[R], error), take func(P) error) error {
-	a := c.begin(ctx, e, request, 0, true)
+	a := c.begin(ctx, e, request, 0)
 	defer a.end()
+	defer a.whileQuiet(a.requireService).Stop()
 	stream, err := open(a.ctx, request)
 	if err == nil {
 		defer stream.Close()

@@ -68,11 +68,11 @@ func TestARelayCannotHoldAnOpeningByDenyingOneKeeperAfterAnother(t *testing.T) {
 		}
 		c, preferred := newClient(t, network, mocks, Options{})
 		preferred[0].denies = func() bool {
-			time.Sleep(firstPatience - time.Second/10)
+			time.Sleep(silenceLimit - time.Second/10)
 			return true
 		}
 		// A mock signs as one keeper only, so the call itself need not succeed.
-		ctx, cancel := context.WithTimeout(t.Context(), firstPatience+lateAfter)
+		ctx, cancel := context.WithTimeout(t.Context(), silenceLimit+probeAfter)
 		defer cancel()
 		if _, err := c.PostOpening(ctx, new(pb.PostOpeningRequest)); preferred[1].claims.Load() == 0 {
 			t.Errorf("the opening has not reached the next relay: %v", err)

@@ -166,6 +166,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | page | decided or measured |
 | --- | --- |
 | [Proofs and the audit](proofs.md) | The group key signs a tree of facts, and the audit replays the log. |
+| [The hedge](hedge.md) | A late call goes to the next server too. What holds a crowd's hedges back, and what each change gained. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The second verifier](second-verifier.md) | Written from the protocol page alone, and what that page left open. |
 | [A second implementation of rules 3](second-verifier-rules-3.md) | It found two faults in the ledger and one unclear sentence, all in upgraded epochs. |
@@ -487,7 +488,7 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A restarted host took its own late claim for another process's](bug-new-own-late-claim-taken-for-a-twin.md) |
 |  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |
 |  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
-|  | [A starved keeper held claims past the seal (partly open)](bug-new-a-starved-keeper-held-claims.md) |
+|  | [A starved keeper held claims past the seal](bug-new-a-starved-keeper-held-claims.md) |
 |  | [Votes that waited for a held ballot were never sent](bug-new-votes-behind-a-held-ballot.md) |
 |  | [A client with short deadlines never left an overloaded keeper](bug-new-short-calls-stay-in-an-overload.md) |
 |  | [An election of 15 ms failed a change of keepers](bug-new-an-election-failed-a-change.md) |

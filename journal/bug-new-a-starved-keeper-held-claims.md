@@ -30,6 +30,6 @@ An independent test of the fix counted 478 to 670 dials by 20 clients in 90 s, a
 
 **Tests.** `TestStarvedKeeperHoldsNoClaim`, `TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall`, `TestStarvedKeeperIsLeftAfterALatePoll` and `TestKeepersThatAreAllSlowAreRacedOnceInEachSpell`.
 
-**Still open.** A starved keeper that ends each poll within its wait can pass on the challenge two bursts late, and nothing looks slow. The post then needs up to 2.5 s to leave, which a work phase of 5 s does not have. The 18 hosts of the last row missed the seal so. We did not race on old news: slow disks make all keepers' news old, and every host would move in each epoch. `TestKnownIssueStarvedKeeperHoldsAChallenge` shows it.
+**Left open, until [the hedge](hedge.md).** A starved keeper that ends each poll within its wait can pass on the challenge two bursts late, and nothing looks slow. The post then needs up to 2.5 s to leave, which a work phase of 5 s does not have. The 18 hosts of the last row missed the seal so. We did not race on old news: slow disks make all keepers' news old, and every host would move in each epoch. `TestKnownIssueStarvedKeeperHoldsAChallenge` shows it.
 
 **The seed still fails.** A first run of `assay soak --runs 100` at 71e20f2, at a load of 100 to 150, passed 99 schedules, and all kept every promise. In seed 29, with two keepers starved, 48 honest claims missed the seal, where 10 had at a load of 50. Only 14 of those hosts logged a late post, which fits a challenge that came late. We did not trace it, so that run does not show that the fix helps.

@@ -186,3 +186,21 @@ read the changes to the twin, `explain`, the explorer or the rigs.
 ## Exports that resume
 
 Not yet read by another. The two mock servers of exports in `client` now honour `skip`, as keepers do. No check has changed.
+## Tests changed for the hedge
+
+These changed with [the hedge](hedge.md), and have not yet been read by another. All are in `client`. No limit on a caller's time or result was raised. The first five now allow a post to be sent again, which is the design.
+
+| test | change |
+| --- | --- |
+| `TestNothingIsSentTwiceToKeepersThatAreSlowButAlive` | Now `TestOnlyTheFirstCallIsHedgedWhenAllKeepersAreSlow`: ten calls may take 12 posts, not 10. The new `TestPostsThatQueueInALargeNetworkAreSentOnce` wants one post and no dial with 16,000 hosts. |
+| `TestOverloadOfEveryRelayCostsOnlyTime` | Five calls may take 6 posts, not 5. |
+| `TestKeepersThatAreAllSlowAreRacedOnceInEachSpell` | Its two dials a spell carry the claim, not a probe. |
+| `TestStarvedKeeperHoldsNoClaim` | With two starved keepers, the second gets the claim too. |
+| `TestCallStaysThroughAShortElection` | Now `TestCallInALargeNetworkStaysThroughAShortElection`: the same check, with 4,000 hosts. |
+| `TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall` | Now `...BeforeItHasAnsweredTheCall`: the first call moves too. |
+| `TestStarvedKeeperIsLeftAfterALatePoll` | It stays at 200 ms and leaves at 300 ms, not at 300 and 800. |
+| `TestShortCallsStayWithAKeeperThatAnswersSome` | Now `TestShortCallsLeaveAKeeperThatAnswersOnlySome`: all 40 calls must succeed, in 41 posts. Before, 32 failed. |
+| `TestShortDeadlinesCostNoDialWhileAKeeperAnswersProbes` | Now `...CostOneDial...`: the client must leave within ten calls. Before, all 200 failed. |
+| `TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper` | The same check. The answer takes 125 ms, not 1 s, which is now late. |
+| `TestSlowLinkThatCarriesBytesIsNotLeft` | Without frames, the claim that waits 20 s behind the export is hedged, at one dial. The export still stays. |
+| `TestKnownIssueStarvedKeeperHoldsAChallenge` | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |

@@ -171,7 +171,7 @@ func (b *batcher) send(batch []queued) {
 	}
 	b.relay.metrics.noteBatch(b.kind, len(batch), err)
 	if connect.CodeOf(err) == connect.CodeResourceExhausted {
-		_ = retry.Wait(*u.calls.Load(), overloadPause, nil) // it ends early if the keeper is lost
+		_ = retry.Wait(u.calls.Load(), overloadPause, nil) // it ends early if the keeper is lost
 	}
 	for i := range batch {
 		finish(uint32(i), outcome{err: cmp.Or(err, errUnanswered)})

@@ -20,7 +20,7 @@ func (r *Relay) follow(ctx context.Context) {
 	for turn := r.ID(); ctx.Err() == nil; turn++ {
 		keepers := *r.keepers.Load()
 		u := keepers[turn%uint64(len(keepers))]
-		if u.condition() > r.leastBusy().condition() {
+		if u.condition() > r.leastBusy().condition() || r.passedOver(u) {
 			continue
 		}
 		err := r.followOne(ctx, u)
@@ -103,7 +103,7 @@ func (r *Relay) stopServing(reason error) {
 
 // followOne takes one keeper's feed until it fails.
 func (r *Relay) followOne(ctx context.Context, u *uplink) error {
-	feed, cancel := context.WithCancelCause(*u.calls.Load())
+	feed, cancel := context.WithCancelCause(u.calls.Load())
 	defer cancel(nil)
 	// The keeper may answer probes while its feed hangs.
 	silence := time.AfterFunc(holdLimit, func() { cancel(errSilent) })

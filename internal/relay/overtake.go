@@ -3,18 +3,20 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 )
 
 // A keeper that is short of cores can be ready and yet answer late. Its posts would wait until their hosts
 // left the relay, while other keepers stood idle. So a relay compares keepers. docs/relays.md states these values.
 const (
-	// A batch is overtaken once it has had no answer for leastDelay, and a majority
-	// of keepers have each answered a later one of its kind in a part in slowFactor of its time.
-	leastDelay = time.Second
-	slowFactor = 3
+	// A batch is overtaken once it has had no answer for a delay, and a majority
+	// of keepers have each answered a later one of its kind in a part in hedge.SlowFactor of its time.
+	// That delay is as long as a client's, up to longestDelay.
+	longestDelay = time.Second
 	// slowFor is how long its keeper then gets no batch that another can take.
 	slowFor      = 5 * time.Second
 	compareEvery = 200 * time.Millisecond
@@ -35,7 +37,7 @@ func (b *batcher) compared() bool {
 
 // compare returns the context for a batch, which ends if its keeper is found slow. The caller must call answered at each answer, and end at last.
 func (b *batcher) compare(u *uplink) (ctx context.Context, answered func(), end context.CancelCauseFunc) {
-	ctx, end = context.WithCancelCause(*u.calls.Load())
+	ctx, end = context.WithCancelCause(u.calls.Load())
 	if !b.compared() {
 		return ctx, func() {}, end
 	}
@@ -69,11 +71,51 @@ func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool 
 	keepers, delay, faster := *r.keepers.Load(), time.Since(sentAt), 0
 	for _, other := range keepers {
 		latest := other.latest[kind].Load()
-		if other != u && other.fit() && latest != nil && latest.sentAt.After(sentAt) && latest.took*slowFactor < delay {
+		if other != u && other.fit() && latest != nil && latest.sentAt.After(sentAt) && latest.took*hedge.SlowFactor < delay {
 			faster++
 		}
 	}
-	return delay >= leastDelay && faster > len(keepers)/2
+	return delay >= r.delay() && faster > len(keepers)/2
+}
+
+func (r *Relay) delay() time.Duration {
+	return min(hedge.LeastDelay+time.Duration(len(r.state.Load().table)/keySize)*hedge.QuietAHost, longestDelay)
+}
+
+// compareLog passes over a keeper that has not applied what a majority had a delay ago, as it answers a post only then.
+func (r *Relay) compareLog(u *uplink, askedAt time.Time) {
+	if u.applied.Load() < u.goal {
+		if askedAt.Sub(u.goalAt) < r.delay() {
+			return
+		}
+		r.passOverIfAlone(u, u.goalAt)
+	}
+	applied := []uint64{u.applied.Load()} // it may not be listed yet
+	for _, other := range *r.keepers.Load() {
+		if other != u {
+			applied = append(applied, other.applied.Load())
+		}
+	}
+	slices.Sort(applied)
+	u.goal, u.goalAt = applied[(len(applied)-1)/2], time.Now()
+}
+
+// passOverIfAlone ends a keeper's calls, so that others get them, if a majority has said since a time that it is ready.
+func (r *Relay) passOverIfAlone(u *uplink, since time.Time) {
+	keepers, serving := *r.keepers.Load(), 0
+	for _, other := range keepers {
+		if probed := other.probed.Load(); other != u && other.fit() && probed != nil && probed.sentAt.After(since) {
+			serving++
+		}
+	}
+	if serving <= len(keepers)/2 {
+		return
+	}
+	wasSlow := u.slow()
+	u.slowAt.Store(new(time.Now()))
+	if !wasSlow {
+		u.endCalls(errOvertaken)
+	}
 }
 
 func (u *uplink) slow() bool {

@@ -3,11 +3,16 @@ package relay
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
 func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
@@ -27,10 +32,11 @@ func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r, keepers := new(Relay), make([]*uplink, 1+len(test.others))
 				for i := range keepers {
-					keepers[i] = new(uplink)
-					keepers[i].renewCalls(t.Context())
+					keepers[i] = &uplink{life: t.Context()}
+					keepers[i].endCalls(nil)
 				}
 				r.keepers.Store(&keepers)
+				r.state.Store(new(state))
 				l, late := &batcher{relay: r, kind: envelope.Opening, known: !test.strangers}, keepers[0]
 				batch, _, _ := l.compare(late)
 				time.Sleep(quick)
@@ -38,7 +44,7 @@ func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
 					_, answered, _ := l.compare(keepers[1+i])
 					time.AfterFunc(took, answered)
 				}
-				time.Sleep(leastDelay - 2*quick)
+				time.Sleep(hedge.LeastDelay - 2*quick)
 				if batch.Err() != nil {
 					t.Error("it lost the batch too soon")
 				}
@@ -50,6 +56,65 @@ func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
 				time.Sleep(slowFor)
 				if test.lost && r.passedOver(late) {
 					t.Error("it is passed over for good")
+				}
+			})
+		})
+	}
+}
+
+// probedKeeper gives its status after a delay.
+type probedKeeper struct {
+	api.RecordServiceClient
+	delay           atomic.Int64
+	applied         uint64
+	unready, behind atomic.Bool
+}
+
+func (k *probedKeeper) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	wake.Sleep(ctx, time.Duration(k.delay.Load()), nil)
+	applied := uint64(time.Now().UnixMilli())
+	if k.behind.Load() {
+		applied -= 750
+	}
+	k.applied = max(k.applied, applied)
+	return &pb.GetStatusResponse{Ready: !k.unready.Load(), Applied: k.applied}, ctx.Err()
+}
+
+func TestAKeeperThatAloneStopsServingSoonLosesItsCalls(t *testing.T) {
+	stall := func(k *probedKeeper) { k.delay.Store(int64(time.Second)) }
+	cutOff := func(k *probedKeeper) { k.unready.Store(true) }
+	lag := func(k *probedKeeper) { k.behind.Store(true) }
+	for name, test := range map[string]struct {
+		fault  func(*probedKeeper)
+		faulty int
+	}{
+		"one lags": {lag, 1}, "most lag": {lag, 3},
+		"one stalls": {stall, 1}, "one is cut off": {cutOff, 1}, "most stall": {stall, 3}, "all elect": {cutOff, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r, uplinks, keepers := new(Relay), make([]*uplink, 5), make([]probedKeeper, 5)
+				r.state.Store(new(state))
+				for i := range uplinks {
+					uplinks[i] = &uplink{life: t.Context(), record: &keepers[i]}
+					uplinks[i].endCalls(nil)
+				}
+				r.keepers.Store(&uplinks)
+				for _, u := range uplinks {
+					go func() {
+						for wake.Sleep(t.Context(), probeEvery, nil) {
+							r.compareProbe(t.Context(), u)
+						}
+					}()
+				}
+				time.Sleep(time.Second + probeEvery*3/4)
+				calls := uplinks[0].calls.Load()
+				for i := range test.faulty {
+					test.fault(&keepers[i])
+				}
+				time.Sleep(700 * time.Millisecond)
+				if lost := calls.Err() != nil; lost != (test.faulty == 1) {
+					t.Errorf("it has lost its calls: %v", lost)
 				}
 			})
 		})

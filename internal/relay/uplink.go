@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -58,12 +59,24 @@ type uplink struct {
 	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
 	latest [len(batcherLimits)]atomic.Pointer[timing]
 	slowAt atomic.Pointer[time.Time]
+	// probed is the last probe that found it ready.
+	probed atomic.Pointer[timing]
+	// applied is the log index in its last status. It has owed the index goal since goalAt, which only its probes use.
+	applied atomic.Uint64
+	goal    uint64
+	goalAt  time.Time
 	// roster is the one in its last status.
 	roster atomic.Pointer[pb.Roster]
 	// heard counts its messages.
 	heard atomic.Int64
-	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent.
-	calls atomic.Pointer[context.Context]
+	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent or slow.
+	calls atomic.Pointer[calls]
+	life  context.Context
+}
+
+type calls struct {
+	context.Context
+	end context.CancelCauseFunc
 }
 
 // connectTo makes the uplinks those of the given keepers. It keeps those that stay.
@@ -95,15 +108,13 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	u.note(unreachable)
 	u.batchers = r.newBatchers(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)
-	endCalls := u.renewCalls(ctx)
+	u.life = ctx
+	u.endCalls(nil)
 	r.running.Go(func() {
 		defer quick.CloseIdleConnections()
 		defer bulk.CloseIdleConnections()
 		for ctx.Err() == nil {
-			if silent := u.probe(ctx); silent {
-				endCalls(errSilent)
-				endCalls = u.renewCalls(ctx)
-			}
+			r.compareProbe(ctx, u)
 			_ = retry.Wait(ctx, probeEvery, nil) // the loop notices the end of ctx
 		}
 	})
@@ -128,10 +139,36 @@ func (r *Relay) newHTTPClient(keeper *pb.Keeper) *http.Client {
 	}}
 }
 
-func (u *uplink) renewCalls(ctx context.Context) context.CancelCauseFunc {
-	calls, end := context.WithCancelCause(ctx)
-	u.calls.Store(&calls)
-	return end
+// endCalls ends the calls that are under way, and no later ones.
+func (u *uplink) endCalls(cause error) {
+	ctx, end := context.WithCancelCause(u.life)
+	if old := u.calls.Swap(&calls{ctx, end}); old != nil {
+		old.end(cause)
+	}
+}
+
+// compareProbe probes a keeper, and passes it over if it is silent, behind or not ready while the others serve.
+func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
+	sentAt, heard, delay := time.Now(), u.heard.Load(), r.delay()
+	if last := u.probed.Load(); last != nil && !u.slow() {
+		delay = max(delay, hedge.SlowFactor*last.took) // it may be far away
+	}
+	late := time.AfterFunc(delay, func() {
+		if u.heard.Load() == heard {
+			r.passOverIfAlone(u, sentAt)
+		}
+	})
+	silent := u.probe(ctx)
+	late.Stop()
+	switch last := u.probed.Load(); {
+	case silent:
+		u.endCalls(errSilent)
+	case u.condition() == ready:
+		u.probed.Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
+		r.compareLog(u, sentAt)
+	case u.condition() == unready && last != nil:
+		r.passOverIfAlone(u, last.sentAt.Add(r.delay()))
+	}
 }
 
 // probe notes the keeper's condition, and reports whether it is silent. A busy keeper that still sends answers is not.
@@ -142,6 +179,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	status, err := u.record.GetStatus(ctx, new(pb.GetStatusRequest))
 	if err == nil {
 		u.roster.Store(status.GetRoster())
+		u.applied.Store(status.GetApplied())
 	}
 	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 	switch {

@@ -26,6 +26,8 @@ type connection struct {
 	// open ends when the connection is closed.
 	open   context.Context
 	closed context.CancelFunc
+	// onRead, if set, is told of the bytes of each read.
+	onRead func(bytes int)
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -49,6 +51,9 @@ func (c *connection) Read(p []byte) (int, error) {
 	work := readWork + time.Duration(n)*byteWork + time.Duration(c.records.count(p[:n]))*frameWork
 	if err == nil && !c.pay(work) {
 		return 0, net.ErrClosed
+	}
+	if c.onRead != nil && n > 0 {
+		c.onRead(n)
 	}
 	return n, err
 }

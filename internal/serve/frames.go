@@ -18,8 +18,12 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// aliveEvery is how often a client is told that its upload is still being read. Its probes wait behind that upload.
-const aliveEvery = 500 * time.Millisecond
+const (
+	// aliveEvery is how often a client is told that bytes of its upload still arrive. It would otherwise send that to another server too.
+	aliveEvery = 100 * time.Millisecond
+	// An upload is cut only if it takes readTimeout over leastProgress bytes, which is one small packet.
+	leastProgress = 512
+)
 
 // HandleFramed also takes a service's unary calls in frames. Like Handle, it must be called before Run.
 func (s *Server) HandleFramed(service string, handler any) { s.methods.Add(service, handler) }
@@ -60,6 +64,10 @@ type framedConnection struct {
 	source  admit.Source
 	reader  frames.Reader
 	writing sync.Mutex
+	// toldAt is when the frame that is being read began, or its client last heard of it. It is zero
+	// between frames. unconfirmed counts the bytes since. Both are the reader's.
+	toldAt      time.Time
+	unconfirmed int
 
 	mu sync.Mutex
 	// calls are those that have been read and not yet answered.
@@ -76,8 +84,25 @@ func (s *Server) serveFrames(_ *http.Server, secure *tls.Conn, _ http.Handler) {
 		reader: frames.Reader{From: secure}, calls: map[uint32]context.CancelFunc{},
 	}
 	defer f.hangUp()
+	f.onRead = f.noteProgress
 	for f.readFrame() {
+		f.toldAt, f.unconfirmed = time.Time{}, 0
 	}
+}
+
+// noteProgress counts bytes below TLS, since one record of 16 KiB takes half a minute on a thin link.
+func (f *framedConnection) noteProgress(bytes int) {
+	if f.toldAt.IsZero() {
+		f.toldAt = time.Now()
+		return
+	}
+	f.unconfirmed += bytes
+	if f.unconfirmed < leastProgress || time.Since(f.toldAt) < aliveEvery {
+		return
+	}
+	f.toldAt, f.unconfirmed = time.Now(), 0
+	f.readWithin(readTimeout)
+	f.write(frames.Signal(frames.Alive, 0), f.client.NewHold())
 }
 
 // readFrame reports whether the connection can go on.
@@ -89,7 +114,7 @@ func (f *framedConnection) readFrame() bool {
 	}
 	cancel := f.find(h.Call)
 	if h.Kind == frames.Call {
-		f.readWithin(readTimeout + frames.UploadTime(h.Size))
+		f.readWithin(readTimeout)
 		return cancel == nil && f.readCall(h) == nil
 	}
 	f.client.Charge(messageWork)
@@ -161,12 +186,7 @@ func (f *framedConnection) turnAway(c *call, h frames.Header, refusal error) err
 // readBody reads a request, and notes when the client stalls.
 func (f *framedConnection) readBody(c *call, body []byte) error {
 	defer c.hold.Resume()
-	toldAt := time.Now()
 	for step := range slices.Chunk(body, uploadStep) {
-		if time.Since(toldAt) >= aliveEvery {
-			toldAt = time.Now()
-			f.write(frames.Signal(frames.Alive, 0), c.hold)
-		}
 		c.hold.AwaitClient()
 		if _, err := io.ReadFull(f.secure, step); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -102,14 +100,10 @@ func (s *Server) dispatch(c *call, w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// Setting a deadline fails only if the client has gone, which the call finds out by itself.
-	upload := frames.UploadTime(r.ContentLength)
-	if upload > 0 {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout + upload))
-	}
-	if c.limits.Stream || c.limits.Timeout > 0 || upload > 0 {
+	if c.limits.Stream || c.limits.Timeout > 0 {
 		var deadline time.Time
-		if !c.limits.Stream || c.limits.Timeout > 0 {
-			deadline = time.Now().Add(cmp.Or(c.limits.Timeout, answerTimeout) + upload)
+		if c.limits.Timeout > 0 {
+			deadline = time.Now().Add(c.limits.Timeout)
 		}
 		_ = http.NewResponseController(w).SetWriteDeadline(deadline)
 	}

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -22,6 +23,8 @@ type body struct {
 	call *call
 	// The client has made progress once read has reached goal.
 	read, goal int64
+	// renewedAt is when the upload began, or its deadlines were last renewed.
+	renewedAt time.Time
 }
 
 func (b *body) Read(p []byte) (int, error) {
@@ -29,6 +32,7 @@ func (b *body) Read(p []byte) (int, error) {
 	if b.read >= b.goal {
 		b.goal = b.read + uploadStep
 		c.hold.AwaitClient()
+		b.renewDeadlines()
 	}
 	n, err := b.ReadCloser.Read(p)
 	b.read += int64(n)
@@ -41,6 +45,20 @@ func (b *body) Read(p []byte) (int, error) {
 		return 0, c.server.wireError(c.limits.tooLarge())
 	}
 	return n, err
+}
+
+// renewDeadlines times a slow upload from its last progress. Setting a deadline fails only if the client has gone.
+func (b *body) renewDeadlines() {
+	c, now := b.call, time.Now()
+	if b.renewedAt.IsZero() {
+		b.renewedAt = now
+	}
+	if c.limits.Stream || c.limits.Dialogue || now.Sub(b.renewedAt) < aliveEvery {
+		return
+	}
+	b.renewedAt = now
+	_ = c.response.SetReadDeadline(now.Add(readTimeout))
+	_ = c.response.SetWriteDeadline(now.Add(cmp.Or(c.limits.Timeout, answerTimeout)))
 }
 
 // readAhead reads a body to its end or its limit, and drops the rest. Under HTTP/2, a body of unstated length

@@ -82,6 +82,7 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 // Watched returns the part of an answer to Watch that depends on who asks.
 func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
 	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: s.RelaysAfter(r.GetKnownRelays())}
+	answer.Hosts = uint32(view.Table().Len())
 	if roster := view.OrderedRoster(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
 	}

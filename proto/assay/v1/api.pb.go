@@ -228,7 +228,9 @@ type WatchResponse struct {
 	Roster   *Roster    `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	Relays   *RelayList `protobuf:"bytes,5,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The next epoch's puzzle, if it is not the open one's, so that a host can fetch its module ahead.
-	NextPuzzle    string `protobuf:"bytes,40,opt,name=next_puzzle,json=nextPuzzle,proto3" json:"next_puzzle,omitempty"`
+	NextPuzzle string `protobuf:"bytes,40,opt,name=next_puzzle,json=nextPuzzle,proto3" json:"next_puzzle,omitempty"`
+	// The keys in the weight table. They all post at the same moments, so a client allows for a queue of that many.
+	Hosts         uint32 `protobuf:"varint,41,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *WatchResponse) GetNextPuzzle() string {
 		return x.NextPuzzle
 	}
 	return ""
+}
+
+func (x *WatchResponse) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
 }
 
 type PostClaimRequest struct {
@@ -3143,7 +3152,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x04R\x04pace\"\xf0\x01\n" +
+	"\x04pace\x18\b \x01(\x04R\x04pace\"\x86\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
@@ -3151,7 +3160,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
 	"\x06relays\x18\x05 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1f\n" +
 	"\vnext_puzzle\x18( \x01(\tR\n" +
-	"nextPuzzle\"9\n" +
+	"nextPuzzle\x12\x14\n" +
+	"\x05hosts\x18) \x01(\rR\x05hosts\"9\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x13\n" +
 	"\x11PostClaimResponse\"A\n" +

@@ -1,0 +1,344 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/hedge"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// race is one request at a first endpoint, and at those that package hedge adds. The first answer counts.
+// A prompt answer costs it one timer: only a call that is late gets a goroutine that supervises it.
+type race struct {
+	ctx     context.Context
+	client  *Client
+	request proto.Message
+	send    func(context.Context, *endpoint) (proto.Message, error)
+	terms   hedge.Terms
+	first   *entrant
+
+	// The rest is the supervisor's.
+	open   []*entrant
+	events chan *entrant
+	// restUntil is when each endpoint that has failed may be tried again.
+	restUntil map[*endpoint]time.Time
+	// doubted is set once a refusal by another endpoint has had the first one probed.
+	doubted bool
+}
+
+// entrant is one attempt of a race. Its goroutine sets the outcome, and then hands it to the supervisor.
+type entrant struct {
+	*attempt
+	hedge.Try
+	// paid is set if it has taken a token, and running while a goroutine has it.
+	paid, running bool
+	response      proto.Message
+	err           error
+}
+
+// run returns the first answer, or else the first endpoint's failure. That endpoint may hold the request for wait.
+func (r *race) run(e *endpoint, wait time.Duration) (proto.Message, error) {
+	c, a := r.client, r.client.begin(r.ctx, e, r.request, wait)
+	first := &entrant{attempt: a, running: true, Try: hedge.Try{Stage: hedge.Sent, BeganAt: a.start, DueAt: a.start.Add(wait)}}
+	past := c.route.history(e)
+	r.first, r.terms, r.events = first, c.signed.terms(r.request, past), make(chan *entrant)
+	if wait == 0 {
+		first.DueAt = first.DueAt.Add(-past.owed)
+	}
+	first.ExpectedAt = first.DueAt
+	if until, expected := c.signed.untilNews(r.request); expected {
+		first.ExpectedAt = a.start.Add(min(max(until, 0), wait))
+	}
+	lookAt := first.ExpectedAt
+	if !e.connected() {
+		lookAt = a.start
+	}
+	decided := make(chan *entrant)
+	late := time.AfterFunc(time.Until(lookAt)+r.terms.Delay/2, func() { decided <- r.supervise() })
+	r.exchange(first)
+	outcome := first
+	if late.Stop() {
+		r.conclude(first)
+	} else {
+		r.events <- first
+		outcome = <-decided
+	}
+	return outcome.response, outcome.err
+}
+
+func (r *race) exchange(n *entrant) {
+	n.response, n.err = r.send(n.ctx, n.endpoint)
+	n.err = n.refusalFor(r.ctx, n.err)
+}
+
+// supervise carries out the steps of the hedge until the race has an outcome.
+func (r *race) supervise() *entrant {
+	r.open, r.restUntil = []*entrant{r.first}, map[*endpoint]time.Time{}
+	var seeking *time.Timer
+	for {
+		moved := r.client.route.changes()
+		s := r.advance()
+		if s.AnyLate && seeking == nil && !time.Now().Before(r.first.owedFrom()) {
+			seeking = r.client.cluster.seekIfSilent(r.first.endpoint)
+			defer seeking.Stop()
+		}
+		if n := r.awaitEvent(s.WakeAt, moved); n != nil {
+			if outcome := r.take(n); outcome != nil {
+				return outcome
+			}
+		}
+	}
+}
+
+// owedFrom returns the time from which the server has owed a handshake or an answer.
+func (n *entrant) owedFrom() time.Time {
+	if n.Stage == hedge.Sent {
+		return n.DueAt
+	}
+	return n.BeganAt
+}
+
+func (n *entrant) hasConnection() bool { return n.endpoint.connected() }
+
+// awaitEvent returns an entrant that has connected or ended, or nil if it is time for another step.
+func (r *race) awaitEvent(wakeAt time.Time, moved <-chan struct{}) *entrant {
+	select {
+	case n := <-r.events:
+		return n
+	case <-moved:
+		return nil
+	case <-time.After(time.Until(wakeAt)):
+	}
+	// In a process that is short of cores the answer may lie unread, and Go runs timers ahead of the network.
+	runtime.Gosched()
+	select {
+	case n := <-r.events:
+		return n
+	case <-time.After(min(hedge.SlowFactor*time.Since(wakeAt), silenceLimit)):
+		return nil
+	}
+}
+
+// advance makes steps until one has only to wait.
+func (r *race) advance() hedge.Step {
+	now, tries := time.Now(), make([]hedge.Try, len(r.open))
+	for i, n := range r.open {
+		n.look(n == r.first)
+		tries[i] = n.Try
+	}
+	s := r.terms.Next(now, tries)
+	for _, i := range s.Probe {
+		n := r.open[i]
+		n.ProbedAt = now
+		go n.lane().probe(n.ctx) //nolint:errcheck // any byte that it brings is the sign of life
+	}
+	for _, i := range s.Send {
+		r.dispatch(r.open[i])
+	}
+	if s.Send != nil || s.AnyLate && r.first.ctx.Err() == nil && r.addEntrant(now, &s) {
+		return r.advance()
+	}
+	s.Reached(now, now.Add(attemptLimit))
+	for _, n := range r.open {
+		if n.running && s.Reached(now, r.terms.GiveUpAt(n.Try)) {
+			n.cancel(errLate)
+		}
+	}
+	return s
+}
+
+// look brings a try up to date with its connection. The first sends its request as soon as it has one.
+func (n *entrant) look(first bool) {
+	n.HeardAt = n.lane().heardAt()
+	switch {
+	case !first && n.Stage >= hedge.Connected:
+	case first && n.lane().connected():
+		n.Stage = hedge.Sent
+	case n.endpoint.inHandshake() || n.endpoint.connected():
+		n.Stage = hedge.Shaking
+	default:
+		n.Stage = hedge.Dialling
+	}
+}
+
+// addEntrant adds an entrant if the step and the budget allow one. A late call may always follow its client to a new home.
+func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
+	route := r.client.route
+	home := route.current()
+	for _, e := range append([]*endpoint{home}, route.others(home)...) {
+		entered := slices.ContainsFunc(r.open, func(n *entrant) bool { return n.endpoint == e })
+		// If the last relay has gone, only the keeper that a call names may answer it.
+		if entered || r.client.named != 0 && !e.relay || !s.Reached(now, r.restUntil[e]) {
+			continue
+		}
+		// A second poll costs next to nothing once it has its connection.
+		if e == home || s.Hedge && r.first.wait > 0 && e.connected() {
+			r.enter(e, false)
+			return true
+		}
+		if !s.Hedge {
+			return false
+		}
+		paid, readyAt := route.payForHedge(now, e)
+		if !s.Reached(now, readyAt) {
+			return false
+		}
+		r.enter(e, paid)
+		return true
+	}
+	return false
+}
+
+// enter connects to a further endpoint. A poll waits there until a little after the first is due.
+func (r *race) enter(e *endpoint, paid bool) {
+	var wait time.Duration
+	if left := time.Until(r.first.DueAt); left > 0 && r.first.Stage == hedge.Sent {
+		wait = min(left+r.terms.Delay, r.first.wait)
+		if paid {
+			paid = false
+			r.client.route.refundHedge() // it is meant to lose
+		}
+		e.use() // for the next poll
+		time.AfterFunc(wait+hedge.LongestQuiet+r.terms.Delay, e.release)
+	}
+	if _, fixed := r.request.(*pb.StreamFactsRequest); fixed {
+		wait = r.first.wait
+	}
+	a := r.client.begin(r.ctx, e, r.request, wait)
+	a.hedged = true
+	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
+	r.open = append(r.open, n)
+	go func() {
+		_, err := e.open(a.ctx)
+		n.err = a.refusalFor(r.ctx, err)
+		r.events <- n
+	}()
+}
+
+// dispatch sends the request of an entrant that has connected.
+func (r *race) dispatch(n *entrant) {
+	n.Stage, n.running, n.start = hedge.Sent, true, time.Now()
+	n.DueAt = n.start.Add(n.wait)
+	n.ExpectedAt = n.DueAt
+	go func() {
+		r.exchange(n)
+		r.events <- n
+	}()
+}
+
+// take handles an entrant's event, and returns the race's outcome if it has one.
+func (r *race) take(n *entrant) (outcome *entrant) {
+	n.running = false
+	if n != r.first && n.Stage != hedge.Sent && n.err == nil {
+		n.Stage, n.Handshake = hedge.Connected, min(time.Since(n.BeganAt), time.Duration(n.endpoint.handshakeTook.Load()))
+		if r.ctx.Err() == nil {
+			return nil
+		}
+		n.err = r.ctx.Err()
+	}
+	r.open = slices.DeleteFunc(r.open, func(other *entrant) bool { return other == n })
+	endsRace := errors.Is(n.err, errKeeperGone) || errors.Is(context.Cause(n.ctx), errLeft)
+	if !Retryable(n.err) || n == r.first && endsRace {
+		r.withdrawOthers()
+		r.conclude(n)
+		return n
+	}
+	r.noteFailure(n)
+	defer r.conclude(n)
+	// Dials are not waited for once a server has spoken, so that the client sits out an election on one connection.
+	spoke := n == r.first || n.Stage == hedge.Sent && pb.ReasonOf(n.err) == pb.Reason_REASON_UNAVAILABLE
+	if len(r.open) == 0 || spoke && !slices.ContainsFunc(r.open, (*entrant).hasConnection) {
+		r.client.route.move(r.first.endpoint, n.endpoint)
+		r.withdrawOthers()
+		return r.first
+	}
+	return nil
+}
+
+// noteFailure gives an endpoint a rest. If it was the client's home and cannot be reached, an entrant that is still open takes that place.
+func (r *race) noteFailure(n *entrant) {
+	route, asked := r.client.route, time.Duration(refusalOf(n.err).GetRetryAfterMs())*time.Millisecond
+	r.restUntil[n.endpoint] = time.Now().Add(max(moveEvery, asked, time.Since(r.first.BeganAt)/hedge.SlowFactor))
+	if n.paid && pb.ReasonOf(n.err) != pb.Reason_REASON_OVERLOADED && n.ctx.Err() == nil {
+		route.refundHedge() // a server that is out of service must not use up the way to one that is not
+	}
+	if len(r.open) > 0 && n == r.first && !n.hasConnection() {
+		route.move(n.endpoint, r.open[len(r.open)-1].endpoint)
+	}
+	// The caller is to hear of a refusal in good time. Only an upload may rightly be silent for long.
+	if first := r.first; n.Stage == hedge.Sent && first.running && r.terms.Segments == 0 && !r.doubted {
+		r.doubted = true
+		go func() {
+			if err := first.requireLife(); err != nil {
+				first.endpoint.avoid()
+				first.cancel(err)
+			}
+		}()
+	}
+}
+
+// withdrawOthers ends the open entrants, and waits for them, so that none reads the request after the call.
+func (r *race) withdrawOthers() {
+	running := 0
+	for _, n := range r.open {
+		n.cancel(errOvertaken)
+		if n.running {
+			running++
+		}
+	}
+	for range running {
+		<-r.events
+	}
+	for _, n := range r.open {
+		if n == r.first || n.Stage == hedge.Sent {
+			n.report(n.response, n.err)
+		}
+		n.end()
+	}
+}
+
+// conclude ends an entrant, and tells the route what it has shown.
+func (r *race) conclude(n *entrant) {
+	defer n.end()
+	n.report(n.response, n.err)
+	c, first, now := r.client, r.first, time.Now()
+	overdue := now.Sub(first.start) - first.wait
+	switch {
+	case r.ctx.Err() != nil:
+		if overdue > 0 && errors.Is(r.ctx.Err(), context.DeadlineExceeded) {
+			c.noteAbandoned(first.lane(), overdue)
+		}
+		return
+	case Retryable(n.err):
+		return
+	}
+	if took := now.Sub(n.start) - n.wait; took >= 0 {
+		// A relay could train its client to wait ever longer. A long time counts only if others were no quicker.
+		if n.endpoint.relay && len(r.open) == 0 {
+			took = min(took, max(r.terms.Patience, r.terms.Delay)/hedge.SlowFactor)
+		}
+		c.route.noteAnswerTime(took)
+	}
+	if n.paid {
+		c.route.refundHedge()
+	}
+	// News reaches some server first, which says nothing against a home that still has time.
+	if n == first || now.Before(first.owedFrom()) {
+		return
+	}
+	first.endpoint.avoid()
+	c.route.move(first.endpoint, n.endpoint)
+	for _, beaten := range r.open {
+		c.route.move(beaten.endpoint, n.endpoint)
+	}
+	c.route.noteAnswer(n.endpoint)
+	if first.endpoint.relay && overdue >= r.terms.Patience {
+		c.route.demote(first.endpoint)
+	}
+}

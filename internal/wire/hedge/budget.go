@@ -1,0 +1,36 @@
+package hedge
+
+import "time"
+
+// A client may lose MostLost hedges at once, and one more in each LostEvery. One that wins costs nothing.
+const (
+	MostLost  = 3
+	LostEvery = 10 * time.Second
+)
+
+// Budget is the token bucket for one client's hedges. The zero value is full.
+type Budget struct{ fullAt time.Time }
+
+// ReadyAt returns the time from which it has a token.
+func (b *Budget) ReadyAt() time.Time { return b.fullAt.Add((1 - MostLost) * LostEvery) }
+
+// Take takes a token.
+func (b *Budget) Take(now time.Time) { b.fullAt = latest(now, b.fullAt).Add(LostEvery) }
+
+// GiveBack returns a token.
+func (b *Budget) GiveBack() { b.fullAt = b.fullAt.Add(-LostEvery) }
+
+// AnswerTimes holds how long the last two answers took. The quicker counts, since one may have waited out an outage.
+type AnswerTimes struct {
+	last, usual time.Duration
+	// Known is set once there has been an answer.
+	Known bool
+}
+
+// Note takes in how long an answer took.
+func (a *AnswerTimes) Note(took time.Duration) {
+	if !a.Known {
+		a.last = took
+	}
+	*a = AnswerTimes{last: took, usual: min(a.last, took), Known: true}
+}

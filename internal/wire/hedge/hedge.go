@@ -1,0 +1,172 @@
+// Package hedge decides when a call that is late goes to a further server too. It has no clock, goroutine or I/O:
+// the client shows it what has happened, and does what it says. docs/limits.md states the rules, and journal/hedge.md why.
+package hedge
+
+import "time"
+
+// These set the times.
+const (
+	// LeastDelay is the least time that a server has for an answer.
+	LeastDelay = 250 * time.Millisecond
+	// An answer is late after SlowFactor times as long as answers, or a handshake, have just taken.
+	SlowFactor = 3
+	// All hosts post at the same moments, and an opening takes 8-core keepers a fifth of QuietAHost. So a server
+	// may be silent that long for each host, up to LongestQuiet. One that answers probes may take queueAHost for each.
+	QuietAHost, queueAHost = 200 * time.Microsecond, 2 * time.Millisecond
+	LongestQuiet           = 2 * time.Second
+	// segment is the bytes that TCP carries in one round trip at the least.
+	segment = 1 << 10
+	// Limit is how long a server may be silent before its try has failed. It outlasts a keeper's queue of handshakes.
+	Limit = 30 * time.Second
+)
+
+// Stage is how far a try has come.
+type Stage int
+
+// A try passes the stages in this order.
+const (
+	Dialling Stage = iota
+	// Shaking: the server's machine has accepted the dial, and the handshake is pending.
+	Shaking
+	// Connected: the request is held back until the other tries are late.
+	Connected
+	Sent
+)
+
+// Try is what is known of a call at one server.
+type Try struct {
+	Stage   Stage
+	BeganAt time.Time
+	// Handshake is how long a connected try took to connect.
+	Handshake time.Duration
+	// The answer is owed from DueAt on. That to a poll may be expected earlier, as news is.
+	ExpectedAt, DueAt time.Time
+	// HeardAt is when a byte last arrived on its connection, and ProbedAt when a probe last asked for one.
+	HeardAt, ProbedAt time.Time
+}
+
+// Terms say how long servers may take over one call.
+type Terms struct {
+	// Delay is the time for any answer, and quiet how much longer a crowd may keep a server silent.
+	Delay, quiet time.Duration
+	// queue is how long the request may wait in line behind a crowd's. For that long, probes tell a queue from silence.
+	queue time.Duration
+	// Patience is the longest that signs of life put a hedge off, apart from the upload. A relay can fake them.
+	Patience time.Duration
+	// Segments is the size of the request.
+	Segments int
+	// Cold stands in for quiet in the first dials of a client, which knows neither its round trip nor the crowd. It is 0 from then on.
+	Cold time.Duration
+	// Moved is set if it has just left a server. So have all others of that server, and their handshakes queue.
+	Moved bool
+}
+
+// NewTerms returns the terms for a request of some bytes, in a network of some hosts.
+func NewTerms(times AnswerTimes, hosts uint32, size int, patience time.Duration) Terms {
+	crowd := time.Duration(hosts)
+	return Terms{
+		Delay: max(SlowFactor*times.usual, LeastDelay), quiet: min(crowd*QuietAHost, LongestQuiet), queue: crowd * queueAHost,
+		Patience: patience, Segments: size / segment,
+	}
+}
+
+// Longest returns the most time that a try may take, however lively its server is: Limit for each segment of the request, and for the answer.
+func (t Terms) Longest() time.Duration { return 2*t.Patience + time.Duration(1+t.Segments)*Limit }
+
+// Step is what to do next about a call. Tries are named by their index.
+type Step struct {
+	Probe, Send []int
+	// Hedge is set if every try is late, and AnyLate if one is.
+	Hedge, AnyLate bool
+	// WakeAt is when the step may change by itself, or zero.
+	WakeAt time.Time
+}
+
+// Reached reports whether a time has come. If not, the step is to be made again by then.
+func (s *Step) Reached(now, at time.Time) bool {
+	if now.Before(at) && (s.WakeAt.IsZero() || at.Before(s.WakeAt)) {
+		s.WakeAt = at
+	}
+	return !now.Before(at)
+}
+
+// Next returns the step for a call whose open tries are given, the oldest first.
+func (t Terms) Next(now time.Time, tries []Try) Step {
+	// A slow handshake shows that the client's own link is full, or that other servers are as busy.
+	for _, held := range tries {
+		if held.Stage == Connected {
+			t.Delay = max(t.Delay, SlowFactor*held.Handshake)
+		}
+	}
+	s, maySend := Step{Hedge: true}, true
+	for i, one := range tries {
+		if one.Stage == Connected {
+			continue
+		}
+		lateAt := t.lateAt(one, tries[:i])
+		if s.Reached(now, lateAt) {
+			s.AnyLate = true
+			continue
+		}
+		s.Hedge = false
+		if one.Stage != Sent {
+			continue
+		}
+		maySend = false
+		quietFrom := latest(one.ExpectedAt, one.HeardAt)
+		mayQueue := t.queue > LeastDelay && quietFrom.Before(one.DueAt.Add(t.queue))
+		if mayQueue && !one.ProbedAt.After(quietFrom) && s.Reached(now, quietFrom.Add(lateAt.Sub(quietFrom)/2)) {
+			s.Probe = append(s.Probe, i)
+		}
+	}
+	for i, held := range tries {
+		if held.Stage != Connected {
+			continue
+		}
+		s.Hedge = false
+		if maySend && s.Send == nil {
+			s.Send = []int{i}
+		}
+	}
+	return s
+}
+
+// lateAt returns when a try is late. Each earlier one that is stuck at the same stage makes a common cause more likely, and this one's time longer.
+func (t Terms) lateAt(one Try, earlier []Try) time.Time {
+	allowed := t.Delay + t.quiet
+	switch {
+	case t.Cold > 0 && one.Stage != Sent:
+		allowed = t.Delay + t.Cold
+	case one.Stage == Dialling:
+		allowed = t.Delay // the server's kernel answers, whatever the crowd
+	}
+	growth := time.Duration(SlowFactor)
+	switch {
+	case one.Stage == Sent:
+		growth *= SlowFactor // a further copy costs more than a further dial
+	case one.Stage == Shaking && t.Moved:
+		allowed *= 2
+	}
+	for _, other := range earlier {
+		if other.Stage == one.Stage {
+			allowed = min(growth*allowed, max(allowed, Limit))
+		}
+	}
+	if one.Stage != Sent {
+		return one.BeganAt.Add(allowed)
+	}
+	// A server that has shown life for some time may be silent for as long again, so probes become ever rarer.
+	alive := max(one.HeardAt.Sub(one.ExpectedAt), 0)
+	silentAt := one.ExpectedAt.Add(2*alive + allowed)
+	heldAt := one.DueAt.Add(max(t.Patience, allowed) + time.Duration(t.Segments)*t.Delay)
+	return earliest(silentAt, heldAt)
+}
+
+// GiveUpAt returns when a try has failed.
+func (t Terms) GiveUpAt(one Try) time.Time {
+	silentAt := latest(one.DueAt, one.HeardAt).Add(Limit)
+	return earliest(silentAt, one.DueAt.Add(t.Longest()))
+}
+
+func earliest(a, b time.Time) time.Time { return a.Add(min(b.Sub(a), 0)) }
+func latest(a, b time.Time) time.Time   { return a.Add(max(b.Sub(a), 0)) }
