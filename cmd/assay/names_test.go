@@ -176,6 +176,7 @@ func TestANewNameFindsOldClaims(t *testing.T) {
 	c.Play()
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "b", "--name", "rack-1", key, "1")
 	expectOn(t, c, explainCommand(), 0, "passed", "--epoch", "1", "--host", key)
+	expectOn(t, c, explainCommand(), 0, "It settled", "--epoch", "1")
 	expectOn(t, c, verdictCommand(), 0, "passed", "--epoch", "1", "--host", "rack-1")
 	expectOn(t, c, resultsCommand(), 0, "passed", "--host", "rack-1")
 	said, err := tryOn(c, explainCommand(), "--epoch", "1", "--host", "rack-1")

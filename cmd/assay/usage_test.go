@@ -22,7 +22,7 @@ func TestOnlyMistakesInTheCommandLineGetItsUsage(t *testing.T) {
 	}{
 		{[]string{"keepers", "delete", "2"}, `unknown command "delete"`, true},
 		{[]string{"keepers", "remove"}, "Usage: assay keepers remove ID", true},
-		{[]string{"explain"}, "Usage: assay explain --epoch N --host NAME", true},
+		{[]string{"explain"}, "Usage: assay explain --epoch N [--host NAME]", true},
 		{[]string{"explain", "--hots", "a"}, "unknown flag: --hots", true},
 		{[]string{"frobnicate"}, "Run `assay --help`", false},
 		{[]string{"explain", "--host", "a", "--network", missing}, "--network or ASSAY_NETWORK", false},

@@ -1,0 +1,128 @@
+package explain
+
+import (
+	"iter"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// EpochExplanation says what an epoch waited for, and who lost pay in it.
+type EpochExplanation struct {
+	Epoch  uint64   `json:"epoch"`
+	Waits  []string `json:"waits"`
+	Losses []string `json:"losses"`
+}
+
+// Epoch explains a whole epoch. It reads the hosts only if that is settled.
+func Epoch(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (x *EpochExplanation, err error) {
+	x = &EpochExplanation{Epoch: epoch.GetNumber(), Waits: waits(epoch), Losses: []string{"It is not settled yet, so nothing has been paid."}}
+	if epoch.GetPhase() == pb.Phase_PHASE_SETTLED {
+		x.Losses, err = losses(epoch, hosts)
+	}
+	return x, err
+}
+
+func waits(e *pb.Epoch) (t text) {
+	if e.GetWorkAt() == 0 {
+		t.say("It waits for its challenge.")
+		return t
+	}
+	ms := func(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+	if e.GetOutageMs() > 0 {
+		t.say("For %v, no majority of keepers served hosts. Its windows were made longer for that.", ms(e.GetOutageMs()))
+	}
+	if added := e.GetSealAt() - e.GetWorkAt() - e.GetParams().GetWorkMs(); added > 0 {
+		t.say("Outages put the seal off by %v.", ms(added))
+	}
+	if e.GetSeal() == nil {
+		t.say("It waits for its seal and seed.")
+		return t
+	}
+	t.say("The snapshot was frozen %v after the seal was due, and the seed came %v later.",
+		ms(max(e.GetSealedAt()-e.GetSealAt(), 0)), ms(e.GetSeedAt()-e.GetSealedAt()))
+	counts := e.GetCounts()
+	if unopened := counts.GetClaims() - counts.GetOpened(); unopened > 0 {
+		t.say("It lacks the openings of %d of %s.", unopened, count(counts.GetClaims(), "claim"))
+	}
+	if counts.GetSlotsVoted() < counts.GetSlots() {
+		t.say("It lacks timely votes for %d of %s.", counts.GetSlots()-counts.GetSlotsVoted(), count(counts.GetSlots(), "slot"))
+	}
+	if counts.GetUndecided() > 0 {
+		t.say("First committees left %s undecided, and keepers ran %s in all.", count(counts.GetUndecided(), "claim"), count(counts.GetKeeperSamples(), "sample"))
+	}
+	if e.GetSettledAt() != 0 {
+		t.say("It settled %s. The second deadline was %s.", when(e, e.GetSettledAt()), when(e, e.GetSecondDeadline()))
+	}
+	return t
+}
+
+// loss adds up the hosts that lost pay for one cause.
+type loss struct {
+	cause      string
+	hosts      int
+	sum, worst uint64
+	worstHost  string
+}
+
+// losses gives a sentence for each cause. A host counts under the first that fits it.
+func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ error) {
+	var all []*loss
+	byCause := map[string]*loss{}
+	for host, err := range hosts {
+		if err != nil {
+			return nil, err
+		}
+		p := host.GetPayout()
+		full := p.GetEarned()
+		// Weights that stand may be in another puzzle's units.
+		if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
+			full = max(full, epoch.GetParams().GetRewardPerUnit()*p.GetWeight())
+		}
+		cause := causeOfLoss(host)
+		if cause == "" || full <= p.GetReward() {
+			continue
+		}
+		if byCause[cause] == nil {
+			byCause[cause] = &loss{cause: cause}
+			all = append(all, byCause[cause])
+		}
+		l, lost := byCause[cause], full-p.GetReward()
+		l.hosts, l.sum = l.hosts+1, l.sum+lost
+		if lost > l.worst {
+			l.worst, l.worstHost = lost, who(host.GetName(), host.GetKey())
+		}
+	}
+	if protocol.RulesOf(epoch) < protocol.Version3 {
+		t.say("Its rules did not record what each host's weight would earn, so some losses do not show.")
+	}
+	t.say("A loss is measured against the full pay for a host's weight, or for its pace if that is more.")
+	for _, l := range all {
+		t.say("%s %s, and lost %d. The most was %d, by %s.", count(l.hosts, "host"), l.cause, l.sum, l.worst, l.worstHost)
+	}
+	if len(all) == 0 {
+		t.say("No host shows one.")
+	}
+	return t, nil
+}
+
+func causeOfLoss(host *pb.HostRecord) string {
+	switch c, p := host.GetClaim(), host.GetPayout(); {
+	case p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
+		return "committed an offence"
+	case c == nil && p.GetLeft():
+		return ""
+	case c == nil:
+		return "had no claim in the snapshot"
+	case c.GetOpenedAt() == 0:
+		return "left a claim unopened"
+	case p.GetEarned() == 0:
+		return "had a claim that could not be checked"
+	case p.GetSlotsDone() < p.GetSlotsOwed():
+		return "left votes undone"
+	case p.GetPace() < p.GetWeight():
+		return "claimed less than usual"
+	}
+	return ""
+}
