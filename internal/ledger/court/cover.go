@@ -23,7 +23,7 @@ type Cover struct {
 	Called, Callable bool
 	// Contested is set if keepers have contradicted each other on a disputed sample.
 	Contested bool
-	// Overdue is set once the time of abandonment has passed, so that keepers may give it up. GaveUp is set once this one has.
+	// Overdue is set once the second deadline has passed, so that keepers may give it up. GaveUp is set once this one has.
 	Overdue, GaveUp bool
 }
 

@@ -130,7 +130,7 @@ func (s *Sitting) PlanRuling(r *pb.Ruling) Change {
 	}
 }
 
-// planGivingUp ends a claim that would keep its epoch open. Until the time of abandonment, other keepers may yet decide it.
+// planGivingUp ends a claim that would keep its epoch open. Until the second deadline, other keepers may yet decide it.
 func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
 	if !s.PastSecondDeadline {
 		return nil

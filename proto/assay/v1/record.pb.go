@@ -5218,7 +5218,7 @@ func (x *Counts) GetAccepted() uint32 {
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Rises when an order restarts the work phase. Before rules 5, so did a long outage.
+	// Rises when an order, a long outage or an upgrade restarts the work phase.
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Phase   Phase  `protobuf:"varint,3,opt,name=phase,proto3,enum=assay.v1.Phase" json:"phase,omitempty"`
 	// The log index of the last change that a host must act on.
