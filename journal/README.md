@@ -8,8 +8,6 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 
 | page | decided or measured |
 | --- | --- |
-| [Rules 5](rules-5.md) | Signed batches, stripes, a clock of heartbeats and pay for late votes: the drafts that lost, and the room left. |
-| [The court](court.md) | Counting is a package that cannot see an account. |
 | [Cover](cover.md) | Each slot checks 9 samples and proves it with a tag. 7 of 9 against 5 of 6, and what changed from the starting design. |
 | [What keepers check](keeper-checks.md) | When a tally counts as stalled, and when second committees are called. |
 | [Load is no silence](load-is-no-silence.md) | Votes that flow stop the clock of silence: 9 samples a claim in place of 113. |
@@ -60,6 +58,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Late votes](late-votes.md) | They never count, and are paid unless they cost a quorum. |
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
+| [Rules 5](rules-5.md) | Signed batches, stripes, a clock of heartbeats and pay for late votes: the drafts that lost, and the room left. |
 | [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
 | [What its fixes cost](cost-of-version-4.md) | Verdicts come as fast as before, and receipts somewhat later. |
@@ -97,8 +96,9 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [One memory limit](one-memory-limit.md) | A call counts until its stream closes, and known keys bring room to their connection. |
 | [The keeper sets the pace](pacing.md) | One queue, whose window follows what finishes: 93% of capacity at four times the load, against 55%. |
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
-| [Leaving a keeper](contest.md) | A client moves only when another keeper answers while its own sends nothing. |
-| [The dial storm](dial-storm.md) | A client leaves a late relay only for one that proves prompt. Each of its rules, with and without. |
+| [The hedge](hedge.md) | A late call goes to the next server too. What holds a crowd's hedges back, and what each change gained. |
+| [Leaving a keeper](contest.md) | Before the hedge, a client moved only when another keeper answered while its own sent nothing. |
+| [The dial storm](dial-storm.md) | Before the hedge, a client left a late relay only for one that proved prompt. Each of its rules, with and without. |
 | [Admission](admission.md) | Fair turns by address and connection, in place of a rate limit. |
 | [Budgets](budgets.md) | Fifteen budgets took room back from the address that held most. |
 | [Redials](redial.md) | An earlier client judged a keeper by real calls, and paced its dials. |
@@ -158,6 +158,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | --- | --- |
 | [The keeper's layout](layout.md) | Why the keeper is nine packages, each heuristic with and without, and the lines before and after. |
 | [The order of imports](layers.md) | One test states the layers. |
+| [The court](court.md) | Counting is a package that cannot see an account. |
 | [Planted bugs that survive a rename](planting-bugs.md) | A comment marks the line, and a pattern finds the code. |
 | [The tests' time](test-time.md) | It went to waiting in turn, not to sleeps. |
 
@@ -166,13 +167,13 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | page | decided or measured |
 | --- | --- |
 | [Proofs and the audit](proofs.md) | The group key signs a tree of facts, and the audit replays the log. |
-| [The hedge](hedge.md) | A late call goes to the next server too. What holds a crowd's hedges back, and what each change gained. |
-| [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The second verifier](second-verifier.md) | Written from the protocol page alone, and what that page left open. |
 | [A second implementation of rules 3](second-verifier-rules-3.md) | It found two faults in the ledger and one unclear sentence, all in upgraded epochs. |
 | [Holding a tuned ledger to its rules](ledger-tests.md) | A naive twin, the release's own logs, upgrades at random entries, and 30 planted bugs. |
 | [The test network](test-network.md) | How the runner keeps from distorting what it measures. |
+| [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |
+| [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
 | [Checking rules 3 from the outside](checking-rules-3.md) | The checkers mark every tag, cover every claim and search for outputs. |
 | [Checking bonds](checking-bonds.md) | P10 follows each honest host's funds, since payouts alone miss three bugs of four. |
 | [Gray failures](gray-failures.md) | How a process is hurt without being killed. |
@@ -181,13 +182,12 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
 | [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |
 | [The fourth fault check](fault-check-4.md) | Statements, payouts, owners, replaced keys and modules. It found that a replaced operator's key could still vouch. |
-| [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
-| [Cases that no longer pass](replaced-cases.md) | Why 7 of the finders' 154 cases fail, and the tests that count in their place. |
+| [Cases that no longer pass](replaced-cases.md) | Why some of the finders' cases fail, and the tests that count in their place. |
 
 ## Bugs
 
-Each has who found it, how it showed, its cause, the fix, its test and its cost. Numbers are those of the list that independent tests made
-at 12f23fd, and a letter tells the causes of one entry apart. Those with no number were found later. [The README](../README.md#known-issues) has the open ones.
+Each has who found it, how it showed, its cause, the fix, its test and its cost. Numbers are those of the lists that independent tests made
+at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry apart. Those with no number were found later. [The README](../README.md#known-issues) has the open ones.
 
 | bug | page |
 | --- | --- |
@@ -370,6 +370,24 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 | 58q | [A relay that lied about openings cost its validators their duties' pay](bug-58q-a-relay-lied-about-openings.md) |
 | 58r | [A validator with far too much work tried every check and ended none](bug-58r-tried-every-check-and-ended-none.md) |
 | 58s | [Strangers' junk filled a relay's room at a keeper](bug-58s-junk-filled-a-relays-room.md) |
+| 59, 60, 74 | [One keeper could halt the others, or burn a bond](keepers-check-each-other.md) |
+| 61 | [One keeper could fork the log](followers-check.md) |
+| 62 | [The importer guessed what a typist meant](bug-62-control-totals.md) |
+| 63 | [A refounding could pay earnings twice](backup-before-money.md) |
+| 65 | [Orders that did something else than they said](bug-65-safe-orders.md) |
+| 66 | [A default limited a fast host's score](host-memory.md) |
+| 66 | [The example host stopped at a score of 100,000](bug-66-the-example-host.md) |
+| 67 | [Orders that multiplied pay needed no `--force`](bug-67-orders-that-multiply-pay.md) |
+| 68 | [Stalls kept an epoch from ending](service-clock.md) |
+| 69 | [Pay followed guesses about late votes](late-votes.md) |
+| 70a | [One torn sector ruined a segment of the log](bug-70a-torn-sector.md) |
+| 70b | [Root followed a link out of a service's folder](bug-70b-root-followed-a-link.md) |
+| 72 | [An uneven runner mostly waited](runner-requests.md) |
+| 73 | [Samples took a keeper past its memory limit](sample-memory.md) |
+| 75 | [Without a quorum, the explorer's pages lost what they had shown](bug-75-pages-without-a-quorum.md) |
+| 76 | [An export began again after each cut, and one with a full socket held up the next](bug-76-exports-resume.md) |
+| 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |
+| 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
@@ -497,15 +515,4 @@ at 12f23fd, and a letter tells the causes of one entry apart. Those with no numb
 |  | [A raise that an outage held up lowered a capped host's pay](bug-new-a-held-raise-lowered-the-pace.md) |
 |  | [A client that was closed during a race kept a connection](bug-new-close-during-a-race.md) |
 |  | [A short pause sent clients to an overloaded keeper](bug-new-the-race-chose-a-full-keeper.md) |
-| 70 | [One torn sector ruined a segment of the log](bug-70a-torn-sector.md) |
-| 70 | [Root followed a link out of a service's folder](bug-70b-root-followed-a-link.md) |
-| 62 | [The importer guessed what a typist meant](bug-62-control-totals.md) |
-| 65 | [Orders that did something else than they said](bug-65-safe-orders.md) |
-| 67 | [Orders that multiplied pay needed no `--force`](bug-67-orders-that-multiply-pay.md) |
-| 73 | [Samples took a keeper past its memory limit](sample-memory.md) |
-| 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |
-| 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
-| 75 | [Without a quorum, the explorer's pages lost what they had shown](bug-75-pages-without-a-quorum.md) |
 |  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |
-| 76 | [An export began again after each cut, and one with a full socket held up the next](bug-76-exports-resume.md) |
-| 66 | [The example host stopped at a score of 100,000](bug-66-the-example-host.md) |

@@ -1,5 +1,7 @@
 # Damage within the last sync was cut off as a torn tail
 
+> **Later:** A segment now has [three marks, each in its own page](bug-70a-torn-sector.md).
+
 **Found by** the log's own design notes, which listed it as a limit. A model's independent test of durability across power loss showed it on ext4.
 
 **How it showed.** A lone keeper acknowledged a credit and lost power. One byte of that entry was then changed. The keeper started, said that it was ready, and had no such credit.

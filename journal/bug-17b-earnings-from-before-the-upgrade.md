@@ -1,5 +1,7 @@
 # Bug 17b: earnings from before rules 3, and those that rules 3 forgot, were never listed
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** a model's independent tests of the rules and money, and of the operator's tools.
 
 **How it showed.** After an upgrade from version 2, a host's statement showed 68,635 earned and nothing debited. `assay earnings` listed 19,610.

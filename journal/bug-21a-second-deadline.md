@@ -1,5 +1,7 @@
 # Bug 21a: a second committee's published deadline never came, or was cut
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a model's independent test of second committees, and one that followed up leads.
 
 **How it showed.** A host stopped at "a restart is safe" and was back 19 s before the second deadline. The epoch had settled at the first, and it was paid for 113 of 1,576 slots.

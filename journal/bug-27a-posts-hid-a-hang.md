@@ -1,5 +1,7 @@
 # Bug 27a: record time ran while no keeper could serve
 
+> **Later:** The leader no longer withholds stamps. Windows follow [the service clock](service-clock.md).
+
 **Found by** a model's independent test of clients' recorded requests. Our own journal had named the hang as untested ([time.md](time.md#when-every-keeper-hangs)).
 
 **How it showed.** All keepers applied nothing for a whole validation window, while a trickle of openings kept the log stamped. No outage was noted, and honest validators lost pay.

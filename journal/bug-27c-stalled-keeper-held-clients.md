@@ -1,5 +1,7 @@
 # Bug 27c: a keeper that answered only probes held its clients for 30 s
 
+> **Later:** [One hedge](hedge.md) replaced the client's guesses at why a server is late.
+
 **Found by** us, as a known weakness ([contest.md](contest.md)). A model's independent test of the clients showed it on the real program, with a proxy that passed only `GetStatus`.
 
 **Cause.** The client took an answer to its probe as proof that a late call would be answered too.

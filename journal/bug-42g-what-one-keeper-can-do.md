@@ -1,5 +1,7 @@
 # Bug 42g: the table of trust understated what one keeper can do
 
+> **Later:** Every keeper now checks signatures, and a second one each opening: see [no keeper's word alone](keepers-check-each-other.md).
+
 **Found by** writing a forgery for each row of "Who is trusted with what".
 
 **How it showed.** The table gave one keeper "forged votes", and kept burning an honest bond for two. But a keeper knows the opened

@@ -1,5 +1,7 @@
 # Bug 43b: a relay could hold an export for ever, or cut it short with no error
 
+> **Later:** An export now [resumes where it was cut](bug-76-exports-resume.md).
+
 **Found by** a model's independent test of clients and relays.
 
 **How it showed.** Beside an honest relay, 6, 4 and 10 of 12 runs of `assay export` still waited after 85 s. A relay that ended the

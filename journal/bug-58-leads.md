@@ -1,5 +1,7 @@
 # Bug 58: lost claims, a failed start, and the leads that nobody had run
 
+> **Later:** These leads are of version 4. Rules 5 have no report of a backlog, and [pay late votes](late-votes.md).
+
 **Found by** our own earlier runs, and by models' independent tests, each of which ended with leads that it had only read or seen once. This page says what became of each.
 
 Nineteen were real and still open, and have the pages 58a to 58s. Running them found one more: [a new account's earnings were not listed](bug-new-earnings-of-a-new-account.md).

@@ -1,5 +1,7 @@
 # A debit could end the recall before it had run
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** reading, in a model's independent test of the fixes to orders.
 
 **How it showed.** A network of version 2 was upgraded, with 88,245 of earnings to recall. The payments key debited 1 under the ID `assay recall`. `assay recall` then said that nothing was left, and `assay earnings` listed 0, for good.

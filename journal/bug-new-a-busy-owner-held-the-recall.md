@@ -1,5 +1,7 @@
 # One busy owner kept the recall from ending
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** a model's independent test of [the recall's fix](bug-new-the-recall-miscounted.md).
 
 **How it showed.** An owner repeated `assay owner fund`. `assay recall` printed nothing and recalled nothing until the owner stopped, so no host could be paid. With 200 machines on loopback it still ran after 45 s, where a quiet one took 1.5 s. With 20 machines over a link of 30 ms, one order a second was enough. `assay hold` did not help, and `assay earnings` shares the reading.

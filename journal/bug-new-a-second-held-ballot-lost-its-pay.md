@@ -1,5 +1,7 @@
 # Of several ballots that a keeper held across the deadline, only the first were excused
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a model's independent test of [the fix for votes before the word](bug-new-votes-before-the-word.md). It was never released.
 
 **How it showed.** A host with over 4,096 votes had two ballots in flight, and slow disks made both late. The second got index 0, its 1,096 slots were owed, and the host lost all pay for its duties.

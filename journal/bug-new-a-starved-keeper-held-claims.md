@@ -1,4 +1,6 @@
-# A starved keeper held claims past the seal (partly open)
+# A starved keeper held claims past the seal
+
+> **Later:** [The hedge](hedge.md) replaced this fix, and closed what was open.
 
 **Found by** a first run of `assay soak --runs 100` at 7eba269, at a load of about 50 on 32 cores. 98 of 100 schedules passed, with 853 faults in all, and 99 kept every promise. Seed 29 failed in this way, and seed 4 [in another](bug-new-the-soak-ran-out-of-files.md).
 

@@ -1,5 +1,7 @@
 # A credit to a leaked key reached whoever had adopted it
 
+> **Later:** Rules 5 make this check [for every credit](bug-65-safe-orders.md).
+
 **Found by** a model's reading, when [a forgotten host's key](bug-new-former-host-is-forgotten.md) was kept from becoming an owner.
 
 **How it showed.** In a test on the real ledger and tools, a key with no account was adopted with no approval. The operator then credited it, also under a name. The funds were the adopter's.

@@ -1,5 +1,7 @@
 # A plain debit while the recall read was paid twice
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** a model's reading, when [the recall's other miscounts](bug-new-the-recall-miscounted.md) were fixed.
 
 **How it showed.** In a test on the real ledger and tools, each host was debited what it had earned after the recall had read its statement. The recall then put the same earnings back, for the next payout.

@@ -1,5 +1,7 @@
 # One keeper could forge an order
 
+> **Later:** Every keeper now checks signatures, and a second one each opening: see [no keeper's word alone](keepers-check-each-other.md).
+
 **Found by** us, while [testing the table of trust](bug-42g-what-one-keeper-can-do.md).
 
 **How it showed.** A batch with an order that nobody had signed was carried out. So one keeper could credit itself, take balances, adopt hosts, or replace the keepers. Only a later audit saw it.

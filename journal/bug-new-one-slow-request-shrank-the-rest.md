@@ -1,5 +1,7 @@
 # One slow request of a runner cost a fifth of its score
 
+> **Later:** No latency is estimated any more: [requests outlast the step](runner-requests.md).
+
 **Found by** a model's independent test of hosts and clients, in [the fix for uneven latency](bug-new-uneven-latency.md). It was never released.
 
 **How it showed.** A runner with 500 ms of latency was paused once for 2.8 s. Its requests stayed small until the seal, and it scored 176,000 against its twin's 221,000.

@@ -1,5 +1,7 @@
 # The recall took old fees and burns out of later rewards
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** a model's independent test of the fixes to orders and money. It came with the recall, which mends bug 17.
 
 **How it showed.** Under rules 1 a host crashed after its claim and lost its bond, and then earned 25,500 in three epochs. `assay recall` gave it 0, and cannot be run twice.

@@ -1,5 +1,7 @@
 # Calls with short deadlines never left a hung keeper or relay
 
+> **Later:** [One hedge](hedge.md) replaced the client's guesses at why a server is late.
+
 **Found by** a model's independent test of hosts and clients. It was in 12f23fd too.
 
 **How it showed.** With two of three relays paused, 4 of 10 explorers said "No quorum" for good, and `assay status --wait` found no keeper. With one paused,

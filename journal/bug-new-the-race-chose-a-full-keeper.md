@@ -1,5 +1,7 @@
 # A short pause sent clients to an overloaded keeper
 
+> **Later:** [One hedge](hedge.md) replaced the client's guesses at why a server is late.
+
 **Found by** a model's independent test of [the fix for starved keepers](bug-new-a-starved-keeper-held-claims.md), which caused it.
 
 **How it showed.** One keeper of three had no room, and the others paused for 1.4 s in turn. Of 20 clients' calls, 54 took over 3 s, against 4 before that fix.

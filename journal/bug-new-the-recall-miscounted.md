@@ -1,5 +1,7 @@
 # The recall hid a credit, and counted an adopted host twice
 
+> **Later:** `assay recall` is gone. Keepers do that work in [the step to version 5](version-5-step.md#the-recall).
+
 **Found by** a model's independent test of the operator's tools, whose details were lost, and then by reading and by a seeded test of histories.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # Undoing a transfer wiped the host's unpaid earnings
 
+> **Later:** The command now [refuses a plain debit that may undo a credit](bug-65-safe-orders.md).
+
 **Found by** a model's independent test of the operator's tools.
 
 **How it showed.** A wrong credit was debited back, or a wrong debit credited back. Balances were as before, and two hosts that were due 29,415 were never listed.

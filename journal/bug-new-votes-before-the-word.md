@@ -1,5 +1,7 @@
 # The votes whose delay caused a keeper's word were not excused
 
+> **Later:** Rules 5 replaced this with [the service clock](service-clock.md) and [pay for late votes](late-votes.md).
+
 **Found by** a model's independent test of the core, in [the keepers' word of a backlog](bug-27e-keepers-that-slow-down.md).
 
 **How it showed.** All disks were slow for 4 s across the deadline. A host's 52 valid votes were logged late, and the keeper's word 0.2 s after them. The host lost the pay for its duties.

@@ -1,5 +1,7 @@
 # Leaving a keeper by comparison, not by thresholds
 
+> **Later:** [One hedge](hedge.md) replaced the client's guesses at why a server is late.
+
 **Problem.** The client of [redial.md](redial.md) judged a keeper by how late its answers were. It had grades, a pacer of dials, an estimate of
 its own delay and 29 constants, and they worked against each other. Four faults came of it.
 

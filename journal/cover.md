@@ -1,5 +1,7 @@
 # Cover in place of repeated checks
 
+> **Later:** One keeper's word now covers only [its stripe](keepers-check-each-other.md) of the samples.
+
 **Decision.** Each slot checks 9 samples, and a sample needs 7 of its 9 slots or a keeper. A vote is one slot's 8-byte tag. A claim is accepted when all 128 samples are covered.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The promises under rules 3, judged from outside
 
+> **Later:** Its checks are now part of [one judge](one-judge.md).
+
 Rules 3 changed votes, acceptance and pay, moved proofs out of the log, and added relays and a ledger that is read without
 locks. [The second check](fault-check-2.md) knew none of that. Its judge was written anew from
 [the protocol](../docs/protocol.md) alone, without reading the ledger or the project's own checkers. It agreed with the

@@ -1,5 +1,7 @@
 # Money, keys and modules, judged from outside
 
+> **Later:** Its checks are now part of [one judge](one-judge.md).
+
 Since [the third check](fault-check-3.md), Assay has gained statements, payouts while hosts run, owners, keys that can be replaced, and
 WebAssembly benchmarks. The check was extended from the docs and the API's schema alone. The ledger was read afterwards, to plant bugs in it.
 

@@ -1,5 +1,7 @@
 # Freezing rules 1 and 2, and upgrading in mid-epoch
 
+> **Later:** Rules 3 and 4 are frozen too, and an open epoch is [closed out](version-5-step.md), not handed over.
+
 **Decision.** The old ledger lives on in `internal/ledger/rules2`, cut down to replay. The first entry of version 3 hands its state to the new one, in any phase.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The limits that stay, and whether each must
 
+> **Later:** Version 5 changed several of these. Keepers [check each other](keepers-check-each-other.md) and [their leader](followers-check.md), [the backup has every confirmed payment](backup-before-money.md), and [the service clock](service-clock.md) and [pay for late votes](late-votes.md) replaced backlogs and excused duties.
+
 The list of bugs at 12f23fd set some entries aside as limits, and the list of promises marked 28 as weaker than the first design. For each that can
 lose data or give a wrong answer we asked whether any fix exists. This page keeps the two answers apart: a limit that nobody could remove, and one
 that we did not. But for one run near the end, the arguments are from the code and the model of faults. K and X numbers are those lists'.

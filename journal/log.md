@@ -2,6 +2,8 @@
 
 > **Later:** Large proposals no longer pass through the leader's link. See [the speed of the log](log-speed.md).
 
+> **Later:** Followers now [check what their leader tells them](followers-check.md).
+
 ## The problem
 
 Every promise rests on one ordered, durable log. Three needs shaped it.

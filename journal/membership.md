@@ -2,6 +2,8 @@
 
 > **Later:** An expired certificate no longer needs the founding exchange, since [nodes check no dates](certificates.md).
 
+> **Later:** A backup now holds the log too, and a refounding [replays it](backup-before-money.md).
+
 Only the chosen designs were built. The others were set aside by argument, and have no figures.
 
 ## Founding

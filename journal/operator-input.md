@@ -1,5 +1,7 @@
 # What the operator types and imports
 
+> **Later:** A row that can be read in two ways now needs [a control total](bug-62-control-totals.md).
+
 ## Totals rows
 
 A sheet's last row, `Summe;3000`, became a host with half the weight, because only English labels were known. No list of labels is complete, so the sum itself has to give the row away. But real hosts can add up by chance. `experiments/totals/rules.py` counts the sheets with no total that each rule would refuse, of 100,000:

@@ -2,6 +2,8 @@
 
 > **Later:** Paying for overtime made outages pay. Rules 3 [pay by pace](two-formulas.md#the-problem).
 
+> **Later:** Rules 5 read no gap between stamps. Outages, and the time to come back, follow [the service clock](service-clock.md).
+
 **Decision.** Epochs begin on a grid one period apart, and drop whole periods that they missed. After an outage, the seal, the abandonment of claims and the settlement all wait for as long as it lasted, up to 30 s. An order can apply new settings at once.
 
 ## The period

@@ -1,5 +1,7 @@
 # Proofs beside the log
 
+> **Later:** A second keeper now [checks each proof, and signs for it](keepers-check-each-other.md).
+
 **Problem.** A proof is 4 to 40 KB, and only the keeper that takes it and a later audit read it. In the log it
 goes to all five keepers through the leader. At 90,000 hosts the leader wrote 4.8 GB for 1.3 GB of openings, and 50,000 hosts
 on links of 1 Gbit/s took 64 s ([scale](scale.md)). An [earlier trial](#the-first-trial-at-4000-hosts) had found a tie, on loopback and at 4,000 hosts.

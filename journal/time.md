@@ -2,6 +2,8 @@
 
 > **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections. Time no longer [stands still](bug-34a-corrected-clocks-stop-the-record.md) after clocks are put right, and counts [a suspension](bug-34b-suspended-machine.md).
 
+> **Later:** Rules 5 read no gap between stamps. Outages, and the time to come back, follow [the service clock](service-clock.md).
+
 ## The problem
 
 A vote counts or not by its entry's stamp, and the rules read a gap between stamps as an outage. If the leader

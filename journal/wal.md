@@ -1,5 +1,7 @@
 # Raft's log on disk
 
+> **Later:** A segment now has [three marks, each in its own page](bug-70a-torn-sector.md).
+
 At 100,000 hosts the openings put about 2 GB an epoch through the log. Each entry is written once, read in order and dropped with its epoch. Every acknowledgement waits for a sync of it, and a keeper has 2 GB of memory for everything.
 
 Figures are from a 32-core AMD EPYC virtual machine with ext4 on a virtual disk, Go 1.26.8, shared with other work (load average about 10). A sync takes 0.3 ms there, so a slower disk will narrow the gaps in latency, but not those in bytes, CPU or memory.
