@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -51,6 +52,9 @@ func timeUnit(ctx context.Context, source load.Source, p *pb.Params) (seconds fl
 		start := time.Now()
 		if err := puzzle.Compute(ctx, work, units, outputs); err != nil {
 			return 0, err
+		}
+		if puzzle.IsModule(p.GetPuzzle()) && puzzle.Failed(outputs[0][:]) {
+			return 0, errors.New("the unit failed")
 		}
 		seconds = min(seconds, time.Since(start).Seconds()/float64(count))
 	}

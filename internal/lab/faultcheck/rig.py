@@ -196,7 +196,7 @@ class Rig:
 
     @contextlib.contextmanager
     def same_operator_key(self) -> Iterator[None]:
-        """Keeps `watch` from replacing the operator's key, which would cancel a change of keepers."""
+        """Keeps `watch` from replacing the operator's key, which would cancel a change of keepers or relays."""
         with open(self.folder / "operator.turn", "w") as turn:
             fcntl.flock(turn, fcntl.LOCK_EX)
             yield
@@ -207,7 +207,8 @@ class Rig:
         return ["--network", home / "network.json"]
 
     def add_relays(self) -> None:
-        run(self.build / "assay", "relays", "add", *self.network, *[f"{address(m)}:7400" for m in RELAYS])
+        with self.same_operator_key():
+            run(self.build / "assay", "relays", "add", *self.network, *[f"{address(m)}:7400" for m in RELAYS])
         listed = json.loads((self.folder / "network.json").read_text())["relays"]["relays"]
         for machine in RELAYS:
             number = next(relay["id"] for relay in listed if relay["address"] == f"{address(machine)}:7400")
