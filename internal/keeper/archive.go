@@ -2,13 +2,12 @@ package keeper
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -18,7 +17,7 @@ const lineagePause = 250 * time.Millisecond
 func (k *Keeper) openMender() {
 	k.mender = mend.New(mend.Config{
 		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, OnArchive: &k.latest.OnArchive, Logger: k.log,
-		Source: func(id uint64) archive.Source { return archive.HTTPSource(k.peers.Client(), peer.URL(id, "")) },
+		Network: k.config.Network, Peers: func() *http.Client { return k.peers.Client() },
 		Refetched: func() {
 			k.core.GatherAgain()
 			k.latest.NoteArchived()

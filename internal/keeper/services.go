@@ -98,7 +98,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	if err != nil {
 		return err
 	}
-	mux.Handle("/", k.archive.Handler())
+	k.mender.Register(mux)
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
 		DeliverProofs: k.proofs.Deliver, Handler: mux, Logger: k.log,

@@ -18,6 +18,11 @@ var ErrUnknownPath = errors.New("the keeper does not serve this path")
 
 // Get reads one small message from a keeper's Handler, through a Transport's Client.
 func Get(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message) error {
+	return GetUpTo(ctx, client, id, path, into, maxAnswerBytes)
+}
+
+// GetUpTo is Get for a message of at most maxBytes.
+func GetUpTo(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message, maxBytes int64) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, URL(id, path), nil)
 	if err != nil {
 		return err
@@ -27,7 +32,7 @@ func Get(ctx context.Context, client *http.Client, id uint64, path string, into 
 		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxBytes))
 	if err != nil {
 		return err
 	}

@@ -198,13 +198,18 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	if _, damaged := errors.AsType[*disk.CorruptError](err); epochs.IsForeign(err) || err != nil && !damaged {
 		return err
 	}
-	restored, err := ledger.New(c.config.Network, checkpoint, c.config.Combine)
+	restored, err := c.NewLedger(checkpoint)
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at entry %d: %w", index, err)
 	}
 	c.ledger = restored
 	c.publish(func(s *state) { *s = state{view: restored.View()} })
 	return nil
+}
+
+// NewLedger returns a ledger at a checkpoint, apart from the core's own.
+func (c *Core) NewLedger(from *pb.Checkpoint) (*ledger.Ledger, error) {
+	return ledger.New(c.config.Network, from, c.config.Combine)
 }
 
 // DecodeSnapshot returns the checkpoint in a snapshot that Archive made.

@@ -168,6 +168,60 @@ func (x *Kept) GetLength() []uint64 {
 	return nil
 }
 
+// What a replay of a record may need besides it. One keeper sends it to another, and it is never stored.
+type Hints struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Before *v1.Checkpoint         `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"`
+	// For rules 1 and 2: the claims, whose briefs' hashes stand in for pruned outputs.
+	Claims        []*v1.ClaimRecord `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hints) Reset() {
+	*x = Hints{}
+	mi := &file_ending_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hints) ProtoMessage() {}
+
+func (x *Hints) ProtoReflect() protoreflect.Message {
+	mi := &file_ending_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hints.ProtoReflect.Descriptor instead.
+func (*Hints) Descriptor() ([]byte, []int) {
+	return file_ending_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hints) GetBefore() *v1.Checkpoint {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *Hints) GetClaims() []*v1.ClaimRecord {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 var File_ending_proto protoreflect.FileDescriptor
 
 const file_ending_proto_rawDesc = "" +
@@ -184,7 +238,10 @@ const file_ending_proto_rawDesc = "" +
 	"\x04Kept\x12\x18\n" +
 	"\adropped\x18\x01 \x03(\x04R\adropped\x12\x14\n" +
 	"\x05added\x18\x02 \x03(\x04R\x05added\x12\x16\n" +
-	"\x06length\x18\x03 \x03(\x04R\x06lengthB2Z0kestrelgrid.example/assay/internal/keeper/epochsb\x06proto3"
+	"\x06length\x18\x03 \x03(\x04R\x06length\"d\n" +
+	"\x05Hints\x12,\n" +
+	"\x06before\x18\x01 \x01(\v2\x14.assay.v1.CheckpointR\x06before\x12-\n" +
+	"\x06claims\x18\x02 \x03(\v2\x15.assay.v1.ClaimRecordR\x06claimsB2Z0kestrelgrid.example/assay/internal/keeper/epochsb\x06proto3"
 
 var (
 	file_ending_proto_rawDescOnce sync.Once
@@ -198,21 +255,25 @@ func file_ending_proto_rawDescGZIP() []byte {
 	return file_ending_proto_rawDescData
 }
 
-var file_ending_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ending_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_ending_proto_goTypes = []any{
-	(*Ending)(nil),        // 0: assay.epochs.v1.Ending
-	(*Kept)(nil),          // 1: assay.epochs.v1.Kept
-	(*v1.Checkpoint)(nil), // 2: assay.v1.Checkpoint
+	(*Ending)(nil),         // 0: assay.epochs.v1.Ending
+	(*Kept)(nil),           // 1: assay.epochs.v1.Kept
+	(*Hints)(nil),          // 2: assay.epochs.v1.Hints
+	(*v1.Checkpoint)(nil),  // 3: assay.v1.Checkpoint
+	(*v1.ClaimRecord)(nil), // 4: assay.v1.ClaimRecord
 }
 var file_ending_proto_depIdxs = []int32{
-	2, // 0: assay.epochs.v1.Ending.after:type_name -> assay.v1.Checkpoint
+	3, // 0: assay.epochs.v1.Ending.after:type_name -> assay.v1.Checkpoint
 	1, // 1: assay.epochs.v1.Ending.accounts:type_name -> assay.epochs.v1.Kept
 	1, // 2: assay.epochs.v1.Ending.orders:type_name -> assay.epochs.v1.Kept
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: assay.epochs.v1.Hints.before:type_name -> assay.v1.Checkpoint
+	4, // 4: assay.epochs.v1.Hints.claims:type_name -> assay.v1.ClaimRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_ending_proto_init() }
@@ -226,7 +287,7 @@ func file_ending_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ending_proto_rawDesc), len(file_ending_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,8 +91,13 @@ func (x exporter) sendEntries() error {
 
 // entries yields the entries as they are stored. An error ends it.
 func (e stored) entries() iter.Seq2[*pb.Entry, error] {
+	return e.decodeEntries(e.store.archive.Stream(e.number, archive.Record, 0))
+}
+
+// decodeEntries yields the entries among a record's items.
+func (e stored) decodeEntries(items iter.Seq2[[]byte, error]) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {
-		for value, err := range e.store.archive.Stream(e.number, archive.Record, 0) {
+		for value, err := range items {
 			item := new(pb.ExportResponse)
 			if err := e.decode(archive.Record, value, err, item); err != nil {
 				yield(nil, err)

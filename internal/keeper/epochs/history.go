@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -191,8 +192,10 @@ func (e stored) checkProofs(table *archive.Table) error {
 		if err != nil {
 			return err
 		}
-		var digest proofs.Digest
-		copy(digest[:], r.Key)
+		digest := sha256.Sum256(r.Value)
+		if !bytes.Equal(digest[:], r.Key) {
+			return e.damaged(archive.Proofs, errors.New("a proof does not have its digest"))
+		}
 		held = append(held, digest)
 	}
 	if !slices.Equal(held, proofs.Sorted(named)) {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"iter"
 
+	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -63,6 +64,28 @@ func (s *Store) Proofs(number uint64) (digests []proofs.Digest, _ error) {
 		digests = append(digests, ProofsOf(entry, number)...)
 	}
 	return digests, nil
+}
+
+// VerifyOpenings refuses a copy of a stored epoch's openings unless each leads to the root that its host signed.
+func (s *Store) VerifyOpenings(network *pb.Network, number uint64, table *archive.Table) error {
+	o := &openings{stored: stored{store: s, number: number}}
+	o.next, o.stop = iter.Pull2(table.Scan(nil))
+	defer o.stop()
+	for entry, err := range o.entries() {
+		if err != nil {
+			return err
+		}
+		for opening := range wholeOpenings(entry) {
+			if err := o.restoreMoved(opening); err != nil {
+				return err
+			}
+			verifier := rules4.NewVerifier(network, entry.GetBatch().GetVersion())
+			if err := verifier.VerifyStored(&pb.Command{Kind: &pb.Command_Opening{Opening: opening}}); err != nil {
+				return o.damaged(archive.Openings, err)
+			}
+		}
+	}
+	return nil
 }
 
 // openings puts back what an epoch's stored entries lack. It takes them in order.

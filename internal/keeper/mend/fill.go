@@ -28,6 +28,17 @@ func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoin
 	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
 		return err
 	}
+	from.end = snapshot
+	if err := m.trace(ctx, from, snapshot, served); err != nil {
+		return err
+	}
+	// An epoch that took a replay still lacks its openings and proofs.
+	return m.copyMissing(ctx, from, max(served+1, m.Core.FirstOpenings(last)), last)
+}
+
+// trace goes back from the snapshot to the last epoch that this keeper has served, and replaces each file that is bad or missing.
+func (m *Mender) trace(ctx context.Context, from *donors, snapshot *pb.Checkpoint, served uint64) error {
+	last := snapshot.GetEpoch() - 1
 	return m.Core.Store().Trace(snapshot, served, func(f archive.File, check archive.Check) error {
 		fault := m.Archive.Check(f, check)
 		switch {
@@ -57,15 +68,21 @@ func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint
 }
 
 // copyEpoch asks only one keeper for openings and proofs. The log need not wait for those, and keepOpenings asks the rest.
+// It stops at a file on which no two keepers agree, since a replay needs the later epochs.
 func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, withOpenings bool) error {
-	for _, f := range archive.FilesOf(number) {
+	// Proofs and openings are checked against the record, and the index completes an epoch.
+	for _, part := range []archive.Part{archive.Record, archive.Proofs, archive.Openings, archive.Index} {
+		f := archive.File{Epoch: number, Part: part}
 		has, err := m.Archive.Exists(f)
 		switch {
 		case has || err != nil:
-		case !f.Part.Prunable():
+		case !part.Prunable():
 			err = m.fetch(ctx, from, f)
 		case withOpenings:
-			err = diskFailure(m.fetch(ctx, &donors{ids: from.list()[:1]}, f))
+			err = diskFailure(m.fetch(ctx, &donors{ids: from.list()[:1]}, f, m.Core.Store().CheckOf(f)))
+		}
+		if errors.Is(err, errOneWord) {
+			return nil
 		}
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -30,15 +32,18 @@ type Core interface {
 	Store() *epochs.Store
 	LastArchived() *pb.Checkpoint
 	FirstOpenings(last uint64) uint64
+	NewLedger(from *pb.Checkpoint) (*ledger.Ledger, error)
 }
 
 // Config is what a Mender needs.
 type Config struct {
+	Network *pb.Network
 	Archive *archive.Archive
 	Core    Core
 	// Others returns all other keepers that may hold a file, and those of them that are heard from.
 	Others func() (all, live []uint64)
-	Source func(keeper uint64) archive.Source
+	// Peers returns the client that reaches their peer ports.
+	Peers func() *http.Client
 	// UpToDate reports whether the keeper has caught up with the log.
 	UpToDate func() bool
 	// OnArchive fires when the archive has grown. Refetched is called after openings or proofs have changed.
@@ -96,8 +101,20 @@ var errNowhere = errors.New("no other keeper has it")
 
 // donors are the keepers to ask for files, in order. One that fails is asked last from then on.
 type donors struct {
+	// end is a trusted checkpoint. It is set only if the epochs between it and a wanted file are in place, as a replay needs.
+	end *pb.Checkpoint
+
 	mu  sync.Mutex
 	ids []uint64
+	// failed has those that gave no fingerprint, so that one which is down is waited for only once.
+	failed sync.Map
+}
+
+func (d *donors) noteFailure(id uint64) { d.failed.Store(id, true) }
+
+func (d *donors) hasFailed(id uint64) bool {
+	_, failed := d.failed.Load(id)
+	return failed
 }
 
 func (d *donors) list() []uint64 {
@@ -112,13 +129,15 @@ func (d *donors) demote(id uint64) {
 	d.ids = append(slices.DeleteFunc(d.ids, func(other uint64) bool { return other == id }), id)
 }
 
-// fetch stores the first copy of a file that is whole and passes the checks.
+// fetch stores the first copy of a file that is whole, passes the checks and can be believed.
 func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks ...archive.Check) error {
 	var failures []string
 	for _, id := range from.list() {
-		err := m.Archive.Copy(ctx, m.Source(id), f, checks...)
+		err := m.take(ctx, from, id, f, checks)
 		switch {
 		case err == nil, errors.Is(err, archive.ErrCannotStore), ctx.Err() != nil:
+			return err
+		case errors.Is(err, errOneWord) && from.end == nil:
 			return err
 		case errors.Is(err, fs.ErrNotExist):
 			continue
@@ -150,7 +169,11 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	if err != nil {
 		return fmt.Errorf("%s; %w", fault.Error(), err)
 	}
-	m.Logger.Warn("replaced a bad file of the archive", "file", f.Name(), "reason", fault)
+	if errors.Is(fault, fs.ErrNotExist) {
+		m.Logger.Info("fetched a missing file of the archive", "file", f.Name())
+	} else {
+		m.Logger.Warn("replaced a bad file of the archive", "file", f.Name(), "reason", fault)
+	}
 	if f.Part.Prunable() {
 		m.Refetched()
 	}

@@ -90,7 +90,7 @@ func (m *Mender) repairBad(ctx context.Context) error {
 	pauses := retry.Doubling(firstRetry, lastRetry)
 	for pause := time.Duration(0); wake.Sleep(ctx, pause, m.toRepair); {
 		all, live := m.Others()
-		from := &donors{ids: live}
+		from := &donors{ids: live, end: m.Core.LastArchived()}
 		for _, number := range slices.Backward(m.damaged()) {
 			if err := m.repair(ctx, from, number); err != nil || ctx.Err() != nil {
 				return err

@@ -19,7 +19,7 @@ func (r *replay) read(run []item) {
 			continue
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
-			r.standIns.rewrite(command)
+			r.standIns.Rewrite(command)
 		}
 		run[i].reading = r.ledger.View().Read(entry)
 	}

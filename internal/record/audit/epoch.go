@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -42,7 +43,7 @@ type replay struct {
 	rulings  []ruling
 	briefs   briefs
 	// standIns is nil unless the openings lack their outputs, as pruned ones of rules 1 and 2 do.
-	standIns standIns
+	standIns rules2.StandIns
 }
 
 func auditEpoch(ctx context.Context, x export, options Options, combine ledger.Combine, previous *Epoch) (*Epoch, error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"kestrelgrid.example/assay/internal/ledger/rules2"
 	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -80,7 +81,7 @@ func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
 		}
 		r.pruned.Store(true)
 	}
-	if r.standIns != nil && lacksOutputs(o) {
+	if r.standIns != nil && rules2.LacksOutputs(command) {
 		return protocol.CheckStoredSignature(version, o.GetHost(), protocol.OpeningHash(r.id, o), o.GetSignature())
 	}
 	return verifier.VerifySigned(command)

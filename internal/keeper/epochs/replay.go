@@ -1,0 +1,166 @@
+package epochs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Replay runs an epoch's record through the rules again, to judge files for which there is no second keeper's word.
+type Replay struct {
+	Store *Store
+	Epoch uint64
+	// NewLedger returns the ledger at a checkpoint.
+	NewLedger func(*pb.Checkpoint) (*ledger.Ledger, error)
+	// Hints returns another keeper's Hints for the epoch. It is called only if they are needed.
+	Hints func() (*Hints, error)
+}
+
+// Hints returns what another keeper may lack to replay a stored epoch.
+func (s *Store) Hints(number uint64) (*Hints, error) {
+	before, _, err := s.Checkpoints(number)
+	hints := &Hints{Before: before}
+	if err != nil || before.GetVersion() >= protocol.Version3 {
+		return hints, err
+	}
+	for host, err := range scan[pb.HostRecord](stored{store: s, number: number}, []byte{sectionHosts}) {
+		if err != nil {
+			return nil, err
+		}
+		if claim := host.value.GetClaim(); claim != nil {
+			hints.Claims = append(hints.Claims, claim)
+		}
+	}
+	return hints, nil
+}
+
+// CheckRecord refuses a copy of the record unless its entries lead to the checkpoint with a trusted hash.
+func (r Replay) CheckRecord(ctx context.Context, table *archive.Table, afterHash []byte) error {
+	settled, err := r.run(ctx, table)
+	if err == nil && !bytes.Equal(protocol.CheckpointHash(settled.After()), afterHash) {
+		return r.stored().ofAnotherHistory(archive.Record)
+	}
+	return err
+}
+
+// WriteIndex stores the index that follows from the stored record, in place of any other.
+func (r Replay) WriteIndex(ctx context.Context) error {
+	e := r.stored()
+	var settled ledger.Record
+	err := r.Store.archive.Check(e.file(archive.Record), func(table *archive.Table) (err error) {
+		settled, err = r.run(ctx, table)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = r.Store.archive.WriteTable(e.file(archive.Index), func(yield func(archive.Row, error) bool) {
+		wanted := true
+		w := &writer{putRow: func(key, value []byte) error {
+			wanted = wanted && yield(archive.Row{Key: key, Value: value}, nil)
+			return nil
+		}}
+		w.index(settled)
+		if wanted && w.err != nil {
+			yield(archive.Row{}, w.err)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", archive.ErrCannotStore, err)
+	}
+	return nil
+}
+
+func (r Replay) stored() stored { return stored{store: r.Store, number: r.Epoch} }
+
+// run returns the epoch that a record's entries settle, if that ends as the record says.
+func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.Record, _ error) {
+	e := r.stored()
+	whole, ending, err := e.checkedEnds(table)
+	if err != nil {
+		return nil, err
+	}
+	before, err := r.findStart(whole, ending)
+	if err != nil {
+		return nil, err
+	}
+	l, err := r.NewLedger(before)
+	if err != nil {
+		return nil, e.damaged(archive.Record, err)
+	}
+	entries := e.decodeEntries(e.encodedEntries(table, whole != nil))
+	standIns, err := r.findStandIns(before, entries)
+	if err != nil {
+		return nil, err
+	}
+	if standIns != nil {
+		l.Earlier().AssumeBriefs(standIns)
+	}
+	for entry, err := range entries {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		for _, command := range entry.GetBatch().GetCommands() {
+			standIns.Rewrite(command)
+		}
+		applied, err := l.Apply(entry)
+		if err != nil || applied.Skipped != nil || settled != nil {
+			return nil, e.damaged(archive.Record, fmt.Errorf("entry %d can be no part of the epoch", entry.GetIndex()))
+		}
+		settled = applied.Settled
+	}
+	after, err := ending.apply(before)
+	if err != nil || settled == nil || !proto.Equal(after, settled.After()) {
+		return nil, e.damaged(archive.Record, errors.New("its entries do not lead to its ending"))
+	}
+	return settled, nil
+}
+
+// findStart returns the checkpoint before the epoch: from its record, from this archive, or else from the hints.
+func (r Replay) findStart(whole *pb.Checkpoint, ending *Ending) (*pb.Checkpoint, error) {
+	if whole != nil {
+		return whole, nil
+	}
+	if _, own, err := r.Store.Checkpoints(r.Epoch - 1); err == nil && ending.startsFrom(own) {
+		return own, nil
+	}
+	hints, err := r.Hints()
+	if err == nil && (hints.GetBefore() == nil || !ending.startsFrom(hints.GetBefore())) {
+		return nil, r.stored().damaged(archive.Record, errMisfit)
+	}
+	return hints.GetBefore(), err
+}
+
+// findStandIns returns nil unless the record's openings lack their outputs, as those of rules 1 and 2 do.
+func (r Replay) findStandIns(before *pb.Checkpoint, entries iter.Seq2[*pb.Entry, error]) (rules2.StandIns, error) {
+	if before.GetVersion() >= protocol.Version3 {
+		return nil, nil
+	}
+	for entry, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(entry.GetBatch().GetCommands(), rules2.LacksOutputs) {
+			continue
+		}
+		hints, err := r.Hints()
+		standIns := rules2.StandIns{}
+		for _, claim := range hints.GetClaims() {
+			standIns.Note(claim)
+		}
+		return standIns, err
+	}
+	return nil, nil
+}

@@ -1,0 +1,108 @@
+package mend
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// No file enters the archive on one keeper's word. It takes a second keeper with the same fingerprint, or else:
+//
+//	record    its entries must lead to the checkpoint that the next epoch starts from
+//	index     the copy is dropped, and the index is made anew from the record
+//	openings  each must lead to the root that its host signed
+//
+// Proofs need no second keeper, since the record has their hashes.
+
+// errOneWord means that no two keepers are known to agree on a file.
+var errOneWord = errors.New("no second keeper has the same copy")
+
+// take stores a file by one donor's copy, if that is whole, passes the checks and can be believed.
+func (m *Mender) take(ctx context.Context, from *donors, donor uint64, f archive.File, checks []archive.Check) error {
+	believe := func(table *archive.Table) error { return m.believe(ctx, from, donor, f, table) }
+	err := m.Archive.Copy(ctx, m.source(donor), f, append(slices.Clip(checks), believe)...)
+	if f.Part != archive.Index || from.end == nil || !errors.Is(err, errOneWord) {
+		return err
+	}
+	err = m.replay(ctx, donor, f).WriteIndex(ctx)
+	for i := 0; i < len(checks) && err == nil; i++ {
+		err = m.Archive.Check(f, checks[i])
+	}
+	return err
+}
+
+// believe returns nil if a copy rests on more than its donor's word.
+func (m *Mender) believe(ctx context.Context, from *donors, donor uint64, f archive.File, table *archive.Table) error {
+	// The record says all about these, and they have been checked against it.
+	if f.Part == archive.Proofs || f.Part == archive.Openings && table.Len() == 0 {
+		return nil
+	}
+	store := m.Core.Store()
+	fingerprint, err := store.Fingerprint(f, table)
+	if err != nil {
+		return err
+	}
+	err = m.findSecond(ctx, from, donor, f, string(fingerprint))
+	switch {
+	case !errors.Is(err, errOneWord):
+		return err
+	case f.Part == archive.Openings:
+		return store.VerifyOpenings(m.Network, f.Epoch, table)
+	case f.Part == archive.Index || from.end == nil:
+		return err
+	case f.Epoch+1 == from.end.GetEpoch():
+		return m.replay(ctx, donor, f).CheckRecord(ctx, table, protocol.CheckpointHash(from.end))
+	}
+	next, err := store.End(f.Epoch + 1)
+	if err != nil {
+		return fmt.Errorf("%w, and %s", errOneWord, err.Error()) // the damage is not the donor's
+	}
+	return m.replay(ctx, donor, f).CheckRecord(ctx, table, next.GetPreviousHash())
+}
+
+// findSecond asks all other keepers at once, and returns as soon as two agree: nil if the donor is one of them.
+func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f archive.File, fingerprint string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type word struct {
+		keeper      uint64
+		fingerprint string
+		err         error
+	}
+	all, live := m.Others()
+	asked := slices.DeleteFunc(all, func(id uint64) bool { return id == donor || from.hasFailed(id) && !slices.Contains(live, id) })
+	words := make(chan word, len(asked))
+	for _, id := range asked {
+		go func() {
+			theirs, err := m.askFingerprint(ctx, id, f)
+			words <- word{id, string(theirs), err}
+		}()
+	}
+	holders := map[string]uint64{}
+	for range asked {
+		switch w := <-words; {
+		case w.err != nil:
+			from.noteFailure(w.keeper)
+		case w.fingerprint == fingerprint:
+			return nil
+		case holders[w.fingerprint] != 0:
+			return fmt.Errorf("%w: keepers %d and %d agree on another %s", archive.ErrBadCopy, holders[w.fingerprint], w.keeper, f.Name())
+		default:
+			holders[w.fingerprint] = w.keeper
+		}
+	}
+	return errOneWord
+}
+
+func (m *Mender) replay(ctx context.Context, donor uint64, f archive.File) epochs.Replay {
+	m.Logger.Info("replaying an epoch, since no two keepers agree on a file", "file", f.Name(), "peer", donor)
+	return epochs.Replay{
+		Store: m.Core.Store(), Epoch: f.Epoch, NewLedger: m.Core.NewLedger,
+		Hints: func() (*epochs.Hints, error) { return m.askHints(ctx, donor, f.Epoch) },
+	}
+}

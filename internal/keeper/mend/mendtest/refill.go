@@ -1,0 +1,68 @@
+package mendtest
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/mend"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// refill fills an archive's folder for a snapshot, from the folders of all other keepers. The first of those sent the snapshot.
+func refill(ctx context.Context, network *pb.Network, snapshot *pb.Checkpoint, into disk.FS, from ...disk.FS) error {
+	ports := peerPorts{}
+	var others []uint64
+	for i, dir := range from {
+		id := uint64(i + 1)
+		ports[id], others = http.NewServeMux(), append(others, id)
+		newMender(network, dir).Register(ports[id])
+	}
+	m := newMender(network, into)
+	m.Peers = func() *http.Client { return &http.Client{Transport: ports} }
+	m.Others = func() (all, live []uint64) { return slices.Clone(others), slices.Clone(others) }
+	return m.Fill(ctx, others[0], snapshot)
+}
+
+func newMender(network *pb.Network, dir disk.FS) *mend.Mender {
+	a := archive.View(dir)
+	return mend.New(mend.Config{
+		Network: network, Archive: a, Core: emptyCore{network, epochs.NewStore(a, protocol.NetworkID(network))},
+		Refetched: func() {}, Logger: slog.New(slog.DiscardHandler),
+	})
+}
+
+// peerPorts answers requests to keepers, by their IDs, with no socket.
+type peerPorts map[uint64]*http.ServeMux
+
+func (p peerPorts) RoundTrip(r *http.Request) (*http.Response, error) {
+	id, err := pki.ParseKeeperName(r.URL.Hostname())
+	if err != nil {
+		return nil, err
+	}
+	answer := httptest.NewRecorder()
+	p[id].ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// emptyCore is that of a keeper which has applied nothing, and keeps all openings.
+type emptyCore struct {
+	network *pb.Network
+	store   *epochs.Store
+}
+
+func (c emptyCore) Store() *epochs.Store       { return c.store }
+func (emptyCore) LastArchived() *pb.Checkpoint { return &pb.Checkpoint{Epoch: 1} }
+func (emptyCore) FirstOpenings(uint64) uint64  { return 1 }
+
+func (c emptyCore) NewLedger(from *pb.Checkpoint) (*ledger.Ledger, error) {
+	return ledger.New(c.network, from, ledger.CombineBLS)
+}

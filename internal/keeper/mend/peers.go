@@ -1,0 +1,71 @@
+package mend
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/storage/archive"
+)
+
+const (
+	fingerprintPath, hintsPath = "/archive-fingerprint/", "/archive-hints/"
+	// maxHintsBytes is as much as an export's checkpoint may have.
+	maxHintsBytes = 256 << 20
+	// fingerprintPatience keeps a keeper that answers drop by drop from holding up a refill.
+	fingerprintPatience = 20 * time.Second
+)
+
+// Register serves what other keepers' Menders ask for. It checks no identity, so it belongs on the peer port.
+func (m *Mender) Register(mux *http.ServeMux) {
+	mux.Handle(archive.Route, m.Archive.Handler())
+	mux.HandleFunc("GET "+fingerprintPath+"{name}", m.serveFingerprint)
+	mux.HandleFunc("GET "+hintsPath+"{epoch}", m.serveHints)
+}
+
+func (m *Mender) source(keeper uint64) archive.Source {
+	return archive.HTTPSource(m.Peers(), peer.URL(keeper, ""))
+}
+
+func (m *Mender) serveFingerprint(w http.ResponseWriter, r *http.Request) {
+	f, ok := archive.ParseName(r.PathValue("name"))
+	if !ok {
+		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
+		return
+	}
+	answer := new(wrapperspb.BytesValue)
+	err := m.Archive.Check(f, func(table *archive.Table) (err error) {
+		answer.Value, err = m.Core.Store().Fingerprint(f, table)
+		return err
+	})
+	peer.Answer(w, answer, err)
+}
+
+func (m *Mender) askFingerprint(ctx context.Context, keeper uint64, f archive.File) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fingerprintPatience)
+	defer cancel()
+	answer := new(wrapperspb.BytesValue)
+	err := peer.Get(ctx, m.Peers(), keeper, fingerprintPath+f.Name(), answer)
+	return answer.GetValue(), err
+}
+
+func (m *Mender) serveHints(w http.ResponseWriter, r *http.Request) {
+	number, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+	if err != nil {
+		http.Error(w, "not the number of an epoch", http.StatusBadRequest)
+		return
+	}
+	hints, err := m.Core.Store().Hints(number)
+	peer.Answer(w, hints, err)
+}
+
+func (m *Mender) askHints(ctx context.Context, keeper, number uint64) (*epochs.Hints, error) {
+	hints := new(epochs.Hints)
+	return hints, peer.GetUpTo(ctx, m.Peers(), keeper, fmt.Sprint(hintsPath, number), hints, maxHintsBytes)
+}

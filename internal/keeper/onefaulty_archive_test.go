@@ -1,0 +1,69 @@
+package keeper_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
+	"kestrelgrid.example/assay/internal/storage/archive"
+)
+
+// The leader's files are forged after it has stored them, and a keeper that missed those epochs then takes its snapshot.
+func TestOneFaultyArchiveMisleadsNoKeeperThatCatchesUp(t *testing.T) {
+	for _, keepers := range []uint64{3, 5} {
+		t.Run(fmt.Sprint(keepers, " keepers"), func(t *testing.T) {
+			t.Parallel()
+			c := keepertest.New(t, keepertest.Options{Keepers: int(keepers)})
+			var last uint64
+			for _, forgery := range []mendtest.Forgery{mendtest.Verdicts, mendtest.Facts} {
+				late := c.Leader().GetKeeper()%keepers + 1
+				c.Stop(late)
+				last += 2
+				for id := uint64(1); id <= keepers; id++ {
+					if id != late {
+						playArchived(t, c, last, id)
+					}
+				}
+				leader := c.Leader().GetKeeper()
+				sound := c.Disk(leader).Clone()
+				get(0, forgery.Apply(archiveOf(c.Disk(leader)), last))
+				c.Start(late)
+				c.Until("it has caught up", func() bool { return c.Status(late).GetReady() })
+				for _, f := range archive.FilesOf(last) {
+					if got := contentOf(c.Disk(late), f); got != nil && !bytes.Equal(got, contentOf(sound, f)) {
+						t.Fatalf("with forged %s, it has stored a false %s", forgery.Name, f.Name())
+					}
+				}
+				awaitSameFiles(c, c.Disk(late), sound, last)
+				copyEpochs(c.Disk(leader), sound, last, last)
+			}
+		})
+	}
+}
+
+// With so many idle accounts, only the first record starts with a whole checkpoint.
+func TestOneFaultyArchiveGetsNoFileIntoARefill(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Newcomers: 300})
+	c.Hosts = c.Hosts[:4]
+	playArchived(t, c, 3, 1)
+	c.Stop(1)
+	mendtest.Run(t, c.Network, archiveOf(c.Disk(1)), 3)
+}
+
+func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 2, 1, 2, 3)
+	sound := c.Disk(1).Clone()
+	for _, forgery := range []mendtest.Forgery{mendtest.Verdicts, mendtest.Scores} {
+		get(0, forgery.Apply(archiveOf(c.Disk(1)), 1))
+		c.Stop(3)
+		damage(c.Disk(3), archive.File{Epoch: 1, Part: forgery.Part})
+		c.Start(3)
+		awaitSameFiles(c, c.Disk(3), sound, 2)
+		copyEpochs(c.Disk(1), sound, 1, 1)
+	}
+}
