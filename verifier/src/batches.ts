@@ -8,6 +8,7 @@ import { EMPTY, H, hex, list } from "./frame.js";
 import { openingHash } from "./hashes.js";
 
 export const SIGNED_BATCHES = 5;
+const MAX_OPENINGS = 512;
 
 /** The key of each of an epoch's signers, by ID. */
 type Signers = ReadonlyMap<bigint, Uint8Array>;
@@ -39,6 +40,8 @@ export function checkBatch({ rules, networkId, signers, roster }: Books, batch: 
     return;
   }
   demand(isSigned(signers, batch, batchHash(networkId, batch)), `its batch is not signed by keeper ${batch.keeper}`);
+  const openings = batch.commands.filter(({ kind }) => kind.case === "opening").length;
+  demand(openings <= MAX_OPENINGS, `its batch has ${openings} openings`);
   checkWords(networkId, signers, roster.keepers.length, batch);
 }
 

@@ -28,10 +28,6 @@ import type { Span } from "./service.js";
 import { Shares } from "./shares.js";
 import { countsOf } from "./summary.js";
 import { openAgain, upgradeInPlace } from "./upgrade.js";
-import { tickOf } from "./timetable.js";
-
-const HEARING_TICKS = 5n;
-const MOST_RESTARTS = 3;
 
 /** The last version that changed what hosts must do. */
 const HOST_RULES = 3;
@@ -63,8 +59,6 @@ export class Replay {
   readonly pool: Pool;
   readonly shares: Shares;
   private owners: Owners;
-  /** How often outages have started the work again. */
-  private restarts = 0;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
   /** The version of the batch being applied, which its commands' forms and signatures follow. */
@@ -133,18 +127,10 @@ export class Replay {
   }
 
   private noteOutage(outage: Span): void {
-    const { clock, params } = this.books;
-    const { workAt } = this.summary;
-    const tick = tickOf(params);
-    const before = outage.since > workAt ? outage.since - workAt : 0n;
-    const lost = outage.until - workAt - before;
-    const spoils = before <= HEARING_TICKS * tick || outage.until > workAt + params.workMs;
-    if (this.stage.phase === "work" && this.restarts < MOST_RESTARTS && lost > before && lost > tick && spoils) {
-      this.restarts++;
-      this.restartWork();
-    } else {
-      clock.makeUpFor(outage);
-    }
+    const { clock } = this.books;
+    if (this.stage.phase !== "work" || !clock.spoilsWork(outage)) return clock.makeUpFor(outage);
+    clock.restarts++;
+    this.restartWork();
   }
 
   /** Whether the batch's commands are refused, because the epoch is stopped or the rules have moved past its version. */

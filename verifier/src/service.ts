@@ -3,9 +3,13 @@ import type { Heartbeat } from "../gen/assay/v1/record_pb.js";
 import { threshold } from "./bls.js";
 import type { Books } from "./books.js";
 import { at, greatest, least } from "./frame.js";
+import { tickOf } from "./timetable.js";
 
 const KEPT_SPANS = 8;
 const MAX_GRACE_MS = 30_000n;
+/** An outage that begins within this many ticks of the challenge may have hidden it. */
+const HEARING_TICKS = 5n;
+const MAX_RESTARTS = 3;
 
 /** The milliseconds after `since`, up to and including `until`. */
 export interface Span {
@@ -25,6 +29,8 @@ export class Milestone {
 export class ServiceClock {
   servedUntil = 0n;
   outageMs = 0n;
+  /** How often outages have started the work again. */
+  restarts = 0;
   /** The stamp that began the work, validation or escalation phase. */
   windowAt = 0n;
   readonly seal = new Milestone();
@@ -84,11 +90,23 @@ export class ServiceClock {
     return runs;
   }
 
+  /** Whether an outage in the work phase starts that again. */
+  spoilsWork(outage: Span): boolean {
+    const { params } = this.books;
+    const [before, tick] = [greatest(outage.since - this.windowAt, 0n), tickOf(params)];
+    const costsPay = before <= HEARING_TICKS * tick || outage.until > this.windowAt + params.workMs;
+    return costsPay && this.lostIn(outage) > greatest(before, tick) && this.restarts < MAX_RESTARTS;
+  }
+
+  private lostIn({ since, until }: Span): bigint {
+    return greatest(until - greatest(since, this.windowAt), 0n);
+  }
+
   /** Moves the open milestones, of which there is at least one, for an outage. */
   makeUpFor({ since, until }: Span): void {
     const { open } = this;
     const next = at(open, 0);
-    const lost = greatest(until - greatest(since, this.windowAt), 0n);
+    const lost = this.lostIn({ since, until });
     const hostsBackAt = until + least(until - since, MAX_GRACE_MS);
     const grace = least(greatest(hostsBackAt - next.due - lost, 0n), MAX_GRACE_MS - next.graceUsed);
     next.graceUsed += grace;

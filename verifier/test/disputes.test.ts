@@ -10,6 +10,8 @@ import { go, scratch, writeExport } from "./project.js";
 
 const EPOCHS = 4;
 const NETWORKS = Math.max(6, Number(process.env.NETWORKS ?? 0));
+/** More are played, up to this many, while some situation has not come up. */
+const MOST_NETWORKS = 20;
 const folder = scratch();
 mock.method(Court.prototype, "rerun", () => {});
 
@@ -17,7 +19,8 @@ for (const version of [3, 5]) {
   test(`the ledger agrees on invented networks of rules ${version} whose keepers rule falsely`, () => {
     const reached = new Set<string>();
     const files: string[] = [];
-    for (let seed = 1; seed <= NETWORKS; seed++) {
+    const missed = () => Object.keys(IN_A_DISPUTE).filter((situation) => !reached.has(situation));
+    for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed().length > 0); seed++) {
       const invention = new Invention({ seed, version, falseRulings: true });
       for (let n = 0; n < EPOCHS; n++) {
         const file = join(folder, `${version}-${seed}-${n}`);
@@ -28,9 +31,6 @@ for (const version of [3, 5]) {
     }
     const { status, stderr } = go("run", "./verifier/test/replay", ...files);
     assert.equal(status, 0, stderr);
-    assert.deepEqual(
-      Object.keys(IN_A_DISPUTE).filter((situation) => !reached.has(situation)),
-      [],
-    );
+    assert.deepEqual(missed(), []);
   });
 }

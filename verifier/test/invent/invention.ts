@@ -239,7 +239,7 @@ export class Invention {
       if (opens) fresh.push(hosts.opening(scene, court.sealed));
       const votes = version < 5 || court.sealed.deadlines.isOver(1) || dice.oneIn(odds.timelyBallot);
       if (votes && dice.oneIn(odds.ballot)) fresh.push(ballot());
-      if (dice.oneIn(odds.ruling) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
+      if ((!odds.busy && dice.oneIn(odds.ruling)) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
       if (court instanceof Court && dice.oneIn(odds.call)) fresh.push(voting.call(scene, court));
     }
     return fresh;

@@ -40,6 +40,8 @@ function drawOdds(dice: Dice, version: number) {
     backup: version < 5 ? NEVER : odds(5, NEVER),
     /** Nobody votes before the deadline, or only some do. */
     timelyBallot: version < 5 ? 1 : odds(1, 1, 6, NEVER),
+    /** Keepers rule on nothing until the second deadline has passed. */
+    busy: version >= 5 && dice.oneIn(5),
     rerun: version < 3 ? 4 : odds(4, 40, NEVER),
   };
   // Scores become the weights only if nearly all hosts claim, open and vote honestly.
