@@ -190,7 +190,8 @@ func (h *Host) update(change func(old *view) *view) {
 		return
 	}
 	t := h.term.Load()
-	if t == nil || !t.covers(v.epoch) {
+	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.
+	if t == nil || !t.covers(v.epoch) || v.epoch.GetPhase() < old.epoch.GetPhase() {
 		t = newTerm(h, v, t)
 		h.term.Store(t)
 	}

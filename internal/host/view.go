@@ -10,9 +10,9 @@ const (
 	// Bounds on one long poll, in milliseconds.
 	shortestPollMs = 2_000
 	longestPollMs  = 25_000
-	// restoredMs is how long an older revision has to persist before it is
-	// taken for a record restored from a backup, not for a keeper that lags.
-	restoredMs = 30_000
+	// answerLife is how long an answer outranks those with an older revision, which may come from a keeper that lags.
+	// After that it is taken to have been false, or lost in a restore. Only the host's own clock measures this.
+	answerLife = 30 * time.Second
 )
 
 // view is what a host last learnt from the record and its owner. It is immutable.
@@ -25,6 +25,8 @@ type view struct {
 	madeAfter time.Time
 	// clockJumped is set if the answer's time was far from what the host expected.
 	clockJumped bool
+	// disputed is set if an answer with an older revision has come since.
+	disputed bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
 	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
@@ -33,12 +35,17 @@ type view struct {
 	superseded chan struct{}
 }
 
-// next returns the view that follows from an answer, or nil if it is stale.
+// next returns the view that follows from an answer, or nil if that changes nothing.
 func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
-	if r.GetEpoch().GetRevision() < v.epoch.GetRevision() && r.GetNow() < v.clock.recordMs+restoredMs {
+	stale := r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
+	if stale && v.disputed {
 		return nil
 	}
 	next := v.successor()
+	next.disputed = stale
+	if stale {
+		return next
+	}
 	next.epoch, next.standing, next.rulesDiffer = r.GetEpoch(), r.GetStanding(), false
 	next.generation = max(v.generation, r.GetRoster().GetGeneration())
 	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
@@ -58,11 +65,15 @@ func (v *view) successor() *view {
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
 	// No post rests on one surprising reading for longer than it takes to ask again.
-	if v.rulesDiffer || v.clockJumped {
+	if v.rulesDiffer || v.clockJumped && !v.disputed {
 		return 0
 	}
 	e, now := v.epoch, v.clock.now()
 	wait := int64(longestPollMs)
+	// No news ends a poll for what follows a false revision.
+	if v.disputed {
+		wait = shortestPollMs
+	}
 	// A challenge may come at any time, except in the window and before an epoch is due.
 	inWindow := e.GetPhase() == pb.Phase_PHASE_VALIDATION && now <= e.GetDeadline()
 	if !inWindow && now >= e.GetDueAt() {
