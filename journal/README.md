@@ -518,3 +518,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |
 |  | [A keeper believed another's forged archive](bug-new-a-forged-archive-was-believed.md) |
 |  | [One false answer to Watch wedged a host](bug-new-one-false-answer-wedged-a-host.md) |
+|  | [One batch of repeated openings outgrew an export](bug-new-repeated-openings-outgrew-an-export.md) |

@@ -9,6 +9,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// MaxBatchOpenings bounds a batch's openings, repeats included. An export adds a proof to each, and must fit the batch in one item.
+const MaxBatchOpenings = 512
+
 // BatchHash returns what a keeper signs to propose a batch. It covers every field but the signature and
 // openings' proofs, which only an export has. It fails if the batch cannot be encoded.
 func BatchHash(network []byte, b *pb.Batch) ([]byte, error) {

@@ -90,7 +90,7 @@ func (v *View) checkBatch(batch *pb.Batch) *Skip {
 	if err := v.signers.checkSignature(batch.GetKeeper(), hash, batch.GetSignature()); err != nil { // guard: signed-batch
 		return &Skip{Err: err}
 	}
-	if err := cmp.Or(checkNames(batch), v.verifier.verifyLogged(batch.GetCommands())); err != nil {
+	if err := cmp.Or(checkNames(batch), checkOpeningCount(batch), v.verifier.verifyLogged(batch.GetCommands())); err != nil {
 		return &Skip{Err: err, Faulty: batch.GetKeeper()}
 	}
 	return v.checkWitnesses(batch) // guard: witnessed-opening
@@ -120,6 +120,19 @@ func checkNames(batch *pb.Batch) error {
 		if keeper, names := Speaker(cmd); names && keeper != batch.GetKeeper() { // guard: own-name
 			return wrongKey("keeper %d speaks in the name of keeper %d", batch.GetKeeper(), keeper)
 		}
+	}
+	return nil
+}
+
+func checkOpeningCount(batch *pb.Batch) error {
+	openings := 0
+	for _, cmd := range batch.GetCommands() {
+		if cmd.GetOpening() != nil {
+			openings++
+		}
+	}
+	if openings > protocol.MaxBatchOpenings {
+		return malformed("a batch has at most %d openings, not %d", protocol.MaxBatchOpenings, openings)
 	}
 	return nil
 }

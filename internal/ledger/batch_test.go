@@ -89,6 +89,17 @@ func TestOneFaultyKeeperForgesNoClaimOrBallot(t *testing.T) {
 	}
 }
 
+func TestOneFaultyBatchOfOpeningsCannotOutgrowAnExport(t *testing.T) {
+	tr := sealedTrial(t, score)
+	opening := tr.claimant.OpeningCommand()
+	witnesses := []*pb.Witness{ledgertest.Keeper(tr.Operator.Network, 1).Witness(1, []*pb.Opening{opening.GetOpening()})}
+	repeats := slices.Repeat([]*pb.Command{opening}, protocol.MaxBatchOpenings+1)
+	wantSkipped(t, tr.Net, faultyBatch(t, tr.Net, witnesses, repeats...), faultyKeeper)
+	if skip := tr.LogBatch(faultyBatch(t, tr.Net, witnesses, repeats[1:]...)).Skipped; skip != nil {
+		t.Errorf("a full batch is skipped: %v", skip.Err)
+	}
+}
+
 func TestOneFaultyKeeperOpensNoClaimAlone(t *testing.T) {
 	tr := sealedTrial(t, score)
 	sound, altered := tr.claimant.OpeningCommand(), tr.claimant.OpeningCommand()

@@ -213,6 +213,15 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [5, "a false ruling on an accepted claim", NAMED, ruling({ clean: encodeSamples([]), wrong: true, sample: 3 })],
   [5, "a ballot on a false brief", NAMED, ballot(() => ({ briefsHash: IDENTITY }))],
   [5, "an opening again", PASSED_OVER, opening(() => ({}))],
+  [
+    5,
+    "over 512 openings",
+    NAMED,
+    (scene) => {
+      const one = opening(() => ({}))(scene);
+      return one && Array.from({ length: 513 }, () => one).flat();
+    },
+  ],
   [5, "an opening with another proof", NAMED, opening(({ root }) => ({ proof: root }))],
   [
     5,

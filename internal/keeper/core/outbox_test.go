@@ -11,6 +11,8 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // sender is an outbox with the results that it has given.
@@ -53,6 +55,15 @@ var (
 	aBallot      = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Epoch: 1}}}
 	aLargeBallot = &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Votes: make([]byte, maxBatchBytes/2)}}}
 )
+
+func TestABurstOfTheSmallestOpeningsMakesOnlySoundBatches(t *testing.T) {
+	s := newSender(t)
+	opening := &pb.Opening{Outputs: make([]byte, puzzle.Samples*puzzle.Compact.OutputSize())}
+	for range protocol.MaxBatchOpenings + 1 {
+		s.submit(&pb.Command{Kind: &pb.Command_Opening{Opening: opening}})
+	}
+	s.expect(2, 0, 1)
+}
 
 func TestALoneCommandGoesAtOnceAndABurstSharesBatches(t *testing.T) {
 	s := newSender(t)

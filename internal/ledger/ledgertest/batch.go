@@ -71,14 +71,32 @@ func (n *Net) Log(commands ...*pb.Command) []ledger.Result {
 	return results
 }
 
-// LogAs applies one entry that a keeper has signed, with no check of openings' proofs.
+// LogAs applies one entry that a keeper has signed, or more if its openings do not fit one. It checks no proofs.
 func (n *Net) LogAs(keeper uint64, commands ...*pb.Command) []ledger.Result {
 	n.tb.Helper()
+	if fit := fitInBatch(commands); fit < len(commands) {
+		first := n.LogAs(keeper, commands[:fit]...)
+		return append(first, n.LogAs(keeper, commands[fit:]...)...)
+	}
 	batch := &pb.Batch{Version: protocol.Version, Keeper: keeper, Commands: commands}
 	if !n.Unsigned {
 		n.must(SignBatch(n.Operator.Network, n.Open().Roster(), batch))
 	}
 	return n.LogBatch(batch).Results
+}
+
+// fitInBatch returns how many of the first commands one sound batch can hold.
+func fitInBatch(commands []*pb.Command) int {
+	openings := 0
+	for i, cmd := range commands {
+		if cmd.GetOpening() != nil {
+			openings++
+		}
+		if openings > protocol.MaxBatchOpenings {
+			return i
+		}
+	}
+	return len(commands)
 }
 
 // ReadBy has a View read one of the network's entries.
