@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -74,13 +75,13 @@ func (b faultyBackup) Append(ctx context.Context, log backups.Log) (*pb.Backup, 
 	return b.Target.Append(ctx, log)
 }
 
-func (b faultyBackup) CopyEpochs(ctx context.Context) error {
+func (b faultyBackup) CopyEpochs(ctx context.Context, listed backups.Listed) error {
 	b.hangs.RLock()
 	defer b.hangs.RUnlock()
 	if b.down.Load() || b.takesNoEpoch.Load() {
 		return errBackupDown
 	}
-	return b.Target.CopyEpochs(ctx)
+	return b.Target.CopyEpochs(ctx, listed)
 }
 
 // awaitBackups waits until the record lists so many backups, and each has every order and settlement.
@@ -198,6 +199,33 @@ func TestABackupThatHasNeverWorkedDoesNotCountAsNone(t *testing.T) {
 	c.Until("the status says why", func() bool { return c.Status(1).GetBackupTrouble() == errBackupDown.Error() })
 	d.down.Store(false)
 	get(0, debit(t, c.AsOperator(), "payout"))
+}
+
+func TestNoBackupIsStartedInThePlaceOfAListedOne(t *testing.T) {
+	t.Parallel()
+	d := newBackupDisk(t)
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	first, away := awaitBackups(c, 1)[0].GetId(), d.folder+"-away"
+	c.Stop(1)
+	get(0, os.Rename(d.folder, away))
+	c.Start(1)
+	c.Until("the status says why", func() bool {
+		if _, err := os.Stat(d.folder); err == nil {
+			t.Fatal("the keeper wrote where the volume should be")
+		}
+		return strings.Contains(c.Status(1).GetBackupTrouble(), "mount it again")
+	})
+	get(0, os.Rename(away, d.folder))
+	get(0, debit(t, c.AsOperator(), "payout"))
+
+	d.hangs.Lock()
+	get(0, os.RemoveAll(d.folder))
+	d.hangs.Unlock()
+	get(0, c.AsOperator().ForgetBackup(t.Context(), first))
+	c.Play()
+	if awaitBackups(c, 1)[0].GetId() == first {
+		t.Error("the forgotten backup is listed again")
+	}
 }
 
 func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {

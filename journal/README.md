@@ -519,3 +519,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A keeper believed another's forged archive](bug-new-a-forged-archive-was-believed.md) |
 |  | [One false answer to Watch wedged a host](bug-new-one-false-answer-wedged-a-host.md) |
 |  | [One batch of repeated openings outgrew an export](bug-new-repeated-openings-outgrew-an-export.md) |
+|  | [Keepers began a second backup under the mount point](bug-new-a-backup-began-under-its-mount-point.md) |

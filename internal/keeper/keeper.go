@@ -230,7 +230,8 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
 	k.feeder = &backups.Feeder{
-		ID: k.ID(), Target: k.config.Backup, Core: k.core, Replica: k.replica, Latest: k.latest, Submitted: k.toPropose.Send, Logger: k.log,
+		ID: k.ID(), Target: k.config.Backup, Core: k.core, Replica: k.replica, Latest: k.latest,
+		Barrier: k.health.Barrier, Submitted: k.toPropose.Send, Logger: k.log,
 	}
 	k.openMender()
 	return err

@@ -39,6 +39,8 @@ type Feeder struct {
 	Core    *core.Core
 	Replica core.Log
 	Latest  *latest.Record
+	// Barrier returns once the core has all that a quorum has.
+	Barrier func(context.Context) error
 	// Submitted is called when the core has more to propose.
 	Submitted func()
 	Logger    *slog.Logger
@@ -161,7 +163,7 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 	pauses := retry.Doubling(firstPause, longestCopyPause)
 	for ctx.Err() == nil {
 		archived := f.Latest.Archived()
-		err := f.Target.CopyEpochs(ctx)
+		err := f.Target.CopyEpochs(ctx, f.listed)
 		f.note(&f.copying, err)
 		if err != nil {
 			wake.Sleep(ctx, pauses.NextBackOff(), f.Latest.OnArchive.Wait())
@@ -170,6 +172,13 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 		pauses.Reset()
 		f.awaitEpoch(ctx, archived)
 	}
+}
+
+func (f *Feeder) listed(ctx context.Context, id uint64) (bool, error) {
+	if err := f.Barrier(ctx); err != nil {
+		return false, err
+	}
+	return f.Core.View().Backup(id) != nil, nil
 }
 
 // awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be started anew.

@@ -17,10 +17,13 @@ type Log struct {
 	Entries func(from, to uint64) iter.Seq2[replica.Entry, error]
 }
 
+// Listed reports whether the record, as a quorum has it, lists a backup.
+type Listed func(ctx context.Context, id uint64) (bool, error)
+
 // Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
 type Target interface {
 	// Append stores the entries that the backup lacks. It returns how far the backup durably reaches, with no gap since the genesis.
 	Append(ctx context.Context, log Log) (*pb.Backup, error)
-	// CopyEpochs stores the archived epochs that the backup lacks, and starts the backup if there is none yet.
-	CopyEpochs(ctx context.Context) error
+	// CopyEpochs stores the archived epochs that the backup lacks. It starts a backup if there is none, but never in the place of a listed one.
+	CopyEpochs(ctx context.Context, listed Listed) error
 }

@@ -36,11 +36,13 @@ type Stream struct {
 	// log follows start, which is the end of the backup's last epoch. These belong to Append.
 	log   *Log
 	start *pb.Checkpoint
+	// noted is the ID that Append last put in fedFile.
+	noted uint64
 }
 
 // CopyEpochs implements [backups.Target].
-func (s *Stream) CopyEpochs(ctx context.Context) error {
-	if err := s.create(ctx); err != nil {
+func (s *Stream) CopyEpochs(ctx context.Context, listed backups.Listed) error {
+	if err := s.create(ctx, listed); err != nil {
 		return err
 	}
 	b, err := openShared(ctx, s.Folder, s.Network, s.Genesis)
@@ -56,8 +58,11 @@ func (s *Stream) CopyEpochs(ctx context.Context) error {
 }
 
 // create starts the backup and gives it an ID, unless it has one. That takes the lock, so that keepers agree on the ID.
-func (s *Stream) create(ctx context.Context) error {
+func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
 	if _, err := os.Stat(filepath.Join(s.Folder, entriesFolder, idFile)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.checkNoneAwaited(ctx, listed); err != nil {
 		return err
 	}
 	b, err := OpenOrCreate(s.Folder, s.Network, s.Genesis)
@@ -90,6 +95,9 @@ func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error
 	}
 	id, err := readID(ctx, s.log.store)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.noteFed(id); err != nil {
 		return nil, err
 	}
 	word, err := s.log.Append(ctx, s.start, log)
