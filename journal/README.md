@@ -520,3 +520,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [One false answer to Watch wedged a host](bug-new-one-false-answer-wedged-a-host.md) |
 |  | [One batch of repeated openings outgrew an export](bug-new-repeated-openings-outgrew-an-export.md) |
 |  | [Keepers began a second backup under the mount point](bug-new-a-backup-began-under-its-mount-point.md) |
+|  | [The keepers' tests failed on a busy machine](bug-new-test-hosts-ignored-outages.md) |

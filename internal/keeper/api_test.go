@@ -292,16 +292,31 @@ func TestOrderIsCarriedOutOnce(t *testing.T) {
 	}
 }
 
+// putsOffTheSeal reports whether an epoch is still unsealed, and its work has been prolonged or begun again.
+func putsOffTheSeal(before, now *pb.Epoch) bool {
+	return now.GetSeal() == nil && (now.GetSealAt() != before.GetSealAt() || now.GetAttempt() != before.GetAttempt())
+}
+
 func TestLongPollsEndWhenTheirChangeComes(t *testing.T) {
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()
-	watch := &pb.WatchRequest{AfterRevision: c.Epoch().GetRevision(), WaitMs: 1, Rules: protocol.HostRules, Host: c.Hosts[0].Public()}
+	known := c.Epoch()
+	watch := &pb.WatchRequest{AfterRevision: known.GetRevision(), WaitMs: 1, Rules: protocol.HostRules, Host: c.Hosts[0].Public()}
 	if got := get(c.Client.Watch(ctx, watch)); got.GetEpoch().GetRevision() != watch.GetAfterRevision() || got.GetRoster() == nil {
 		t.Errorf("with no change, Watch gives %v", got)
 	}
 	watch.WaitMs, watch.KnownGeneration = 1<<62, 1
 	watched := make(chan *pb.WatchResponse, 1)
-	go func() { watched <- get(c.Client.Watch(ctx, watch)) }()
+	go func() {
+		// On a busy machine keepers report outages, and each of those is a change too.
+		got := get(c.Client.Watch(ctx, watch))
+		for putsOffTheSeal(known, got.GetEpoch()) {
+			known = got.GetEpoch()
+			watch.AfterRevision = known.GetRevision()
+			got = get(c.Client.Watch(ctx, watch))
+		}
+		watched <- got
+	}()
 	e := c.Seal(c.Hosts...)
 	if got := <-watched; got.GetEpoch().GetSeal() == nil || got.GetStanding().GetSeat() == nil || got.GetRoster() != nil {
 		t.Errorf("at the seal, Watch gives %v", got)

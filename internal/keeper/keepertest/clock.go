@@ -65,9 +65,13 @@ func (c *Cluster) RunTo(epoch uint64, phase pb.Phase) (open *pb.Epoch) {
 	c.t.Helper()
 	c.runUntil(fmt.Sprintf("epoch %d reaches %v", epoch, phase), func(leader *pb.GetStatusResponse) bool {
 		open = leader.GetEpoch()
-		return open.GetNumber() > epoch || open.GetNumber() == epoch && open.GetPhase() >= phase
+		return reached(open, epoch, phase)
 	})
 	return open
+}
+
+func reached(open *pb.Epoch, epoch uint64, phase pb.Phase) bool {
+	return open.GetNumber() > epoch || open.GetNumber() == epoch && open.GetPhase() >= phase
 }
 
 // RunPast moves the clock, with no outage, until the record's time has passed a stamp.

@@ -316,14 +316,40 @@ func (c *Cluster) Epoch() *pb.Epoch {
 // Seal has the hosts claim in the open epoch, and runs to its validation.
 func (c *Cluster) Seal(hosts ...*Host) *pb.Epoch {
 	c.t.Helper()
+	claimants := make([]Claimant, len(hosts))
+	for i, h := range hosts {
+		claimants[i] = h.Claim
+	}
+	return c.SealClaims(claimants...)
+}
+
+// Claimant makes a claim under an epoch's challenge.
+type Claimant func(*pb.Epoch) *pb.PostClaimRequest
+
+// SealClaims posts claims in the open epoch, and runs to its validation. Keepers that a busy
+// machine holds up report an outage, which can start the work again. Then it claims again, as a host does.
+func (c *Cluster) SealClaims(claimants ...Claimant) (open *pb.Epoch) {
+	c.t.Helper()
 	c.Leader()
 	c.Until("any outage is on the record", c.catchUp)
-	e := c.RunTo(c.Epoch().GetNumber(), pb.Phase_PHASE_WORK)
-	for _, h := range hosts {
-		_, err := c.Client.PostClaim(c.t.Context(), h.Claim(e))
-		c.must(err)
+	for restarted := true; restarted; {
+		e := c.RunTo(c.Epoch().GetNumber(), pb.Phase_PHASE_WORK)
+		for _, claim := range claimants {
+			if _, err := c.Client.PostClaim(c.t.Context(), claim(e)); err != nil && !beganAgain(e, c.Epoch()) {
+				c.t.Fatal(err)
+			}
+		}
+		c.runUntil(fmt.Sprintf("epoch %d reaches its validation", e.GetNumber()), func(leader *pb.GetStatusResponse) bool {
+			open = leader.GetEpoch()
+			restarted = beganAgain(e, open)
+			return restarted || reached(open, e.GetNumber(), pb.Phase_PHASE_VALIDATION)
+		})
 	}
-	return c.RunTo(e.GetNumber(), pb.Phase_PHASE_VALIDATION)
+	return open
+}
+
+func beganAgain(before, now *pb.Epoch) bool {
+	return now.GetNumber() == before.GetNumber() && now.GetAttempt() > before.GetAttempt()
 }
 
 // Open has the hosts open their claims.
