@@ -150,3 +150,13 @@ func TestAnAbandonedPostIsNotSentAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdHoldsNoSecondWatch(t *testing.T) {
+	for hosts, want := range map[uint32]bool{1250: true, 1251: false} {
+		var s signedState
+		s.noteEpoch(&pb.Epoch{Phase: pb.Phase_PHASE_WAITING}, hosts)
+		if _, expected := s.untilNews(&pb.WatchRequest{Host: []byte{1}}); expected != want {
+			t.Errorf("with %d hosts, a poll is timed from the news: %v", hosts, expected)
+		}
+	}
+}

@@ -100,6 +100,9 @@ func (s *signedState) untilNews(request proto.Message) (_ time.Duration, expecte
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if time.Duration(s.crowd)*hedge.QuietAHost > hedge.LeastDelay {
+		return 0, false // a crowd's probes and second polls would themselves delay the news
+	}
 	until := func(recordMs int64) time.Duration {
 		return time.Duration(max(recordMs-s.recordMs, 0))*time.Millisecond - time.Since(s.readAt)
 	}

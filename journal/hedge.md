@@ -68,6 +68,8 @@ With the hedge and the server's change, and no change to relays:
 | 60 hosts on 256 kbit/s: claims abandoned | 8 and 5 | 0 |
 | bytes on that link after the seal | 4.3 and 4.4 MB | 2.0 MB |
 
+The same hosts send 1.2 MB on a fast link, so that is 1.7 times what they need. We did not separate TCP's own repeats from hedges.
+
 `scenarios/bad-day.toml` with 300 hosts, 30 fakes and shorter windows for votes, under rules 5. The two builds ran once, at the same time, on four busy cores:
 
 | pay lost, % (by the worst host) | before | now |
@@ -80,6 +82,19 @@ With the hedge and the server's change, and no change to relays:
 | bytes sent by a host in an epoch | 14,583 | 14,948 |
 
 That misses the goal of 0.1%. In epoch 4 the relay freezes between the safe post and the closing one, whose margin is shorter than any hedge. To save it, a host would have to send it on two connections in every epoch. The full scenario lost 2.8% on the same four cores beside the test suite, where keepers waited six times as long for a core as they ran. That run has no counterpart with the old client.
+
+## A cold start
+
+10,000 hosts start behind two relays and three keepers. In each row, the old and the new client ran once, at the same time, on the same four busy cores. Every claim passed.
+
+| the new client | all hosts ready, s (old) | connections a host (old) | relays' CPU, s (old) | seal to last verdict, s (old) |
+| --- | --- | --- | --- | --- |
+| times every host's `Watch` from when news is due | 18.3 (12.2) | 1.35 (1.02) | 34.6 (29.0) | 16.8 (17.2) |
+| **does so only with up to 1,250 hosts** | 13.4 (14.4) | 1.17 (1.05) | 31.2 (31.5) | 25.5 (22.0) |
+
+So the second `Watch` lost in a crowd: hosts that waited for the first challenge probed and dialled while the rest still needed their handshakes. The longest wait for a post was 3.3 s (5.4) in the first row, and 12.7 s (7.8) in the second.
+
+Both rows give a probe that is sent late its full time. Without that, and with every `Watch` so timed, 16,000 hosts made 1.43 connections each, against 1.00 in the next run with the old client.
 
 ## What failed on the way
 
@@ -106,7 +121,7 @@ Not built:
 - A host of a small network holds a second connection while a challenge is overdue, as during a hold.
 - A hedged order may be answered as `repeated`. Such an answer waits 250 ms for the first copy's own.
 
-**The client did not get simpler by as much as we hoped.** `client` went from 4,174 lines to 4,146, and from 58 constants to 41. But the new package adds 208 lines, nine constants and four stages, so there is more code than before. The rest are mostly sizes, and the times of the search for relays, the check of the roster, modules and exports, which the hedge does not replace.
+**The client did not get simpler by as much as we hoped.** `client` went from 4,174 lines to 4,146, and from 58 constants to 41. But the new package adds 208 lines, nine constants and four stages, so there is more code than before. Those are the counts of the first commit, without that day's change to exports. The rest are mostly sizes, and the times of the search for relays, the check of the roster, modules and exports, which the hedge does not replace.
 
 **When hosts post** is unchanged. The safe post's margin assumed a change of server within 3.5 s, which is now true at any number of relays.
 

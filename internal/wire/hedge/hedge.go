@@ -103,21 +103,12 @@ func (t Terms) Next(now time.Time, tries []Try) Step {
 		if one.Stage == Connected {
 			continue
 		}
-		lateAt := t.lateAt(one, tries[:i])
-		if s.Reached(now, lateAt) {
-			s.AnyLate = true
-			continue
+		if probeAt, due := t.probeAt(one, tries[:i]); due && s.Reached(now, probeAt) {
+			s.Probe, one.ProbedAt = append(s.Probe, i), now
 		}
-		s.Hedge = false
-		if one.Stage != Sent {
-			continue
-		}
-		maySend = false
-		quietFrom := latest(one.ExpectedAt, one.HeardAt)
-		mayQueue := t.queue > LeastDelay && quietFrom.Before(one.DueAt.Add(t.queue))
-		if mayQueue && !one.ProbedAt.After(quietFrom) && s.Reached(now, quietFrom.Add(lateAt.Sub(quietFrom)/2)) {
-			s.Probe = append(s.Probe, i)
-		}
+		late := s.Reached(now, t.lateAt(one, tries[:i]))
+		s.AnyLate, s.Hedge = s.AnyLate || late, s.Hedge && late
+		maySend = maySend && (late || one.Stage != Sent)
 	}
 	for i, held := range tries {
 		if held.Stage != Connected {
@@ -129,6 +120,14 @@ func (t Terms) Next(now time.Time, tries []Try) Step {
 		}
 	}
 	return s
+}
+
+// probeAt returns when to ask a silent server for a sign of life, if the request may still be in a queue.
+func (t Terms) probeAt(one Try, earlier []Try) (_ time.Time, due bool) {
+	quietFrom := latest(one.ExpectedAt, one.HeardAt)
+	mayQueue := one.Stage == Sent && t.queue > LeastDelay && quietFrom.Before(one.DueAt.Add(t.queue))
+	lateAt := t.lateAt(one, earlier)
+	return quietFrom.Add(lateAt.Sub(quietFrom) / 2), mayQueue && lateAt.After(quietFrom) && !one.ProbedAt.After(quietFrom)
 }
 
 // lateAt returns when a try is late. Each earlier one that is stuck at the same stage makes a common cause more likely, and this one's time longer.
@@ -158,6 +157,8 @@ func (t Terms) lateAt(one Try, earlier []Try) time.Time {
 	// A server that has shown life for some time may be silent for as long again, so probes become ever rarer.
 	alive := max(one.HeardAt.Sub(one.ExpectedAt), 0)
 	silentAt := one.ExpectedAt.Add(2*alive + allowed)
+	// A client that is short of cores sends its probe late, and the server must still have time to answer it.
+	silentAt = latest(silentAt, one.ProbedAt.Add(allowed/2))
 	heldAt := one.DueAt.Add(max(t.Patience, allowed) + time.Duration(t.Segments)*t.Delay)
 	return earliest(silentAt, heldAt)
 }

@@ -33,12 +33,15 @@ func TestAStepHoldsUntilItsWakeTime(t *testing.T) {
 				t.Fatalf("%+v gives %+v, though try %d has time", tries, s, i)
 			}
 		}
+		for _, i := range s.Probe {
+			tries[i].ProbedAt = now
+		}
 		later := now.Add(time.Hour)
 		if !s.WakeAt.IsZero() {
 			later = s.WakeAt.Add(-1)
 		}
 		again := terms.Next(later, tries)
-		if later.Before(now) || again.Hedge != s.Hedge || len(again.Send) != len(s.Send) || len(again.Probe) != len(s.Probe) || len(s.Send) > 1 {
+		if later.Before(now) || again.Hedge != s.Hedge || len(again.Send) != len(s.Send) || again.Probe != nil || len(s.Send) > 1 {
 			t.Fatalf("%+v gives %+v, and %+v before the wake time", tries, s, again)
 		}
 	}
@@ -82,5 +85,13 @@ func TestABucketGivesItsSizeAndOneInEachPeriod(t *testing.T) {
 			t.Fatalf("it has given %d tokens in %v", taken, now.Sub(origin))
 		}
 		now = now.Add(time.Duration(random.IntN(2000)) * time.Millisecond)
+	}
+}
+
+func TestAClientThatRunsLateProbesBeforeItHedges(t *testing.T) {
+	now := origin.Add(5 * time.Second)
+	s := termsOfAnOpening(16_000).Next(now, []Try{{Stage: Sent, DueAt: origin, ExpectedAt: origin}})
+	if s.Hedge || len(s.Probe) != 1 || s.WakeAt.Sub(now) < time.Second {
+		t.Errorf("the step is %+v", s)
 	}
 }
