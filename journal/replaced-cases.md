@@ -204,3 +204,7 @@ These changed with [the hedge](hedge.md), and have not yet been read by another.
 | `TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper` | The same check. The answer takes 125 ms, not 1 s, which is now late. |
 | `TestSlowLinkThatCarriesBytesIsNotLeft` | Without frames, the claim that waits 20 s behind the export is hedged, at one dial. The export still stays. |
 | `TestKnownIssueStarvedKeeperHoldsAChallenge` | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |
+| `TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored` | It wanted three cheats' bonds. The one with half its work now keeps its bond one time in four, [by design](one-engine.md). It wants two or three, and no cheat accepted; P8 requires exactly the right ones. |
+| `TestAdviceFollowsTheNetworksSize`, `TestWarningsComeOnlyWhenDue` | Their figures follow a sample's mean time, not a bonded one's. |
+| `TestInitWarnsOfAWindowTooShortForAModulesChecks` | Its short window is 100 ms, since 1 s is now enough. |
+| `TestZerosForUnitsThatDoNotFailAreAFalseClaim` | Its claim is false in an unbonded sample, so it wants the fee of an unopened claim in place of an offence. |

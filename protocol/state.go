@@ -163,12 +163,15 @@ func ChainPayout(chain, host []byte, p *pb.Payout) []byte {
 	if p.GetLeft() {
 		left = 1
 	}
-	rules3 := p.GetPace()|p.GetWeight()|p.GetBackPay() != 0
+	rules3 := p.GetPace()|p.GetWeight()|p.GetBackPay()|p.GetWrongVotes() != 0
 	if rules3 || left|p.GetEarned()|p.GetUnpaid() != 0 {
 		f = f.Uint(p.GetEarned()).Uint(p.GetUnpaid()).Uint(left)
 	}
 	if rules3 {
 		f = f.Uint(p.GetPace()).Uint(p.GetWeight()).Uint(p.GetBackPay())
+	}
+	if p.GetWrongVotes() > 0 {
+		f = f.Uint(p.GetWrongVotes())
 	}
 	return f.Sum()
 }

@@ -9,14 +9,29 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
+
+// Bonded returns the samples of an epoch that can burn a bond. The others of a module may run in one engine, which could have a bug.
+func Bonded(e *pb.Epoch) Samples {
+	if puzzle.IsModule(e.GetParams().GetPuzzle()) && protocol.RulesOf(e) >= protocol.Version5 {
+		return Spot()
+	}
+	return All()
+}
+
+// MeanSample returns what a sample of a module costs on average, given its cost in one engine and in two.
+func MeanSample(alone, confirmed float64) float64 {
+	return alone + (confirmed-alone)*spotSamples/puzzle.Samples
+}
 
 // Checker computes the right outputs of the samples of a sealed epoch's claims. It is safe for concurrent use.
 type Checker struct {
 	network []byte
 	seal    *pb.Seal
-	// puzzle is work with each output confirmed.
-	work, puzzle puzzle.Puzzle
+	puzzle  puzzle.Puzzle
+	bonded  Samples
+	runner  *trust.Runner
 }
 
 // NewChecker returns the checker of a sealed epoch whose puzzle is built in.
@@ -28,10 +43,16 @@ func NewChecker(network []byte, e *pb.Epoch) (*Checker, error) {
 	return CheckerOf(p, network, e), nil
 }
 
-// CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle. A valid vote on a wrong
-// sample burns a bond, and so does a ruling, so it has every output of a module [puzzle.Confirmed].
+// CheckerOf returns the checker of a sealed epoch, given the epoch's puzzle.
 func CheckerOf(p puzzle.Puzzle, network []byte, e *pb.Epoch) *Checker {
-	return &Checker{network: network, seal: e.GetSeal(), work: p, puzzle: puzzle.Confirmed(p)} // guard: confirm-samples
+	return &Checker{network: network, seal: e.GetSeal(), puzzle: p, bonded: Bonded(e)} // guard: confirm-samples
+}
+
+// With returns the checker with a runner, which it uses whenever that is trusted with the puzzle.
+func (c *Checker) With(runner *trust.Runner) *Checker {
+	with := *c
+	with.runner = runner
+	return &with
 }
 
 // Width returns how many samples cost no more together than one does alone.
@@ -43,6 +64,10 @@ type Check struct {
 	Score   uint64
 	Samples Samples
 	Into    *Outputs
+	// Doubted holds samples that a keeper has found wrong. Like the bonded ones, they run in two engines.
+	Doubted Samples
+	// Opened, if it is known, has any output that differs from it confirmed too.
+	Opened *Outputs
 	// Err is set by Run if this machine has no result for one of the samples. Into is then left as it was.
 	Err error
 }
@@ -94,26 +119,33 @@ func (c *Checker) Run(ctx context.Context, checks []Check) error {
 	return firstErr
 }
 
-// compute runs the units of some checks. A module's run one at a time, so that
-// one with no result, or a very slow one, spoils only its own check.
+// compute runs the units of some checks. A module's run a check at a time, so that
+// a unit with no result, or a very slow one, spoils only its own check.
 func (c *Checker) compute(ctx context.Context, checks []Check, units []puzzle.Unit, outputs []puzzle.Output) error {
 	if _, mayHaveNoResult := c.puzzle.(puzzle.Batcher); !mayHaveNoResult {
 		return puzzle.Compute(ctx, c.puzzle, units, outputs)
 	}
 	for i := range checks {
 		check, count := &checks[i], checks[i].Samples.Len()
-		check.Err = nil
-		for n := 0; n < count && check.Err == nil; n++ {
-			check.Err = puzzle.ConfirmWithinLimit(ctx, c.work, units[n], func(ctx context.Context) error {
-				return puzzle.Compute(ctx, c.puzzle, units[n:n+1], outputs[n:])
-			})
-		}
+		check.Err = trust.Compute(ctx, c.puzzle, c.runner, c.samplesOf(check, units), outputs)
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		units, outputs = units[count:], outputs[count:]
 	}
 	return nil
+}
+
+// samplesOf says how sure each output of a check must be. Its units are the first of those given.
+func (c *Checker) samplesOf(check *Check, units []puzzle.Unit) (samples []trust.Sample) {
+	for number := range check.Samples.Each() {
+		sample := trust.Sample{Unit: units[len(samples)], Confirm: c.bonded.Union(check.Doubted).Has(number)}
+		if check.Opened != nil {
+			sample.Opened = check.Opened.At(number)
+		}
+		samples = append(samples, sample)
+	}
+	return samples
 }
 
 // Differ returns those of some samples whose outputs are not the same in a and b.

@@ -31,12 +31,11 @@ import (
 
 // hostFlags are the flags that `assay host` shares with its subcommands.
 type hostFlags struct {
-	network      *networkFile
-	dir          string
-	cores        int
-	runner       string
-	runnerCopies int
-	limits       host.Limits
+	network *networkFile
+	dir     string
+	cores   int
+	runner  runnerFlags
+	limits  host.Limits
 }
 
 func init() { root.AddCommand(hostCommand()) }
@@ -59,9 +58,7 @@ func hostCommand() *cobra.Command {
 		"stop working at this score; the default is the highest that the rules allow")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Loss, "max-loss", 0,
 		"make no claim whose fee exceeds its reward by more than this")
-	cmd.PersistentFlags().StringVar(&f.runner, "runner", "",
-		"work with this `program`, with any arguments after spaces, which gives the puzzle's outputs faster")
-	cmd.PersistentFlags().IntVar(&f.runnerCopies, "runner-copies", 0, "run this many copies of it, such as 1 for a GPU (default one a core)")
+	f.runner.addFlags(cmd.PersistentFlags(), "work and vote with this `program`, with any arguments after spaces, which gives the puzzle's outputs faster")
 	cmd.PersistentFlags().BoolVar(&f.limits.Restake, "restake", false,
 		"stake earnings too; the score grows if funds limit it, but earnings cannot be paid out while they are staked")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics, /livez, /readyz and /status at this `address`, such as 127.0.0.1:9464")
@@ -104,10 +101,7 @@ func (f *hostFlags) open() (*machine, error) {
 	if f.cores < 0 {
 		return nil, fmt.Errorf("--cores cannot be %d", f.cores)
 	}
-	if f.runnerCopies < 0 {
-		return nil, fmt.Errorf("--runner-copies cannot be %d", f.runnerCopies)
-	}
-	command, err := runnerCommand(f.runner)
+	faster, err := f.runner.config()
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +124,7 @@ func (f *hostFlags) open() (*machine, error) {
 	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key, For: first}
 	m := &machine{
 		flags: f, signer: signer, dir: dir, client: c,
-		pool: host.NewPool(f.cores), runner: runner.Config{Command: command, Copies: f.runnerCopies},
+		pool: host.NewPool(f.cores), runner: faster,
 	}
 	if err := m.resumeFollowing(); err != nil {
 		slog.Warn("cannot read the stored keepers and relays, so the network file's are used", "reason", err)

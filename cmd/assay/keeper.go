@@ -33,6 +33,7 @@ type keeperFlags struct {
 	dial                      map[string]string
 	memory, backup            string
 	keepOpenings              uint64
+	runner                    runnerFlags
 	faults                    keeperFaults
 	upgrade                   upgradeFlags
 	logs                      *logging
@@ -64,6 +65,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs, for a full audit")
 	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
+	f.runner.addFlags(flags, "run a module's samples with this `program`, with any arguments after spaces")
 	f.faults.addFlags(cmd)
 	f.upgrade.addFlags(cmd)
 	configFlag(cmd)
@@ -130,6 +132,9 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 		config.Dial[id] = address
 	}
 	if config.Memory, err = limitMemory(f.memory); err != nil {
+		return config, err
+	}
+	if config.Runner, err = f.runner.config(); err != nil {
 		return config, err
 	}
 	if config.Logger, err = f.logs.logger(cmd); err != nil {

@@ -116,7 +116,7 @@ func TestExplainSaysWhetherTheModuleIsWhyAClaimWasAbandoned(t *testing.T) {
 func TestInitWarnsOfAWindowTooShortForAModulesChecks(t *testing.T) {
 	t.Parallel()
 	hosts := fileHolding(t, "name,weight\na,1000\n")
-	for window, want := range map[string]bool{"1s": true, "12h": false} {
+	for window, want := range map[string]bool{"100ms": true, "12h": false} {
 		var stderr strings.Builder
 		cmd := initCommand()
 		cmd.SetOut(io.Discard)

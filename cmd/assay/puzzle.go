@@ -112,7 +112,7 @@ func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options
 	for _, t := range r.Growth {
 		fmt.Fprintf(w, "%d\t%.3f\t%d\t%s\n", t.Cost, 1000*t.Seconds, t.Steps, humanize.IBytes(uint64(t.Memory)))
 	}
-	fmt.Fprintf(w, "\nAt cost %d, one core scores about %d in %v, and checks a sample in %.1f ms.\n",
+	fmt.Fprintf(w, "\nAt cost %d, one core scores about %d in %v, and checks a bonded sample in %.1f ms.\n",
 		r.Advice.Cost, r.Advice.CoreScore, options.Work, 1000*r.SampleSeconds)
 	fmt.Fprintf(w, "For hosts with %d cores in all, use:\n\n", options.NetworkCores)
 	fmt.Fprintf(w, "  --puzzle %s --cost %d --min-score %d --fee %d\n", shellescape.Quote(path), r.Advice.Cost, r.Advice.MinScore, r.Advice.Fee)

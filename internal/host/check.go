@@ -114,7 +114,11 @@ func (w *worker) compute(ctx context.Context, c checker, size int) (samples int,
 		if now.Empty() {
 			continue
 		}
-		w.checks = append(w.checks, vote.Check{Host: t.Host, Score: t.Score, Samples: now, Into: &t.outputs})
+		check := vote.Check{Host: t.Host, Score: t.Score, Samples: now, Into: &t.outputs}
+		if t.Finding != nil {
+			check.Doubted = now
+		}
+		w.checks = append(w.checks, check)
 		t.left = t.left.Without(now)
 		samples += now.Len()
 	}

@@ -53,7 +53,11 @@ func (t *term) claim(working context.Context) {
 	}
 	untilOpened, stop := context.WithCancel(t.ctx)
 	defer stop()
-	c.startRunner(untilOpened)
+	if puzzle.IsModule(params.GetPuzzle()) {
+		c.startRunner(t.ctx)
+	} else {
+		c.startRunner(untilOpened)
+	}
 	c.run(working)
 }
 

@@ -50,14 +50,14 @@ type Config struct {
 	Dir disk.FS
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
-	// Runner, if it has a command, computes the units of the host's own claims.
+	// Runner, if it has a command, computes the units of the host's own claims, and most of a module's samples.
 	// Its copies are at most the pool's cores, and by default as many.
 	Runner runner.Config
 	// Log defaults to none.
 	Log *slog.Logger
 
-	// newChecker is vote.CheckerOf, except where a test plays a slow or faulty machine.
-	newChecker func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker
+	// wrapChecker changes nothing, except where a test plays a slow or faulty machine.
+	wrapChecker func(*vote.Checker) checker
 	// startRunner is startProgram, except where a test plays a runner in virtual time.
 	startRunner runnerStarter
 	// treeWidth is defaultTreeWidth, except where a test has a small claim drop its outputs.
@@ -80,10 +80,8 @@ func (c *Config) setDefaults() {
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
-	if c.newChecker == nil {
-		c.newChecker = func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker {
-			return vote.CheckerOf(p, network, sealed)
-		}
+	if c.wrapChecker == nil {
+		c.wrapChecker = func(c *vote.Checker) checker { return c }
 	}
 }
 

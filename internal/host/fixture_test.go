@@ -223,9 +223,7 @@ func sleep(ctx context.Context, delay time.Duration) error {
 // afterStep shows each of a host's steps to a function once it is computed, while the host still holds its core.
 func afterStep(see func(context.Context, []vote.Check) error) func(*Config) {
 	return func(c *Config) {
-		c.newChecker = func(p puzzle.Puzzle, network []byte, sealed *pb.Epoch) checker {
-			return watchedChecker{vote.CheckerOf(p, network, sealed), see}
-		}
+		c.wrapChecker = func(inner *vote.Checker) checker { return watchedChecker{inner, see} }
 	}
 }
 

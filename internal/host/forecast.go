@@ -18,7 +18,7 @@ import (
 type Pace struct {
 	Cores int     `json:"cores"`
 	Units float64 `json:"units_per_second"`
-	// Checks is of one slot each. They never use a runner, and a module's outputs are confirmed for them.
+	// Checks is of one slot each.
 	Checks float64 `json:"checks_per_second"`
 }
 
@@ -31,9 +31,11 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 	w := work{pool: pool, puzzle: p}
 	perSecond := w.measure(ctx, length)
 	pace := Pace{Cores: pool.Cores(), Units: perSecond, Checks: perSecond / vote.Window}
-	if puzzle.IsModule(params.GetPuzzle()) {
+	isModule, confirmed := puzzle.IsModule(params.GetPuzzle()), 0.0
+	if isModule {
 		checks := work{pool: pool, puzzle: puzzle.Confirmed(p)}
-		pace.Checks = checks.measure(ctx, length/2) / vote.Window
+		confirmed = checks.measure(ctx, length/2)
+		pace.Checks = checksASecond(perSecond, confirmed)
 	}
 	if len(faster.Command) == 0 {
 		return pace, ctx.Err()
@@ -45,7 +47,17 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 	defer s.program.Close()
 	w.use(s)
 	pace.Units = w.measure(s.ctx, length)
-	return pace, context.Cause(s.ctx)
+	if !isModule || s.ctx.Err() != nil {
+		return pace, context.Cause(s.ctx)
+	}
+	took, err := s.program.Units(s.ctx, make([]puzzle.Unit, 1), make([]puzzle.Output, 1))
+	pace.Checks = max(pace.Checks, checksASecond(min(float64(s.copies)/took.Seconds(), pace.Units), confirmed))
+	return pace, err
+}
+
+// checksASecond is for a module, given how many samples one engine and two run in a second.
+func checksASecond(alone, confirmed float64) float64 {
+	return 1 / vote.MeanSample(1/alone, 1/confirmed) / vote.Window
 }
 
 // measure returns the units done in a second, over about the given time.

@@ -21,6 +21,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // stopPatience is how long a host that is stopping waits for its disk.
@@ -47,6 +48,8 @@ type Host struct {
 	resumed atomic.Bool
 	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.
 	runnerWrongOn atomic.Value
+	// runner says whether votes may come from the runner.
+	runner trust.Runner
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 

@@ -34,6 +34,7 @@ func TestARunnerWithUnevenLatencyGetsLargeRequests(t *testing.T) {
 
 // timedProgram takes a time for each unit, and a latency for each request.
 type timedProgram struct {
+	program
 	perUnit  time.Duration
 	latency  latencyFunc
 	random   *rand.Rand
@@ -111,6 +112,7 @@ func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
 
 // copiedProgram stands for many copies of a runner. With a device, they take turns at it.
 type copiedProgram struct {
+	program
 	perUnit, least, most time.Duration
 	device               chan struct{}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -30,6 +32,7 @@ type round struct {
 	// These are set before there is any duty.
 	rules   *vote.Round
 	key     vote.Key
+	puzzle  puzzle.Puzzle
 	checker checker
 	// stepSamples is how many samples a worker computes at a time.
 	stepSamples int
@@ -75,6 +78,10 @@ func startRound(v *validator, number uint32) *round {
 // run draws the duties and fetches their briefs.
 func (r *round) run() {
 	duties := r.draw()
+	if r.onModule() && r.number == protocol.FirstRound {
+		all := slices.Clone(duties)
+		r.host.running.Go(func() { r.confirmFindings(all) })
+	}
 	r.change(func() { r.drawn, r.duties, r.pending, r.fetching = true, len(duties), duties, true })
 	r.fetchPending()
 }
@@ -89,7 +96,8 @@ func (r *round) draw() []duty {
 	if err != nil {
 		return nil // the round has ended
 	}
-	r.checker = r.host.config.newChecker(p, r.host.config.Network, r.sealed)
+	r.checker = r.host.config.wrapChecker(vote.CheckerOf(p, r.host.config.Network, r.sealed).With(&r.host.runner))
+	r.puzzle = p
 	r.stepSamples = int(min(batchUnits(puzzle.Effort(p)), maxStepSamples))
 	if r.onModule() {
 		r.stepSamples = 1

@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -11,17 +10,13 @@ import (
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
-const (
-	// A runner that has failed is started again after a pause, which doubles each time.
-	firstRunnerPause = time.Second
+const adviceWrongRunner = "Repair it, try it with `assay puzzle check --runner`, and restart the host."
 
-	adviceRunner = "The host works without it meanwhile. Try it with `assay puzzle check --runner`."
-)
-
-// supervisor keeps a runner going for the work on one claim. Votes never use the runner:
-// a wrong output that it shared with a claimant would make a valid vote on a false claim, and burn the bond.
+// supervisor keeps a runner going for one term.
 type supervisor struct {
 	start func(context.Context) (*session, error)
+	// offer is called with each session once the work can use it.
+	offer func(*session)
 	log   *slog.Logger
 
 	// session is the last runner to have passed its tests, or nil.
@@ -30,7 +25,7 @@ type supervisor struct {
 	tried chan struct{}
 }
 
-// startRunner has the claim's work done by the host's runner, if it has one, until ctx ends.
+// startRunner has the host's runner, if it has one, do the claim's work and a module's votes until ctx ends.
 // It waits for the runner only as long as a step of work would take.
 func (c *claimant) startRunner(ctx context.Context) {
 	config := &c.host.config
@@ -41,7 +36,7 @@ func (c *claimant) startRunner(ctx context.Context) {
 	start := func(ctx context.Context) (*session, error) {
 		return startSession(ctx, config.startRunner, config.Runner, config.Pool, p, cost)
 	}
-	s := &supervisor{start: start, log: c.log, tried: make(chan struct{})}
+	s := &supervisor{start: start, offer: func(s *session) { c.voteWith(s, p) }, log: c.log, tried: make(chan struct{})}
 	c.supervisor = s
 	c.host.running.Go(func() { s.run(ctx) })
 	select {
@@ -56,29 +51,13 @@ func (c *claimant) blameRunner() {
 		return
 	}
 	c.host.runnerWrongOn.Store(c.params().GetPuzzle())
-	c.log.Error("the runner is no longer used, as a sample of its work is wrong",
-		"advice", "Repair it, try it with `assay puzzle check --runner`, and restart the host.")
+	c.host.runner.Outvote(c.work.puzzle)
+	c.log.Error("the runner is no longer used, as a sample of its work is wrong", "advice", adviceWrongRunner)
 }
 
-// run starts the runner, and starts it again whenever it crashes, hangs or breaks the protocol.
 func (s *supervisor) run(ctx context.Context) {
 	noteTried := sync.OnceFunc(func() { close(s.tried) })
-	for pause := firstRunnerPause; ; pause *= 2 {
-		err := s.runOnce(ctx, noteTried)
-		switch {
-		case ctx.Err() != nil, errors.Is(err, context.Canceled):
-			return
-		case errors.Is(err, runner.ErrWrong):
-			s.log.Error("the runner is not used in this epoch", "why", err, "advice", adviceRunner)
-			return
-		}
-		s.log.Warn("the runner failed", "why", err, "restart_in", pause, "advice", adviceRunner)
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
-	}
+	runner.Supervise(ctx, s.log, func() error { return s.runOnce(ctx, noteTried) })
 }
 
 func (s *supervisor) runOnce(ctx context.Context, noteTried func()) error {
@@ -91,6 +70,7 @@ func (s *supervisor) runOnce(ctx context.Context, noteTried func()) error {
 	s.session.Store(next)
 	s.log.Info("the runner passed its tests", "copies", next.copies)
 	noteTried()
+	s.offer(next)
 	<-next.ctx.Done()
 	return context.Cause(next.ctx)
 }

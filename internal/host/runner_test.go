@@ -17,8 +17,10 @@ import (
 
 // playedRunner is a runner in virtual time. It counts what it is asked, and lets a test spoil each answer.
 type playedRunner struct {
-	right                 puzzle.Puzzle
+	right                 atomic.Pointer[puzzle.Puzzle]
 	starts, closes, units atomic.Int64
+	batches, samples      atomic.Int64
+	wrongSample           func(job puzzle.Job, unit uint64) bool
 	startError            error
 	spoil                 func(ctx context.Context, first uint64, outputs []byte) error
 }
@@ -26,7 +28,7 @@ type playedRunner struct {
 func (p *playedRunner) install(c *Config) {
 	c.Runner.Command = []string{"played"}
 	c.startRunner = func(_ context.Context, _ runner.Config, right puzzle.Puzzle, _ uint32) (program, error) {
-		p.right = right
+		p.right.Store(&right)
 		p.starts.Add(1)
 		return p, p.startError
 	}
@@ -36,7 +38,7 @@ func (p *playedRunner) Close() { p.closes.Add(1) }
 
 func (p *playedRunner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
 	p.units.Add(int64(len(outputs) / puzzle.OutputSize))
-	if err := puzzle.Work(ctx, p.right, job, first, outputs); err != nil || p.spoil == nil {
+	if err := puzzle.Work(ctx, *p.right.Load(), job, first, outputs); err != nil || p.spoil == nil {
 		return err
 	}
 	return p.spoil(ctx, first, outputs)

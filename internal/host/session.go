@@ -19,6 +19,7 @@ const (
 // program is a runner that has passed its tests. *runner.Runner implements it.
 type program interface {
 	Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error
+	Units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error)
 	Close()
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	firstPatience = 2 * time.Millisecond
 	levelFactor   = 8
+	// confirmWorth is how many samples in one engine take as long as one in two engines, at most.
+	confirmWorth = 32
 	// The last level has no limit of its own.
 	levels = 6
 	// An ordinary sample's time is the median of timedSamples, if those fit in one part in timingParts of the window.
@@ -32,8 +34,8 @@ func patienceOf(level uint8) time.Duration {
 	return patience
 }
 
-// withinLevel returns the context for one sample of a task, and the level to which it rises if that ends.
-func (r *round) withinLevel(level uint8) (_ context.Context, _ context.CancelFunc, next uint8) {
+// withinLevel returns the context for a step of a task that is worth some samples, and the level to which it rises if that ends.
+func (r *round) withinLevel(level uint8, worth int) (_ context.Context, _ context.CancelFunc, next uint8) {
 	if level == levels-1 {
 		ctx, cancel := context.WithCancel(r.ctx)
 		return ctx, cancel, level
@@ -42,7 +44,7 @@ func (r *round) withinLevel(level uint8) (_ context.Context, _ context.CancelFun
 	for next < levels-1 && patienceOf(next) <= patience {
 		next++
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	ctx, cancel := context.WithTimeout(r.ctx, patience*time.Duration(worth))
 	return ctx, cancel, next
 }
 
@@ -55,7 +57,7 @@ func (r *round) learnPatience() {
 	var times [timedSamples]time.Duration
 	for sample := range times {
 		start := time.Now()
-		check.Samples = vote.Only(sample)
+		check.Samples = vote.Only(vote.Spot().Len() + sample)
 		_ = r.checker.Run(ctx, []vote.Check{check}) // one with no result has taken its time too
 		if ctx.Err() != nil {
 			return
@@ -66,16 +68,30 @@ func (r *round) learnPatience() {
 	r.leastPatience.Store(int64(levelFactor * times[timedSamples/2]))
 }
 
-// stepOnModule computes one sample of the worker's only task, and puts that back if quicker ones should go first.
+// nextStep returns how many of a task's samples to compute at once, and how many ordinary ones that is worth.
+// A runner takes them together, since a request costs it more than a sample. The bonded ones are the lowest, and go singly.
+func (r *round) nextStep(t *begunTask) (samples, worth int) {
+	switch {
+	case !t.left.Within(vote.Spot()).Empty():
+		return 1, confirmWorth
+	case r.host.runner.Runs(r.puzzle):
+		samples = max(min(t.left.Len(), vote.SecondWindow), 1)
+		return samples, samples
+	}
+	return 1, 1
+}
+
+// stepOnModule computes one step of the worker's only task, and puts that back if quicker ones should go first.
 func (r *round) stepOnModule(w *worker) {
 	if r.pressed.Load() && !r.timedUsual.Swap(true) {
 		r.learnPatience()
 	}
 	t, start := &w.begun[0], time.Now()
 	left := t.left
-	ctx, cancel, next := r.withinLevel(t.level)
+	size, worth := r.nextStep(t)
+	ctx, cancel, next := r.withinLevel(t.level, worth)
 	defer cancel()
-	samples, err := w.compute(ctx, r.checker, 1)
+	samples, err := w.compute(ctx, r.checker, size)
 	switch {
 	case r.ctx.Err() != nil:
 		return

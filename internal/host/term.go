@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // term is a host's part in one attempt at one epoch. When an outage or an order
@@ -54,10 +55,12 @@ func newTerm(h *Host, v *view, previous *term) *term {
 	t.target = t.plan.Target
 	if len(v.epoch.GetChallenge()) == 0 {
 		t.target = h.config.Plan(v.epoch.GetNumber()).Target
-		h.fetchAhead(v.epoch.GetParams().GetPuzzle())
 	}
 	if t.plan.Counters != nil {
 		t.counters = t.plan.Counters
+	}
+	if puzzle.IsModule(t.params().GetPuzzle()) {
+		h.running.Go(t.tryEngine)
 	}
 	return t
 }

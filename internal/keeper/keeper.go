@@ -47,6 +47,8 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // DefaultKeepOpenings keeps a day of openings at the production timing.
@@ -81,6 +83,8 @@ type Config struct {
 	Recall recall.Options
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
 	Memory int64
+	// Runner, if it has a command, runs a module's samples on which no bond rests. By default it has a copy for each worker.
+	Runner runner.Config
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
 	Dial map[uint64]string
 	// Clock is the wall clock; time.Now if nil.
@@ -102,6 +106,7 @@ type Keeper struct {
 	startID  []byte
 	bursts   headroom.Bursts
 	metrics  *metrics.Metrics
+	runner   trust.Runner
 
 	wal     *wal.Log
 	archive *archive.Archive
@@ -211,7 +216,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
-		Signer: k.signer, Skipped: k.reportSkipped,
+		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {
@@ -271,7 +276,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run,
+		k.feeder.Run, k.tryEngines,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

@@ -2,13 +2,8 @@ package keeper
 
 import (
 	"context"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/support/wake"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 )
@@ -16,18 +11,12 @@ import (
 // watchModule tries each epoch's module as soon as the epoch opens, and reports one that fails.
 // Nothing else would show a keeper that, since honest hosts open no claim on which it fails.
 func (k *Keeper) watchModule(ctx context.Context) error {
-	var tried *pb.Epoch
-	for {
-		revised := k.latest.OnRevision.Wait()
+	for ctx.Err() == nil {
 		view := k.core.View()
-		if open := view.Summary(); open.GetNumber() != tried.GetNumber() || !proto.Equal(open.GetParams(), tried.GetParams()) {
-			tried = open
-			k.reportModule(ctx, view)
-		}
-		if !wake.Sleep(ctx, time.Hour, revised) {
-			return nil
-		}
+		k.reportModule(ctx, view)
+		k.awaitOtherEpoch(ctx, view.Summary())
 	}
+	return nil
 }
 
 func (k *Keeper) reportModule(ctx context.Context, view *ledger.View) {

@@ -159,9 +159,10 @@ func TestZerosForUnitsThatDoNotFailAreAFalseClaim(t *testing.T) {
 	accept(t, n.Post(cheat.ClaimCommand(outputs)))
 	n.Seal()
 	accept(t, cheat.Open())
-	p := cheat.In(n.Settle()).GetPayout()
-	equal(t, "the offence", p.GetOffence(), pb.Offence_OFFENCE_BAD_CLAIM)
-	equal(t, "the fee", p.GetFee(), ledgertest.Params().GetFee())
+	own := cheat.In(n.Settle())
+	equal(t, "it is false", own.GetClaim().GetRuledFalse(), true)
+	equal(t, "its wrong sample is bonded", vote.Spot().Has(int(own.GetClaim().GetFinding().GetSample())), false)
+	equal(t, "the fee", own.GetPayout().GetFee(), protocol.UnopenedFee(ledgertest.Params(), score))
 }
 
 func TestHowManyFailedSamplesAnOpeningMayHave(t *testing.T) {

@@ -60,7 +60,7 @@ func (s *state) feeOf(end court.End, staked uint64) uint64 {
 	switch end {
 	case court.Spoilt:
 		return 0
-	case court.Withheld:
+	case court.Withheld, court.Mistaken:
 		return staked
 	default:
 		return s.params().GetFee()

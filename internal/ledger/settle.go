@@ -74,7 +74,7 @@ func (s *state) assess(a *account) *pb.Payout {
 		conduct = s.judgement.Conduct[a.row]
 	}
 	h := a.read()
-	p := &pb.Payout{Left: h.leaving, SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone}
+	p := &pb.Payout{Left: h.leaving, SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
 	isFalse, isAccepted := s.endOf(a) == court.False, s.endOf(a) == court.Accepted
 	switch {
 	case conduct.Backed:

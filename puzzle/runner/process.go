@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// exitPatience is how long a killed program's children may keep its standard error open.
 	exitPatience = time.Second
 	shell        = "/bin/sh"
+	// mostRequests is how many requests are written before any answer is read. Their answers fit in the smallest pipe.
+	mostRequests = 64
 )
 
 // process is one copy of the program.
@@ -93,11 +96,11 @@ func (p *process) reap() {
 	}
 }
 
-// ask sends a request and reads its answer. If that fails, it stops the program.
-func (p *process) ask(ctx context.Context, r request, outputs []byte) error {
+// ask sends requests and reads their answers. If that fails, it stops the program.
+func (p *process) ask(ctx context.Context, outputs []byte, requests ...request) error {
 	release := context.AfterFunc(ctx, p.kill)
 	defer release()
-	err := p.exchange(r, outputs)
+	err := p.exchange(requests, outputs)
 	if err == nil {
 		return nil
 	}
@@ -114,12 +117,29 @@ func (p *process) ask(ctx context.Context, r request, outputs []byte) error {
 	return err
 }
 
-func (p *process) exchange(r request, outputs []byte) error {
-	if _, err := fmt.Fprintln(p.requests, r); err != nil {
-		return err
+// exchange writes requests and reads their answers.
+func (p *process) exchange(requests []request, outputs []byte) error {
+	for some := range slices.Chunk(requests, mostRequests) {
+		var lines []byte
+		var count uint64
+		for _, r := range some {
+			lines = fmt.Appendln(lines, r)
+			count += r.count
+		}
+		if _, err := p.requests.Write(lines); err != nil {
+			return err
+		}
+		if err := p.read(count, outputs); err != nil {
+			return err
+		}
+		outputs = outputs[count*puzzle.OutputSize:]
 	}
+	return nil
+}
+
+func (p *process) read(count uint64, outputs []byte) error {
 	var decoded puzzle.Output
-	for i := range r.count {
+	for i := range count {
 		line, _, err := p.answers.ReadLine()
 		if err != nil {
 			return err
@@ -131,7 +151,7 @@ func (p *process) exchange(r request, outputs []byte) error {
 		copy(outputs[i*puzzle.OutputSize:], output)
 	}
 	if p.answers.Buffered() > 0 {
-		return fmt.Errorf("the runner wrote more than the %d lines that it was asked for", r.count)
+		return fmt.Errorf("the runner wrote more than the %d lines that it was asked for", count)
 	}
 	return nil
 }

@@ -9,8 +9,7 @@
 // 32 hex digits: the outputs of units FIRST, FIRST+1 and so on. It then flushes
 // its output and waits for the next request, and it exits when its input ends.
 //
-// A runner's word is good for nothing but its own host's work, and only until
-// the puzzle itself has run the samples.
+// No bond ever rests on a runner's word. Package trust says when it may run other samples.
 package runner
 
 import (
@@ -96,7 +95,7 @@ func (r *Runner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs
 	select {
 	case p := <-r.idle:
 		defer func() { r.idle <- p }()
-		return p.ask(ctx, request{job, r.cost, first, uint64(len(outputs) / puzzle.OutputSize)}, outputs)
+		return p.ask(ctx, outputs, request{job, r.cost, first, uint64(len(outputs) / puzzle.OutputSize)})
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
@@ -136,7 +135,7 @@ func newTests(ctx context.Context, right puzzle.Puzzle, cost uint32) ([]test, er
 func (p *process) pass(ctx context.Context, tests []test) error {
 	for _, t := range tests {
 		got := make([]byte, len(t.want))
-		if err := p.ask(ctx, t.request, got); err != nil {
+		if err := p.ask(ctx, got, t.request); err != nil {
 			return err
 		}
 		for i := range t.count {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -135,6 +136,32 @@ func TestServeRefusesABadRequest(t *testing.T) {
 		err := runner.Serve(t.Context(), strings.NewReader(line), &answers, chain)
 		if err == nil || answers.Len() > 0 {
 			t.Errorf("%q got %q, %v", line, &answers, err)
+		}
+	}
+}
+
+func TestARunnerGivesScatteredUnitsThoughACallerHasLeft(t *testing.T) {
+	r, err := start(t.Context(), os.Args[0], "right")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	// These are more than a pipe holds, either way.
+	const count = 5000
+	units, got, want := make([]puzzle.Unit, count), make([]puzzle.Output, count), make([]puzzle.Output, count)
+	for i := range units {
+		units[i] = puzzle.Unit{Job: puzzle.Job{byte(i)}, Index: uint64(i * i)}
+		want[i] = chain(cost).Unit(units[i].Job, units[i].Index)
+	}
+	for range 2 {
+		brief, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		_, _ = r.Units(brief, units, got)
+		cancel()
+	}
+	for range 2 {
+		clear(got)
+		if _, err := r.Units(t.Context(), units, got); err != nil || !slices.Equal(got, want) {
+			t.Errorf("the outputs differ: %v", err)
 		}
 	}
 }

@@ -45,6 +45,11 @@ type Module struct {
 	engines    []engine
 	uncompiled error
 
+	// outvoted is set once two engines have contradicted the fastest.
+	outvoted atomic.Bool
+	// trials has a *trust.Trial for each cost.
+	trials sync.Map
+
 	failures    atomic.Uint64
 	lastFailure atomic.Pointer[error]
 	// lastSteps is the steps of the unit that ended last.

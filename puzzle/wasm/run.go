@@ -111,6 +111,9 @@ func (m *Module) ask(ctx context.Context, engines []engine, unit puzzle.Unit, co
 		if len(others) > 0 {
 			result.Outvoted = others[0].engine
 		}
+		if result.Outvoted == m.engines[0].name {
+			m.outvoted.Store(true)
+		}
 		m.note(unit.Index, cost, result)
 		return result, nil
 	}

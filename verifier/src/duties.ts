@@ -1,8 +1,10 @@
 // Which slots each validator owed, and what it did with them.
+import type { Books } from "./books.js";
 import type { Court } from "./court.js";
 import type { Deadlines } from "./deadlines.js";
 import { FIRST_SLOTS, quorum } from "./draw.js";
 import { at } from "./frame.js";
+import { namesModule } from "./puzzle.js";
 import { VALID } from "./sealed.js";
 import type { Committee, Trial } from "./trial.js";
 
@@ -10,14 +12,23 @@ import type { Committee, Trial } from "./trial.js";
 interface Conduct {
   owed: number;
   done: number;
-  /** The lowest false claim whose wrong sample it vouched for. */
+  /** Its valid votes over wrong samples that are not bonded. */
+  wrongVotes: number;
+  /** The lowest false claim whose bonded wrong sample it vouched for. */
   backed?: number;
 }
 
 type Duty = "done" | "missed" | "none";
 
+/** Under a module, only the samples below this one are bonded. */
+const FIRST_UNBONDED_SAMPLE = 2;
+
+export function isFalseWithoutBond({ rules, params }: Books, { wrongSample = 0 }: Trial): boolean {
+  return rules >= 5 && namesModule(params.puzzle) && wrongSample >= FIRST_UNBONDED_SAMPLE;
+}
+
 export function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct[] {
-  const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0 }));
+  const conduct = sealed.table.rows.map((): Conduct => ({ owed: 0, done: 0, wrongVotes: 0 }));
   if (inheritedVotes) return conduct;
   const dutyOf = sealed.books.rules < 5 ? dutyBeforeRules5 : duty;
   for (const trial of trials.filter(({ givenUp, spoilt }) => !givenUp && !spoilt)) {
@@ -25,7 +36,9 @@ export function conductByRow({ sealed, trials, inheritedVotes }: Court): Conduct
       committee?.rows.forEach((row, slot) => {
         const [holder, checks] = [at(conduct, row), committee.checks(slot)];
         if (trial.wrongSample !== undefined) {
-          if (committee.votes[slot] === VALID && checks.includes(trial.wrongSample)) holder.backed ??= trial.index;
+          if (committee.votes[slot] !== VALID || !checks.includes(trial.wrongSample)) return;
+          if (isFalseWithoutBond(sealed.books, trial)) holder.wrongVotes++;
+          else holder.backed ??= trial.index;
         } else if (checks.length > 0) {
           const state = dutyOf(sealed.deadlines, trial, committee, slot);
           holder.owed += Number(state !== "none");

@@ -220,7 +220,7 @@ export function chainFact(network: Bytes, chain: Bytes, f: pb.Fact): Bytes {
 
 export function chainPayout(chain: Bytes, key: Bytes, p: pb.Payout): Bytes {
   const duty = [p.slotsOwed, p.slotsDone, p.offence, p.offenceClaim];
-  const since3 = optional(p.pace, p.weight, p.backPay);
+  const since3 = optional(p.pace, p.weight, p.backPay, ...optional(p.wrongVotes));
   const since2 = optional(p.earned, p.unpaid, Number(p.left), ...since3);
   return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond, since2);
 }

@@ -5,7 +5,7 @@ import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import type { Court } from "./court.js";
 import { cutOff } from "./cutoffs.js";
-import { conductByRow } from "./duties.js";
+import { conductByRow, isFalseWithoutBond } from "./duties.js";
 import { at, greatest, hex, least } from "./frame.js";
 import { inRange, paceOf, reward } from "./money.js";
 import { sweepAll } from "./owners.js";
@@ -30,11 +30,13 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   const parties = sealed.members.map((member): Party => {
     const key = hex(member.account.key);
     const trial = trials[member.claim ?? -1];
-    const { owed, done, backed } = conduct[member.row ?? -1] ?? { owed: 0, done: 0 };
+    const { owed, done, wrongVotes, backed } = conduct[member.row ?? -1] ?? { owed: 0, done: 0, wrongVotes: 0 };
+    const unbonded = trial !== undefined && isFalseWithoutBond(books, trial);
     const payout = create(PayoutSchema, {
-      slotsOwed: BigInt(deadlines.dutiesExcused ? done : owed),
-      slotsDone: BigInt(done),
-      offence: offenceOf(trial, backed),
+      slotsOwed: BigInt(Math.max(deadlines.dutiesExcused ? done : owed, Math.min(wrongVotes, 1))),
+      slotsDone: BigInt(wrongVotes > 0 ? 0 : done),
+      wrongVotes: BigInt(wrongVotes),
+      offence: offenceOf(!!trial?.isFalse && !unbonded, backed),
       offenceClaim: backed,
       left: books.leaving.has(key),
       backPay: books.backPay.get(key),
@@ -44,7 +46,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     if (innocent && trial?.accepted) payout.pace = pace;
     const spoiltPace = trial?.spoilt ? pace : 0n;
     const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
-    if (trial?.opened && !tooLateToCheck) payout.fee = trial.spoilt ? 0n : params.fee;
+    if (trial?.opened && !tooLateToCheck && !unbonded) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, trial.claim.score);
     if (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse) payout.fee = 0n;
     return {
@@ -81,9 +83,9 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }
 
-function offenceOf(trial: Trial | undefined, backed: number | undefined): Offence {
+function offenceOf(badClaim: boolean, backed: number | undefined): Offence {
   if (backed !== undefined) return Offence.BACKED_FALSE_CLAIM;
-  return trial?.isFalse ? Offence.BAD_CLAIM : Offence.UNSPECIFIED;
+  return badClaim ? Offence.BAD_CLAIM : Offence.UNSPECIFIED;
 }
 
 /** Takes the fee, burns what an offence costs, locks one bond behind the next weight, and frees the rest. */

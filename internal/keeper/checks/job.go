@@ -46,6 +46,7 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
 		head.samples = c.worthRunning(head.samples, cover, now)
 		taken := *head
+		taken.disputed = cover.Disputed
 		taken.samples = lowest(head.samples, room)
 		head.samples = head.samples.Without(taken.samples)
 		if head.samples.Empty() {
@@ -102,8 +103,8 @@ func (j *Job) Needed() bool {
 func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int, _ error) {
 	checks, right, samples := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks)), 0
 	for i, t := range j.tasks {
-		brief, _ := j.view.Opened(t.claim)
-		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Into: &right[i]}
+		brief, opened := j.view.Opened(t.claim)
+		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Into: &right[i], Doubted: t.disputed, Opened: opened}
 		samples += t.samples.Len()
 	}
 	start := clock()
@@ -123,8 +124,7 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 			j.finish(t)
 			continue
 		}
-		_, opened := j.view.Opened(t.claim)
-		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], opened)
+		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], checks[i].Opened)
 		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
 		rulings++
 	}

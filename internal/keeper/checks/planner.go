@@ -13,6 +13,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -34,6 +35,8 @@ type Config struct {
 	Network []byte
 	// Workers returns how many jobs run at once under some settings. Nil stands for one.
 	Workers func(*pb.Params) int
+	// Runner may be nil.
+	Runner *trust.Runner
 	// Submit queues a command for the log. It calls done once the command is applied or given up.
 	Submit func(command *pb.Command, done func())
 }
@@ -164,7 +167,7 @@ func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	if err != nil {
 		work = unloadable{why: err}
 	}
-	checker := vote.CheckerOf(work, p.config.Network, view.Summary())
+	checker := vote.CheckerOf(work, p.config.Network, view.Summary()).With(p.config.Runner)
 	seal := view.Summary().GetSeal()
 	e := &epoch{sealID: seal.GetId(), checker: checker, workers: 1, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
 	if p.config.Workers != nil {

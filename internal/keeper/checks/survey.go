@@ -30,6 +30,8 @@ type task struct {
 	// invalid counts such votes of the claim's first committee.
 	invalid uint8
 	samples vote.Samples
+	// disputed is set once the task is in a job.
+	disputed vote.Samples
 }
 
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
@@ -73,6 +75,8 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover cour
 		due = cover.Awaited // nothing else is worth running until that is settled
 	case !due.Empty() && !isKnown:
 		due = lowest(due, 1) // a claim with no work behind it costs only this one
+	case !due.Empty() && vote.Bonded(view.Summary()) == vote.Spot():
+		// Another sample that was found wrong first would spare a fake its bond.
 	case e.stalled(view, c, cover):
 		due = cover.Uncovered
 	}

@@ -13,7 +13,7 @@ const behindEntries = 4
 
 func (c *Core) newPlanner() *checks.Planner {
 	return checks.New(checks.Config{
-		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers,
+		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers, Runner: c.config.Runner,
 		Submit: func(command *pb.Command, done func()) {
 			c.outbox.add(command, func(ledger.Result) { done() })
 		},

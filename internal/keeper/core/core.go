@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // Config is what a Core needs.
@@ -48,6 +49,8 @@ type Config struct {
 	FirstNonce uint64
 	// Workers returns how many jobs the keeper runs at once under some settings. Nil stands for one.
 	Workers func(*pb.Params) int
+	// Runner, if set, runs the samples that it is trusted with.
+	Runner *trust.Runner
 	// Skipped is told of each entry that the rules skip.
 	Skipped func(*pb.Entry, ledger.Skip)
 }

@@ -1,11 +1,13 @@
 package promise
 
 import (
+	"strings"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // noticeDivisor is the part of the validation window that must be left at a call, for the second committee's slots to be owed.
@@ -16,8 +18,10 @@ type duties struct {
 	owed, done atomic.Uint32
 	// Without the log, it can be unknown whether a late vote is paid. Such a slot counts in one of these.
 	maybeDone, maybeOwedAndDone atomic.Uint32
-	// backed says that it voted valid over the wrong sample of a false claim.
+	// backed says that it voted valid over the wrong sample of a false claim, and that this was bonded.
 	backed atomic.Bool
+	// wrongVotes counts such votes over samples that are not bonded.
+	wrongVotes atomic.Uint32
 }
 
 // certainty is how well the history shows something.
@@ -48,6 +52,9 @@ func (d *duties) nearest(p *pb.Payout) (owed, done uint64) {
 	owed, done = uint64(d.owed.Load()), uint64(d.done.Load())
 	both := min(max(p.GetSlotsOwed(), owed)-owed, uint64(d.maybeOwedAndDone.Load()))
 	owed, done = owed+both, done+both
+	if d.wrongVotes.Load() > 0 {
+		return max(owed, 1), 0
+	}
 	return owed, min(max(p.GetSlotsDone(), done), done+uint64(d.maybeDone.Load()))
 }
 
@@ -149,10 +156,33 @@ func (h *hearing) countDutiesOfRules4(s *sitting) {
 func (h *hearing) noteBackers(s *sitting) {
 	wrong := int(h.claim.GetFinding().GetSample())
 	for slot, row := range s.rows {
-		if s.mark(slot) == protocol.SlotValid && s.Checks(uint16(slot), s.listed).Has(wrong) {
+		switch {
+		case s.mark(slot) != protocol.SlotValid || !s.Checks(uint16(slot), s.listed).Has(wrong):
+		case h.bonded(wrong):
 			h.duties[row].backed.Store(true)
+		default:
+			h.duties[row].wrongVotes.Add(1)
 		}
 	}
+}
+
+// bonded reports whether a sample can burn a bond. From rules 5, only the first two of a module can.
+func (rec *record) bonded(sample int) bool {
+	return sample <= 1 || rec.summary.GetVersion() < protocol.Version5 || !strings.HasPrefix(rec.summary.GetParams().GetPuzzle(), "wasm:")
+}
+
+func (rec *record) openedBondedWrongly(claim int) bool {
+	for sample := 0; sample < puzzle.Samples && rec.bonded(sample) && rec.openedWrongly(claim); sample++ {
+		if !rec.sampleIsRight(claim, sample) {
+			return true
+		}
+	}
+	return false
+}
+
+// falseWithoutBond reports whether a claim, which may be nil, is false in a sample that is not bonded.
+func (rec *record) falseWithoutBond(c *pb.ClaimRecord) bool {
+	return c.GetRuledFalse() && !rec.bonded(int(c.GetFinding().GetSample()))
 }
 
 // checkOffences requires that a host is punished if, and only if, it backed a false claim or made one.
@@ -161,7 +191,7 @@ func checkOffences(r *run, rec *record, result *Result) {
 		due := pb.Offence_OFFENCE_UNSPECIFIED
 		if row, seated := rec.table.Find(h.GetKey()); seated && rec.duties[row].backed.Load() {
 			due = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM
-		} else if h.GetClaim().GetRuledFalse() {
+		} else if h.GetClaim().GetRuledFalse() && !rec.falseWithoutBond(h.GetClaim()) {
 			due = pb.Offence_OFFENCE_BAD_CLAIM
 		}
 		switch payout := h.GetPayout(); {
@@ -169,7 +199,7 @@ func checkOffences(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "%s has %v, where %v is due", r.label(h.GetKey()), payout.GetOffence(), due)
 		case due != pb.Offence_OFFENCE_UNSPECIFIED && (payout.GetReward() > 0 || payout.GetNextWeight() > 0 && !rec.stands()):
 			result.broken(rec.Number, "%s has %v, and keeps a reward or a weight", r.label(h.GetKey()), due)
-		case h.GetClaim() != nil && rec.openedWrongly(int(h.GetClaim().GetIndex())) && payout.GetBurnt() < h.GetClaim().GetBond():
+		case h.GetClaim() != nil && rec.openedBondedWrongly(int(h.GetClaim().GetIndex())) && payout.GetBurnt() < h.GetClaim().GetBond():
 			result.broken(rec.Number, "%s opened a wrong output, and keeps its bond", r.label(h.GetKey()))
 		}
 	}
@@ -193,9 +223,10 @@ func checkRewards(r *run, rec *record, result *Result) {
 	rate := rec.summary.GetParams().GetRewardPerUnit()
 	for _, h := range rec.hosts {
 		payout, pace := h.GetPayout(), rec.pace(h)
-		var owed, done uint64
+		var owed, done, wrongVotes uint64
 		if row, seated := rec.table.Find(h.GetKey()); seated {
 			owed, done = rec.duties[row].nearest(payout)
+			wrongVotes = uint64(rec.duties[row].wrongVotes.Load())
 		}
 		forChecks := rate * min(payout.GetWeight(), pace)
 		if owed > 0 {
@@ -203,6 +234,8 @@ func checkRewards(r *run, rec *record, result *Result) {
 		}
 		result.Checked++
 		switch due, fee := (4*rate*pace+forChecks)/5, rec.fee(h.GetClaim()); {
+		case payout.GetWrongVotes() != wrongVotes:
+			result.broken(rec.Number, "%s is said to have cast %d wrong votes, and cast %d", r.label(h.GetKey()), payout.GetWrongVotes(), wrongVotes)
 		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:
 			result.broken(rec.Number, "%s is said to have done %d of %d slots, and did %d of %d",
 				r.label(h.GetKey()), payout.GetSlotsDone(), payout.GetSlotsOwed(), done, owed)
@@ -223,7 +256,7 @@ func (rec *record) fee(c *pb.ClaimRecord) uint64 {
 	}
 	params := rec.summary.GetParams()
 	unchecked := !rec.hasFirstCommittee(c) && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
-	if c.GetOpenedAt() == 0 || unchecked && rec.openedAFailedUnit(c) {
+	if c.GetOpenedAt() == 0 || rec.falseWithoutBond(c) || unchecked && rec.openedAFailedUnit(c) {
 		return max(params.GetFee(), params.GetRewardPerUnit()*c.GetScore()/unopenedDivisor)
 	}
 	return params.GetFee()

@@ -121,16 +121,22 @@ func (m *match) open(chosen func(*player) bool) {
 		if p.score > 0 && !m.displaced(p) && chosen(p) {
 			claim := e.Standing(p.Public()).GetClaimIndex()
 			openings = append(openings, p.opening(e.Summary(), *m.Right(claim)))
+			if m.strategy.Bug == EveryonesBug {
+				*m.Right(claim) = *m.misled(e.Brief(claim, protocol.FirstRound))
+			}
 			m.keepers.pending = append(m.keepers.pending, claim)
 		}
 	}
 	m.post(openings...)
 }
 
-// lucky reports whether every sample of a claim falls on real work, or is one that colluders' slots cover.
+// lucky reports whether every sample of a claim falls on real work, or is one that a bug or colluders' slots cover.
 func (m *match) lucky(p *player) bool {
 	e, round := m.Open(), m.Round(protocol.FirstRound)
 	wrong := p.wrongSamples(e.Summary())
+	if m.strategy.Bug != NoBug {
+		wrong = wrong.Within(vote.Spot())
+	}
 	if !m.strategy.Colludes {
 		return wrong.Empty()
 	}

@@ -42,9 +42,9 @@ type Setting struct {
 
 // tune turns a test network's parameters into the match's. Only the puzzle stays cheap.
 func (s Setting) tune(p *pb.Params) {
-	cost := p.GetCost()
+	kind, cost := p.GetPuzzle(), p.GetCost()
 	proto.Merge(p, protocol.DefaultParams())
-	p.Cost = cost
+	p.Puzzle, p.Cost = kind, cost
 	p.MaxClaims = p.GetMaxClaims() / productionHosts * uint32(s.Hosts)
 	if s.Tune != nil {
 		s.Tune(p)
@@ -66,6 +66,8 @@ type player struct {
 	side side
 	// speed is what the machine behind an honest key scores in a work phase, or last did.
 	speed float64
+	// foundBug is set once it no longer trusts its fastest engine.
+	foundBug bool
 	turn
 }
 
@@ -131,7 +133,11 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	params := ledgertest.Params()
 	setting.tune(params)
 	name := fmt.Sprint(strategy.Name, setting.Share)
-	m.Net = ledgertest.New(tb, ledgertest.Config{Weights: m.enrol(params), Tune: setting.tune})
+	config := ledgertest.Config{Weights: m.enrol(params), Tune: setting.tune}
+	if strategy.Events.OnModule {
+		config.Module = triedModule(tb, params.GetCost())
+	}
+	m.Net = ledgertest.New(tb, config)
 	m.Unsigned = true
 	// A genesis weight in a small unit can lock all of a key's funds. Each keeps enough to claim with.
 	for _, a := range m.Genesis.GetAccounts() {

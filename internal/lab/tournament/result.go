@@ -5,7 +5,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -62,7 +61,7 @@ func (m *match) scoreEpoch(e ledger.Record) {
 	for _, p := range m.players {
 		m.earningsOf(p).Worth += int64(p.done * s.GetParams().GetRewardPerUnit())
 		if p.side == cartelSide && p.done > 0 && p.done < p.score {
-			m.PaddedExpected += odds.Accepted(float64(p.done)/float64(p.score), 0)
+			m.PaddedExpected += m.chanceOf(float64(p.done) / float64(p.score))
 		}
 		if p.side == honestSide && p.score > 0 && p.In(e).GetClaim() == nil {
 			s.Displaced++
@@ -88,6 +87,7 @@ func (m *match) scorePayouts(e ledger.Record) (weight uint64) {
 		switch p.side {
 		case honestSide:
 			m.checkHonest(h)
+			p.foundBug = p.foundBug || payout.GetWrongVotes() > 0
 		case cartelSide:
 			weight += payout.GetNextWeight()
 			m.checkPadding(h, p)
@@ -107,7 +107,7 @@ func (m *match) checkPadding(h *pb.HostRecord, p *player) {
 		return
 	}
 	m.Padded++
-	if 10*p.score >= 11*p.done {
+	if 10*p.score >= 11*p.done && m.strategy.Bug == NoBug {
 		m.tb.Fatalf("a claim with %d units of work behind it was paid: {%v}", p.done, h)
 	}
 }

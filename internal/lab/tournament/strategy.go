@@ -49,6 +49,7 @@ type Strategy struct {
 	Shirks bool
 	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
 	Bait bool
+	Bug  EngineBug
 }
 
 // Outcome compares a strategy's earnings with those of honest play.
@@ -65,6 +66,8 @@ const (
 
 // Events are what befalls the whole network, whatever the cartel does.
 type Events struct {
+	// OnModule makes the puzzle a module, so that only two samples of a claim carry bonds.
+	OnModule bool
 	// CostDoublesIn is the first epoch in which a unit takes twice as long, or 0.
 	CostDoublesIn int
 	// PuzzleChangesIn is the first epoch of another puzzle, or 0.
@@ -125,6 +128,8 @@ const (
 
 // Fakes are claims with no work, which the cartel posts beside its own.
 type Fakes struct {
+	// RightPercent of their outputs are right, at no cost to the cartel.
+	RightPercent uint64
 	// Score is each one's, or 0 for none.
 	Score uint64
 	// InEveryPlace makes as many as the list has places. Otherwise there is one a machine.

@@ -89,7 +89,9 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					t.Parallel()
 					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
 					checkEarnings(t, s, r, honest)
-					if s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace {
+					if s.Bug == tournament.ValidatorsBug {
+						checkBait(t, r, honest)
+					} else if s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace {
 						checkHarm(t, r, honest)
 					}
 					rows[i] = row(s, r, honest)
@@ -135,6 +137,16 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	// No machine counts twice. The 1% allows for padding that gets through, and for speeds that vary.
 	if r.PeakShare > 1.01*honest.PeakShare {
 		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
+	}
+}
+
+// checkBait checks that honest hosts lose about a fifth of one epoch's pay to a bug, and no weight.
+func checkBait(t *testing.T, r, honest tournament.Result) {
+	t.Helper()
+	// It is somewhat more, since a machine's new owner takes the bait again.
+	lost := (100 - percent(r.Others.Net, honest.Others.Net)) * float64(len(r.Epochs))
+	if most := 22 + float64(len(r.Epochs))/2; lost < 10 || lost > most || r.PeakShare > honest.PeakShare {
+		t.Errorf("honest hosts lose %.1f%% of one epoch's pay, and the cartel reaches %v of the weight, not %v", lost, r.PeakShare, honest.PeakShare)
 	}
 }
 

@@ -84,7 +84,7 @@ func (m *match) startChecks(p *player, round uint32) {
 			return nil, false
 		}
 		v.taken[round-1].Add(b.Claim)
-		return m.Honest(b)
+		return m.honestVote(p, b)
 	})
 	msASample := float64(e.Summary().GetParams().GetWorkMs()) / p.speed
 	for votes := range slices.Chunk(all, min(len(all)/ballotsARound+1, protocol.MaxVotes)) {

@@ -80,7 +80,7 @@ func (m *match) beginTurns() {
 
 // unitTime returns how long a unit takes, beside one at the first settings.
 func unitTime(p *pb.Params) float64 {
-	if p.GetPuzzle() != puzzle.KindChain {
+	if p.GetPuzzle() == puzzle.KindArgon2id {
 		return secondPuzzleTime
 	}
 	return float64(p.GetCost())
@@ -127,7 +127,7 @@ func (m *match) claimWithoutWork() {
 	e := m.Open().Summary()
 	if fakes := m.strategy.Fakes; fakes.In.has(m.epoch()) {
 		for _, p := range m.fakes {
-			m.claim(e, p, fakes.Score, 0)
+			m.claim(e, p, fakes.Score, fakes.Score*fakes.RightPercent/100)
 		}
 	}
 	if m.strategy.Bait && m.epoch()%baitEpochs == 2 {

@@ -68,7 +68,9 @@ func (s *Sitting) assessVotes(p *Conduct, round *vote.Round, places []committee.
 		case dues[place.Claim] == voteDue:
 			p.SlotsOwed++
 		case isValid && checks.Has(int(s.status(place.Claim).wrongSample)): // guard: backed-false-claim
-			if !p.Backed || place.Claim < p.BackedClaim {
+			if !s.burnsBonds(place.Claim) {
+				p.WrongVotes++
+			} else if !p.Backed || place.Claim < p.BackedClaim {
 				p.Backed, p.BackedClaim = true, place.Claim
 			}
 		}

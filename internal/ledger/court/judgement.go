@@ -3,6 +3,7 @@ package court
 import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/parallel"
+	"kestrelgrid.example/assay/vote"
 )
 
 // validatorsAWorker is how many validators make a piece of work worth handing to another core.
@@ -22,6 +23,8 @@ type End uint8
 const (
 	Accepted End = iota + 1
 	False
+	// Mistaken is for a claim that is false in a sample which carries no bond.
+	Mistaken
 	// Spoilt is for a claim that is right, but has a sample on which the module failed.
 	Spoilt
 	GivenUp
@@ -32,9 +35,11 @@ const (
 // Conduct is what a validator did with its slots.
 type Conduct struct {
 	SlotsOwed, SlotsDone uint64
-	// Backed is set if it voted valid over the wrong sample of a false claim. BackedClaim is then the lowest.
+	// Backed is set if it voted valid over a wrong sample that is bonded. BackedClaim is then the lowest such claim.
 	Backed      bool
 	BackedClaim uint32
+	// WrongVotes counts its slots that voted valid over one that is not bonded.
+	WrongVotes uint64
 }
 
 // AwaitsVotes reports whether a late vote is still waited for. All claims must be closed.
@@ -60,6 +65,8 @@ func (s *Sitting) Judgement() Judgement {
 
 func (s *Sitting) endOf(claim uint32) End {
 	switch known := s.status(claim); {
+	case known.ruledFalse && !s.burnsBonds(claim):
+		return Mistaken
 	case known.ruledFalse:
 		return False
 	case known.accepted:
@@ -74,6 +81,11 @@ func (s *Sitting) endOf(claim uint32) End {
 	return Withheld
 }
 
+// burnsBonds reports whether a false claim's wrong sample is bonded.
+func (s *Sitting) burnsBonds(claim uint32) bool {
+	return vote.Bonded(s.Epoch).Has(int(s.status(claim).wrongSample))
+}
+
 // conductOf takes places as room to work in.
 func (s *Sitting) conductOf(row int, dues [2][]due, places *[]committee.Place) (c Conduct) {
 	for i, round := range s.rounds {
@@ -84,6 +96,9 @@ func (s *Sitting) conductOf(row int, dues [2][]due, places *[]committee.Place) (
 	}
 	if s.Epoch.GetDutiesExcused() {
 		c.SlotsOwed = c.SlotsDone
+	}
+	if c.WrongVotes > 0 {
+		c.SlotsDone, c.SlotsOwed = 0, max(c.SlotsOwed, 1)
 	}
 	return c
 }

@@ -164,7 +164,13 @@ func (n *Net) Ruling(claim uint32, keeper uint64, samples vote.Samples) *pb.Comm
 }
 
 // Rule has the keepers run every sample that is not covered, and settle every dispute.
-func (n *Net) Rule() { n.RuleOn(vote.All()) }
+// As real ones do, they run the bonded samples first.
+func (n *Net) Rule() {
+	if vote.Bonded(n.Open().Summary()) == vote.Spot() {
+		n.RuleOn(vote.Spot())
+	}
+	n.RuleOn(vote.All())
+}
 
 // RuleOn is Rule for some of the samples of each claim, such as vote.Spot.
 func (n *Net) RuleOn(samples vote.Samples) {

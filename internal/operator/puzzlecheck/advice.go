@@ -45,7 +45,7 @@ func advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options
 	if runner != nil {
 		cores *= max(runner.Factor, 1)
 	}
-	least := uint64(min(max(math.Ceil(cores*puzzle.Samples*sampleSeconds/unit.Seconds/keeperCores), puzzle.Samples), puzzle.MaxScore))
+	least := uint64(min(max(math.Ceil(cores*puzzle.Samples*vote.MeanSample(unit.Seconds, sampleSeconds)/unit.Seconds/keeperCores), puzzle.Samples), puzzle.MaxScore))
 	params := protocol.DefaultParams()
 	params.MinScore = 1 << bits.Len64(least-1)
 	return &Settings{
@@ -58,7 +58,7 @@ func (r *Report) warn(results []wasm.Result) {
 	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
 	if r.Unit.Seconds > slowestUnit.Seconds() {
 		warn("A unit takes over %v. With half the weight silent, five 8-core keepers then settle only %.0f claims within the default period.",
-			slowestUnit, settledClaims*slowestUnit.Seconds()/r.SampleSeconds)
+			slowestUnit, settledClaims*slowestUnit.Seconds()/vote.MeanSample(r.Unit.Seconds, r.SampleSeconds))
 	}
 	if power, known := growthPower(r.Growth); known && math.Abs(power-1) > 0.5 {
 		warn("Steps grow as the cost to the power %.1f. A change of cost scales weights as if they grew in proportion, so they will take some epochs to follow.", power)
@@ -78,16 +78,21 @@ func (r *Report) warn(results []wasm.Result) {
 
 // WindowWarning says so if one core like this machine's could not do an average host's checks in half the validation window.
 func WindowWarning(ctx context.Context, module *wasm.Module, p *pb.Params) (string, error) {
-	sample, err := timeUnit(ctx, module.TryConfirmed, p.GetCost())
+	unit, err := timeUnit(ctx, module.TryUnit, p.GetCost())
 	if err != nil {
 		return "", err
 	}
-	needed := time.Duration(sample.Seconds * committee.Slots * vote.Window * float64(time.Second))
+	confirmed, err := timeUnit(ctx, module.TryConfirmed, p.GetCost())
+	if err != nil {
+		return "", err
+	}
+	sample := vote.MeanSample(unit.Seconds, confirmed.Seconds)
+	needed := time.Duration(sample * committee.Slots * vote.Window * float64(time.Second))
 	if window := time.Duration(p.GetValidationMs()) * time.Millisecond; needed <= window/2 {
 		return "", nil
 	}
 	return fmt.Sprintf("A sample takes %.1f ms to check here, so an average host's checks take one core %v, which is over half the validation window. "+
-		"Hosts that are late lose pay: lower --cost or lengthen --validation.", 1000*sample.Seconds, needed.Round(time.Second)), nil
+		"Hosts that are late lose pay: lower --cost or lengthen --validation.", 1000*sample, needed.Round(time.Second)), nil
 }
 
 // growthPower returns the power of the cost by which steps grow between the two highest costs.

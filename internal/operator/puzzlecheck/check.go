@@ -38,7 +38,7 @@ type Report struct {
 	// Unit is one unit at the cost that was tried, and Growth has some other costs too.
 	Unit   Timing   `json:"unit,omitzero"`
 	Growth []Timing `json:"growth,omitempty"`
-	// SampleSeconds is what that unit takes as a sample, which two engines must confirm.
+	// SampleSeconds is what that unit takes as a bonded sample, which two engines must confirm.
 	SampleSeconds float64 `json:"sample_seconds,omitempty"`
 	// Tried is how many units were run at that cost.
 	Tried  int       `json:"units_tried,omitempty"`

@@ -64,10 +64,10 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 	unit := Timing{Cost: 7, Seconds: 0.001}
 	small := Options{Work: time.Minute, NetworkCores: 100}
 	for want, got := range map[Settings]*Settings{
-		{Cost: 7, MinScore: 1 << 20, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, nil, usual),
-		{Cost: 7, MinScore: 1 << 22, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.064, nil, usual),
-		{Cost: 7, MinScore: 1 << 23, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, &Speedup{Factor: 8}, usual),
-		{Cost: 7, MinScore: 8192, Fee: 8000, CoreScore: 60_000}:       advise(unit, 0.016, nil, small),
+		{Cost: 7, MinScore: 1 << 16, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, nil, usual),
+		{Cost: 7, MinScore: 1 << 17, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.064, nil, usual),
+		{Cost: 7, MinScore: 1 << 19, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, &Speedup{Factor: 8}, usual),
+		{Cost: 7, MinScore: 512, Fee: 500, CoreScore: 60_000}:         advise(unit, 0.016, nil, small),
 	} {
 		if *got != want {
 			t.Errorf("got %+v, want %+v", *got, want)
@@ -78,13 +78,13 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 func TestWarningsComeOnlyWhenDue(t *testing.T) {
 	warnings := func(seconds float64, doubledSteps, otherSteps uint64) string {
 		r := Report{Unit: Timing{Cost: 10, Seconds: seconds, Steps: 100}, SampleSeconds: seconds * wasm.ConfirmEffort}
-		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, r.SampleSeconds, nil, Options{Work: usual.Work, NetworkCores: usual.NetworkCores / wasm.ConfirmEffort})
+		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, r.SampleSeconds, nil, usual)
 		r.warn([]wasm.Result{{Steps: otherSteps}})
 		return fmt.Sprint(r.Warnings)
 	}
 	for want, got := range map[string]string{
 		"[]":            warnings(0.001, 190, 110),
-		"only 6250":     warnings(0.0032, 190, 110),
+		"only 81013":    warnings(0.0032, 190, 110),
 		"needs 11 core": warnings(0.1, 190, 110),
 		"the power 3.0": warnings(0.001, 800, 110),
 		"100 to 900":    warnings(0.001, 190, 900),

@@ -17,6 +17,8 @@ import (
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // ErrPruned is the error for an export without openings, unless Options.WithoutOpenings is set.
@@ -36,6 +38,11 @@ type Options struct {
 	// less than an audit: nothing then ties outputs to their claims. Turn it on for epochs that are
 	// older than keepers keep proofs for. journal/archive.md says why they are pruned.
 	WithoutOpenings bool
+	// Runner, if it has a command, runs a module's samples on which no bond rests. That is far quicker where keepers ran
+	// many, and is off because a bug that it shares with them goes unseen. See journal/one-engine.md.
+	Runner runner.Config
+
+	trusted *trust.Runner
 }
 
 // Report is the result of an audit.
@@ -78,6 +85,7 @@ type Epoch struct {
 	// withoutOutputs is set if it lacks the opened outputs too.
 	withoutOutputs   bool
 	settlementProven bool
+	usedRunner       bool
 	// unsignedReceipts counts the auditor's receipts that are damaged, or of another network.
 	unsignedReceipts int
 }
@@ -107,6 +115,7 @@ func Run(ctx context.Context, path string, options Options) (*Report, error) {
 
 func run(ctx context.Context, exports []export, options Options, combine ledger.Combine) (*Report, error) {
 	report := &Report{Epochs: []Epoch{}, Unchecked: []string{}}
+	options.trusted = new(trust.Runner)
 	if options.Network == nil {
 		options.Network = exports[0].network
 		report.unchecked("Whose network this is: the keys are the export's own. Pin them with the network file.")
@@ -195,7 +204,7 @@ func (r *Report) unchecked(format string, args ...any) {
 
 // listGaps says what rests on exports or evidence that the audit was not given.
 func (r *Report) listGaps() {
-	var withoutProofs, withoutOutputs []uint64
+	var withoutProofs, withoutOutputs, withRunner []uint64
 	for _, e := range r.Epochs {
 		if e.Number > 1 && r.find(e.Number-1) == nil {
 			r.unchecked("The weights, balances and settings that epoch %d starts from, and which keys may sign for hosts, payments and the operator: "+
@@ -212,11 +221,17 @@ func (r *Report) listGaps() {
 		if e.unsignedReceipts > 0 {
 			r.unchecked("%d receipts for epoch %d that no known keeper signed: %s.", e.unsignedReceipts, e.Number, whyUnsigned)
 		}
+		if e.usedRunner {
+			withRunner = append(withRunner, e.Number)
+		}
 		if e.withoutOutputs {
 			withoutOutputs = append(withoutOutputs, e.Number)
 		} else if e.Pruned {
 			withoutProofs = append(withoutProofs, e.Number)
 		}
+	}
+	if len(withRunner) > 0 {
+		r.unchecked("Whether the runner shares a rare bug with claimants and keepers, in epochs %v: only it ran the samples on which no bond rests.", withRunner)
 	}
 	if len(withoutProofs) > 0 {
 		r.unchecked("Opening proofs, in the epochs without them, %v: votes and rulings fit the export's outputs, "+

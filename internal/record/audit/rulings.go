@@ -15,6 +15,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -81,6 +82,10 @@ func (r *replay) checkRulings(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return r.withRunner(ctx, work, func() error { return r.rerunAll(ctx, work) })
+}
+
+func (r *replay) rerunAll(ctx context.Context, work puzzle.Puzzle) error {
 	reruns := r.planReruns()
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
@@ -89,7 +94,7 @@ func (r *replay) checkRulings(ctx context.Context) error {
 		samples += reruns[i].samples.Len()
 		if samples >= samplesARun || i == len(reruns)-1 {
 			some := reruns[first : i+1]
-			runs.Go(func() error { return r.runReruns(ctx, puzzle.Confirmed(work), summary.GetSeal(), some) })
+			runs.Go(func() error { return r.runReruns(ctx, work, some) })
 			first, samples = i+1, 0
 		}
 	}
@@ -141,33 +146,41 @@ func (r *replay) planReruns() (reruns []rerun) {
 }
 
 // runReruns computes the samples of some claims side by side, and holds their rulings to them.
-func (r *replay) runReruns(ctx context.Context, work puzzle.Puzzle, seal *pb.Seal, reruns []rerun) error {
-
-	var units []puzzle.Unit
+func (r *replay) runReruns(ctx context.Context, work puzzle.Puzzle, reruns []rerun) error {
+	var samples []trust.Sample
 	for _, c := range reruns {
-		job := puzzle.NewJob(r.id, seal.GetEpoch(), seal.GetChallenge(), c.opening.host)
-		picks := puzzle.Pick(seal.GetId(), c.opening.host, c.opening.score)
-		for sample := range c.samples.Each() {
-			units = append(units, puzzle.Unit{Job: job, Index: picks[sample]})
-		}
+		samples = append(samples, r.samplesOf(c.opening, c.samples)...)
 	}
-	outputs := make([]puzzle.Output, len(units))
-	if err := puzzle.Compute(ctx, work, units, outputs); err != nil {
+	outputs, err := r.compute(ctx, work, samples)
+	if err != nil {
 		return err
 	}
 	var right [puzzle.Samples]puzzle.Output
 	for i := range reruns {
-		for sample := range reruns[i].samples.Each() {
+		c := &reruns[i]
+		for sample := range c.samples.Each() {
 			right[sample], outputs = outputs[0], outputs[1:]
 		}
-		reruns[i].judge(&right)
+		c.judge(&right, func(sample int) string { return excuseFor(ctx, work, r.samplesOf(c.opening, vote.Only(sample))[0]) })
 	}
 	return nil
 }
 
-func (c *rerun) judge(right *[puzzle.Samples]puzzle.Output) {
+func (r *replay) samplesOf(o *opened, numbers vote.Samples) (samples []trust.Sample) {
+	seal, bonded := r.settled.Summary().GetSeal(), vote.Bonded(r.settled.Summary())
+	job := puzzle.NewJob(r.id, seal.GetEpoch(), seal.GetChallenge(), o.host)
+	picks, size := puzzle.Pick(seal.GetId(), o.host, o.score), len(o.outputs)/puzzle.Samples
+	for number := range numbers.Each() {
+		samples = append(samples, trust.Sample{
+			Unit: puzzle.Unit{Job: job, Index: picks[number]}, Confirm: bonded.Has(number), Opened: o.outputs[number*size:][:puzzle.ShortSize],
+		})
+	}
+	return samples
+}
+
+func (c *rerun) judge(right *[puzzle.Samples]puzzle.Output, excuse func(sample int) string) {
 	for _, logged := range c.rulings {
-		if fault := logged.fault(c.opening.outputs, right); fault != "" {
+		if fault := logged.fault(c.opening.outputs, right, excuse); fault != "" {
 			c.refuted = discrepancy("entry %d: %s is false: %s", logged.entry, describeRuling(logged.Ruling), fault)
 			c.refutedAt = logged.entry
 			return
@@ -176,7 +189,7 @@ func (c *rerun) judge(right *[puzzle.Samples]puzzle.Output) {
 }
 
 // fault says how a ruling departs from the right outputs, or returns "".
-func (r ruling) fault(outputs []byte, right *[puzzle.Samples]puzzle.Output) string {
+func (r ruling) fault(outputs []byte, right *[puzzle.Samples]puzzle.Output, excuse func(sample int) string) string {
 	size, compared := len(outputs)/puzzle.Samples, puzzle.ShortSize
 	if r.old() {
 		compared = size
@@ -186,7 +199,7 @@ func (r ruling) fault(outputs []byte, right *[puzzle.Samples]puzzle.Output) stri
 		isWrong, saysWrong := !bytes.Equal(given, wanted), r.GetWrong() && sample == int(r.GetSample())
 		switch {
 		case isWrong && !saysWrong:
-			return fmt.Sprintf("it finds sample %d right, but a re-run finds it wrong (opened %x, right %x)", sample, given, wanted)
+			return fmt.Sprintf("it finds sample %d right, but a re-run finds it wrong (opened %x, right %x)%s", sample, given, wanted, excuse(sample))
 		case saysWrong && !isWrong:
 			return fmt.Sprintf("it finds sample %d wrong, but a re-run finds it right", sample)
 		case saysWrong && r.old() && (!bytes.Equal(r.GetOpenedOutput(), given) || !bytes.Equal(r.GetRightOutput(), wanted)):

@@ -6,6 +6,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Settlement tells what an epoch's end did to a host's bond, reward and weight.
@@ -52,6 +53,10 @@ func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 		return
 	}
 	t.say("It paid the claim's fee of %d.", p.GetFee())
+	if c.GetRuledFalse() && !vote.Bonded(epoch).Has(int(c.GetFinding().GetSample())) {
+		t.say("Its claim was false in a sample that carries no bond, so it earned nothing and pays as an unopened one does. That is no offence.")
+		return
+	}
 	if usual := epoch.GetParams().GetFee(); p.GetFee() < usual {
 		t.say("The usual %d was waived, since an upgrade may have kept it from opening.", usual)
 	} else if p.GetFee() > usual && c.GetOpenedAt() != 0 {
@@ -106,6 +111,8 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	if owed == 0 {
 		slots = ""
 		t.say("It owed no slots, which counts as having done them all.")
+	} else if wrong := p.GetWrongVotes(); wrong > 0 {
+		t.say("None of its slots counts as done, since %d voted valid over a wrong sample that carries no bond. A bug in its runner or engine can cause that.", wrong)
 	} else {
 		t.say("It did %d of the %s that it owed.", done, count(owed, "slot"))
 	}

@@ -146,6 +146,15 @@ func Words(command string) []string {
 	return words
 }
 
+// JoinWords is the reverse of [Words].
+func JoinWords(words []string) string {
+	kept := make([]string, len(words))
+	for i, word := range words {
+		kept[i] = strings.ReplaceAll(word, " ", keptSpace)
+	}
+	return strings.Join(kept, " ")
+}
+
 // Create writes a config file, unless there is one. It leaves out empty values,
 // and makes paths relative where the file's folder or its parent holds them.
 func Create(file string, paths, values map[string]string) error {

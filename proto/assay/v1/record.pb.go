@@ -352,11 +352,11 @@ type Offence int32
 
 const (
 	Offence_OFFENCE_UNSPECIFIED Offence = 0
-	// Its claim failed or was rejected. Under rules 1, also if it was abandoned.
+	// Its claim is false at a bonded sample. Under rules 1, also if it was abandoned.
 	Offence_OFFENCE_BAD_CLAIM Offence = 1
 	// Only under rules 1 and 2: its claim passed, and was then ruled false.
 	Offence_OFFENCE_FORFEIT Offence = 2
-	// It voted valid over the wrong sample of a false claim.
+	// It voted valid over the wrong sample of a false claim, and that is bonded.
 	Offence_OFFENCE_BACKED_FALSE_CLAIM Offence = 3
 	// Only under rules 1 and 2.
 	Offence_OFFENCE_FALSE_ACCUSATION Offence = 4
@@ -4510,7 +4510,7 @@ type Payout struct {
 	Reward     uint64                 `protobuf:"varint,2,opt,name=reward,proto3" json:"reward,omitempty"`
 	Burnt      uint64                 `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	NextWeight uint64                 `protobuf:"varint,4,opt,name=next_weight,json=nextWeight,proto3" json:"next_weight,omitempty"`
-	// The slots that it had to vote, and those of them that voted valid.
+	// The slots that it had to vote, and those of them that it is paid for.
 	SlotsOwed uint64  `protobuf:"varint,5,opt,name=slots_owed,json=slotsOwed,proto3" json:"slots_owed,omitempty"`
 	SlotsDone uint64  `protobuf:"varint,6,opt,name=slots_done,json=slotsDone,proto3" json:"slots_done,omitempty"`
 	Offence   Offence `protobuf:"varint,7,opt,name=offence,proto3,enum=assay.v1.Offence" json:"offence,omitempty"`
@@ -4529,7 +4529,9 @@ type Payout struct {
 	Pace   uint64 `protobuf:"varint,14,opt,name=pace,proto3" json:"pace,omitempty"`
 	Weight uint64 `protobuf:"varint,15,opt,name=weight,proto3" json:"weight,omitempty"`
 	// What rules 2 had left unpaid. It was paid when the epoch was upgraded, and is not part of reward.
-	BackPay       uint64 `protobuf:"varint,16,opt,name=back_pay,json=backPay,proto3" json:"back_pay,omitempty"`
+	BackPay uint64 `protobuf:"varint,16,opt,name=back_pay,json=backPay,proto3" json:"back_pay,omitempty"`
+	// Its slots that voted valid over a false claim's wrong sample, where that is not bonded. With any, slots_done is 0.
+	WrongVotes    uint64 `protobuf:"varint,17,opt,name=wrong_votes,json=wrongVotes,proto3" json:"wrong_votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4672,6 +4674,13 @@ func (x *Payout) GetWeight() uint64 {
 func (x *Payout) GetBackPay() uint64 {
 	if x != nil {
 		return x.BackPay
+	}
+	return 0
+}
+
+func (x *Payout) GetWrongVotes() uint64 {
+	if x != nil {
+		return x.WrongVotes
 	}
 	return 0
 }
@@ -5981,7 +5990,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validSlots\x12#\n" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
-	"\x06digest\x18\v \x01(\fR\x06digest\"\xb2\x03\n" +
+	"\x06digest\x18\v \x01(\fR\x06digest\"\xd3\x03\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -6002,7 +6011,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04left\x18\r \x01(\bR\x04left\x12\x12\n" +
 	"\x04pace\x18\x0e \x01(\x04R\x04pace\x12\x16\n" +
 	"\x06weight\x18\x0f \x01(\x04R\x06weight\x12\x19\n" +
-	"\bback_pay\x18\x10 \x01(\x04R\abackPay\"\xfe\x04\n" +
+	"\bback_pay\x18\x10 \x01(\x04R\abackPay\x12\x1f\n" +
+	"\vwrong_votes\x18\x11 \x01(\x04R\n" +
+	"wrongVotes\"\xfe\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +

@@ -26,7 +26,7 @@ export function claim({ dice, books, replay, works, odds }: Scene, host: Signer,
   const score = 1 + luck + Math.floor(workedMs / MS_PER_UNIT / params.cost);
   const wrongOdds = dice.oneIn(odds.padding) ? dice.pick([2, 25]) : 0;
   const outputs = Array.from({ length: score }, (_, unit) => {
-    const right = unitOutput(params, job, unit);
+    const right = unitOutput(books.puzzle, job, unit);
     if (!wrongOdds || !dice.oneIn(wrongOdds)) return right;
     // Rules 3 do not see a fault that comes after the short output.
     return Buffer.concat([right.subarray(0, unit % 3 === 0 ? SHORT_BYTES : 0), dice.bytes()], OUTPUT_BYTES);

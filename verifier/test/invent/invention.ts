@@ -17,6 +17,7 @@ import { Keyring } from "./keyring.js";
 import { order, orderAtOnce, release, rosterInBreach } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
+import { readModule } from "./start.js";
 import * as voting from "./voting.js";
 import * as voting2 from "./voting2.js";
 
@@ -43,6 +44,8 @@ export interface Plan {
   falseRulings?: boolean;
   /** Under rules 3. It has owners and a payments key, and keys are replaced. */
   keys?: boolean;
+  /** The name of the test module that is its puzzle. */
+  module?: string;
 }
 
 /**
@@ -68,7 +71,12 @@ export class Invention {
 
   constructor(private readonly plan: Plan) {
     const lastRules = plan.upgrade?.to ?? plan.version;
-    this.scene = new Scene(plan.seed, plan.version, !!plan.pruned && lastRules < 3);
+    this.scene = new Scene(
+      plan.seed,
+      plan.version,
+      !!plan.pruned && lastRules < 3,
+      plan.module ? readModule(plan.module) : undefined,
+    );
     this.reach = new Reach(Math.max(lastRules, 2));
     if (plan.keys) this.keyring = new Keyring(this.scene);
     this.firstEpoch = this.scene.books.epoch;

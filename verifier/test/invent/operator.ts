@@ -23,7 +23,7 @@ export function order(scene: Scene): Kind {
     epoch: greatest(1n, books.epoch - (dice.oneIn(4) ? dice.pick([1n, -1n, ORDER_EPOCHS, ORDER_EPOCHS + 1n]) : 0n)),
     transfers,
   });
-  if (dice.oneIn(3)) value.params = inventParams(dice, version);
+  if (dice.oneIn(3)) value.params = scene.withPuzzle(inventParams(dice, version));
   if (version >= 3 && dice.oneIn(8)) value.params = books.params;
   if (dice.oneIn(2)) value.holdEpoch = dice.pick([0n, 0n, books.epoch, books.epoch + 1n]);
   if (version > 1 && value.params) {
@@ -69,7 +69,7 @@ export function seenIndex({ dice, books, version }: Scene): bigint {
 
 export function orderAtOnce(scene: Scene): Kind {
   const { dice, books, version } = scene;
-  const params = inventParams(dice, version);
+  const params = scene.withPuzzle(inventParams(dice, version));
   return signOrder(
     scene,
     create(pb.OrderSchema, { id: `at-${books.index}`, epoch: books.epoch, params, atOnce: true }),

@@ -272,6 +272,15 @@ const UNDER_RULES_5: Situations = {
     e.counts?.slots && !e.dutiesExcused && e.settledAt <= e.secondDeadline,
 };
 
+export const UNDER_A_MODULE: Situations = {
+  "a claim that is false at a bonded sample": anyHost(({ payout }) => payout?.offence === pb.Offence.BAD_CLAIM),
+  "a claim that is false at another": anyHost(({ claim, payout }) => claim?.ruledFalse && !payout?.offence),
+  "a vote over a bonded wrong sample": anyHost(({ payout }) => payout?.offence === pb.Offence.BACKED_FALSE_CLAIM),
+  "a wrong vote that costs pay": anyHost(({ payout }) => payout?.wrongVotes && payout.pace),
+  "a wrong vote with the duties excused": ({ epoch, hosts }) =>
+    epoch.dutiesExcused && hosts.some(({ payout }) => payout?.wrongVotes),
+};
+
 const inASettlement = (rules: number) => at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], rules - 2);
 
 const POSTS_PER_QUARTER = 8;
@@ -315,7 +324,7 @@ export class Reach {
       { ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS, ...WITH_SIGNED_BATCHES },
       step,
     );
-    if (replay.result) this.note(inASettlement(books.rules), replay.result, books.start);
+    if (replay.result) this.note({ ...inASettlement(books.rules), ...UNDER_A_MODULE }, replay.result, books.start);
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }
 

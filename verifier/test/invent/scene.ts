@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { SIGNED_BATCHES } from "../../src/batches.js";
 import { Books } from "../../src/books.js";
-import { EMPTY, at, same } from "../../src/frame.js";
+import { EMPTY, at, hex, same, sha256 } from "../../src/frame.js";
 import { checkpointHash } from "../../src/hashes.js";
 import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
@@ -14,6 +14,8 @@ import type { Work } from "./work.js";
 export type Kind = pb.Command["kind"];
 
 const NEVER = 1e9;
+/** A module changes only what false claims cost, so its networks have many. */
+const CHEATING = { claim: 1, opening: 1, ballot: 1, timelyBallot: 1, congested: false, padding: 2, lie: 2 };
 
 /** One in how many chances brings a claim, a lie, an outage and so on. They are drawn anew each epoch. */
 function drawOdds(dice: Dice, version: number) {
@@ -73,6 +75,8 @@ export class Scene {
     public version: number,
     /** Outputs are left out of its exports, so its keepers can rule falsely. */
     readonly pruned: boolean,
+    /** If it has one, all its params name it. */
+    private readonly module?: Uint8Array,
   ) {
     const dice = (this.dice = new Dice(seed));
     this.operator = newSigner(dice);
@@ -81,6 +85,7 @@ export class Scene {
     this.secret = dice.bytes().readBigUInt64BE();
     const { roster } = this.group(1n);
     const start = inventStart(dice, version, this.hosts, roster);
+    if (module && start.params) Object.assign(start, { module, params: this.withPuzzle(start.params) });
     const keys = {
       groupKey: at(roster.commits, 0),
       operatorKey: this.operator.key,
@@ -92,10 +97,14 @@ export class Scene {
     this.odds = drawOdds(dice, version);
   }
 
+  withPuzzle(params: pb.Params): pb.Params {
+    return this.module ? { ...params, puzzle: `wasm:${hex(sha256(this.module))}` } : params;
+  }
+
   openEpoch(start: pb.Checkpoint): void {
     this.books = new Books(this.books.network, start);
     this.replay = new Replay(this.books, this.briefHashes);
-    this.odds = drawOdds(this.dice, start.version);
+    this.odds = { ...drawOdds(this.dice, start.version), ...(this.module && CHEATING) };
   }
 
   group(generation: bigint): Group {

@@ -1,4 +1,6 @@
 // Random settings, and the checkpoint that an invented network starts from.
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS } from "../../src/books.js";
@@ -10,6 +12,10 @@ const ROOM = 3000n;
 
 /** Settings that an older table may have been made under. The last make its weights too large for 64 bits. */
 const OTHER_UNITS = [{}, { puzzle: "argon2id" }, { workMs: 604_800_000n }, { cost: 2 ** 31, workMs: 604_800_000n }];
+
+export function readModule(name: string): Uint8Array {
+  return readFileSync(join(import.meta.dirname, "../../../../puzzle/wasm/wasmtest/modules", `${name}.wasm`));
+}
 
 /** Params that mostly measure work in the same units as each other. */
 export function inventParams(dice: Dice, version: number): pb.Params {

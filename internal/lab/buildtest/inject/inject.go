@@ -76,6 +76,14 @@ func IsFirstKeeper() bool {
 	return IsKeeper() && strings.Contains(strings.Join(os.Args, " "), "keeper-1")
 }
 
+// SlowerThanRunner holds up a unit unless this process is a runner, so that hosts and keepers prefer theirs. It returns true.
+func SlowerThanRunner() bool {
+	if !slices.Contains(os.Args, "serve") {
+		time.Sleep(200 * time.Microsecond)
+	}
+	return true
+}
+
 // Miscompiled returns the unit that an engine computes in place of the right one, which is another if it has the bug.
 func Miscompiled(unit puzzle.Unit, hasBug bool) puzzle.Unit {
 	if hasBug {

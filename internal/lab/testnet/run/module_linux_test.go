@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -37,7 +38,7 @@ hosts = {count = 8, mean_score = 256}
 
 func TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored(t *testing.T) {
 	t.Parallel()
-	cmd, dir := runCommand(t, modulePaths(t, smallNetwork+`
+	cmd, dir := runCommand(t, modulePaths(t, smallNetwork+fmt.Sprintf(`keeper_runner = [%q, "puzzle", "serve", MATMUL]`, binary)+`
 relays = 1
 puzzle = {kind = MIX, cost = 1}
 group = [
@@ -47,8 +48,9 @@ group = [
   {behaviour = "fake", count = 2},
 ]`))
 	printed, err := cmd.CombinedOutput()
-	for _, want := range []string{"honest claims  7: 7 passed", "3 by cheats, 0 by honest hosts"} {
-		if err != nil || !strings.Contains(string(printed), want) {
+	// The padder keeps its bond if both bonded samples are right. P8 judges that, and a broken promise is an error.
+	for _, want := range []string{"honest claims  7: 7 passed", "10 claims, 7 accepted", "[23] by cheats, 0 by honest hosts"} {
+		if err != nil || !regexp.MustCompile(want).Match(printed) {
 			t.Fatalf("want %q (%v):\n%s", want, err, printed)
 		}
 	}
@@ -60,6 +62,9 @@ group = [
 	}
 	if count := strings.Count(logs, `msg="the runner`); count != 1 || !strings.Contains(logs, "the runner gave a wrong output") {
 		t.Errorf("only the wrong runner should be reported:\n%s", logs)
+	}
+	if text, _ := os.ReadFile(filepath.Join(dir, "logs", "keeper-1.log")); !bytes.Contains(text, []byte("the runner gave a wrong output")) {
+		t.Errorf("the keepers' wrong runner is not reported:\n%s", text)
 	}
 	runIn(t, dir, "audit exports")
 	// The keepers have stopped, so none can confirm that this is all. The backup is made all the same.

@@ -1,28 +1,33 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
 )
 
-// locateRunner makes hosts.runner name its program by a path that holds in any folder.
-func (s *Scenario) locateRunner(dir string) error {
-	if len(s.Hosts.Runner) == 0 {
+// locateRunners makes each runner name its program by a path that holds in any folder.
+func (s *Scenario) locateRunners(dir string) error {
+	return cmp.Or(locateProgram(dir, "hosts.runner", s.Hosts.Runner), locateProgram(dir, "keeper_runner", s.KeeperRunner))
+}
+
+func locateProgram(dir, key string, command []string) error {
+	if len(command) == 0 {
 		return nil
 	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
 	}
-	program := s.Hosts.Runner[0]
+	program := command[0]
 	if strings.ContainsRune(program, filepath.Separator) {
 		program = locateFile(dir, program)
 	}
-	s.Hosts.Runner[0], err = exec.LookPath(program)
+	command[0], err = exec.LookPath(program)
 	if err != nil {
-		return fmt.Errorf("hosts.runner: %w", err)
+		return fmt.Errorf("%s: %w", key, err)
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ type Scenario struct {
 	// OwnConnections gives each host connections of its own, as real hosts have.
 	// Without it, the hosts of a swarm share one to each keeper.
 	OwnConnections bool `toml:"own_connections"`
+	// KeeperRunner is a program and its arguments, with which keepers run a module's samples.
+	KeeperRunner []string `toml:"keeper_runner,omitempty"`
 	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
 	Relays int `toml:"relays,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -106,6 +107,9 @@ func (st *Stage) KeeperArgs(id uint64) []string {
 	}
 	if epochs := st.Scenario.Epochs; epochs > keeper.DefaultKeepOpenings {
 		args = append(args, "--keep-openings", strconv.FormatUint(epochs, 10))
+	}
+	if command := st.Scenario.KeeperRunner; len(command) > 0 {
+		args = append(args, "--runner", config.JoinWords(command))
 	}
 	return args
 }

@@ -1,0 +1,40 @@
+package host
+
+import (
+	"errors"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/trust"
+)
+
+const adviceTwoEngines = "The bond is safe, but checks take some 20 times as long. Tell the market's operator."
+
+// tryEngine runs the trial of the module's fastest engine. A term begins while its epoch still waits,
+// so the trial is over by the seal, and takes a core from the work only if the host starts late.
+func (t *term) tryEngine() {
+	p, err := t.host.loadPuzzle(t.ctx, t.params())
+	if err == nil {
+		err = trust.Try(t.ctx, p)
+	}
+	if err != nil && t.ctx.Err() == nil {
+		t.log.Warn("the fastest engine is not trusted alone", "why", err, "advice", adviceTwoEngines)
+	}
+}
+
+// voteWith has the host's votes on a module come from a session, if its runner passes the trial.
+func (t *term) voteWith(s *session, p puzzle.Puzzle) {
+	m, isModule := p.(trust.Module)
+	if !isModule {
+		return
+	}
+	err := t.host.runner.Admit(s.ctx, m, runner.EndOnFailure(s.program.Units, s.end))
+	switch {
+	case err == nil:
+		t.log.Info("votes come from the runner")
+	case errors.Is(err, trust.ErrSlower):
+		t.log.Info("votes do not use the runner", "why", err)
+	case s.ctx.Err() == nil:
+		t.log.Warn("votes do not use the runner", "why", err, "advice", adviceWrongRunner)
+	}
+}

@@ -1,0 +1,74 @@
+package host
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// Units takes less than no time, and so beats a module in virtual time.
+func (p *playedRunner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+	p.batches.Add(1)
+	p.samples.Add(int64(len(units)))
+	engine := *p.right.Load()
+	if p.wrongSample != nil {
+		engine = flipping(engine, p.wrongSample)
+	}
+	return -time.Millisecond, puzzle.Compute(ctx, engine, units, outputs)
+}
+
+func TestAHostVotesOnAModuleWithItsRunnerInBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, played := moduleRecord(t, unseenModule(), 3), new(playedRunner)
+		r.startFrom(1, honest)
+		h := r.start(0, honest, played.install)
+		r.until(claimed)
+		synctest.Wait()
+		h.log.want(t, "votes come from the runner")
+		played.batches.Store(0)
+		played.samples.Store(0)
+		r.wantPaid(r.settle(), 0, testScore)
+		if samples := played.samples.Load(); samples != int64(h.counters.Samples.Load()) || samples < 4*played.batches.Load() {
+			t.Errorf("the runner ran %d of %d samples, in %d batches", samples, h.counters.Samples.Load(), played.batches.Load())
+		}
+		h.log.wantCalm(t)
+	})
+}
+
+func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wrong = 64
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore, 0}, Module: unseenModule()}))
+		var buggy atomic.Value
+		played := &playedRunner{wrongSample: func(job puzzle.Job, i uint64) bool { return buggy.Load() == puzzle.Unit{Job: job, Index: i} }}
+		r.start(0, honest, played.install)
+		bait := r.net.Hosts[1]
+		for _, fifths := range []uint64{4, 5} {
+			r.until(claimed)
+			r.write(func() { bait.Claim(16*testScore, 16*testScore) })
+			e := r.until(sealed)
+			r.write(func() {
+				job := puzzle.NewJob(bait.Network, e.GetNumber(), e.GetChallenge(), bait.Public())
+				buggy.Store(puzzle.Unit{Job: job, Index: puzzle.Pick(e.GetSeal().GetId(), bait.Public(), bait.Tree.Score())[wrong]})
+				opening := bait.OpeningCommand()
+				opening.GetOpening().Outputs[wrong*puzzle.ShortSize+1] ^= 1
+				r.net.Unsigned = true
+				r.net.Log(opening)
+				// Validators get the brief while the sample is in dispute.
+				claim := bait.In(r.net.Open()).GetClaim().GetIndex()
+				r.net.Log(r.net.Ruling(claim, 1, vote.Spot().Union(vote.Only(wrong))))
+				r.net.Log(r.net.Ruling(claim, 2, vote.Spot()))
+			})
+			p := r.net.Hosts[0].In(r.settle()).GetPayout()
+			if p.GetReward() != p.GetEarned()*fifths/5 || p.GetBurnt() > 0 || p.GetNextWeight() != testScore {
+				t.Errorf("it should be paid %d fifths, and keep its bond and weight: %v", fifths, p)
+			}
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+	"kestrelgrid.example/assay/vote"
+)
+
+func TestUnderAModuleOnlyTheFirstTwoSamplesBurnBonds(t *testing.T) {
+	for _, c := range []struct {
+		module []byte
+		wrong  int
+		burns  bool
+	}{{wasmtest.Mix(), 1, true}, {wasmtest.Mix(), 2, false}, {nil, 2, true}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 16), Module: c.module})
+		for _, h := range n.Hosts {
+			accept(t, h.Claim(score, score))
+		}
+		n.Seal()
+		claimant, validators := n.Hosts[0], n.Hosts[1:]
+		claim := claimant.In(n.Open()).GetClaim().GetIndex()
+		checksIt := func(p committee.Place) bool {
+			return p.Claim == claim && n.Round(protocol.FirstRound).Checks(p.Slot, vote.All()).Has(c.wrong)
+		}
+		backs := map[string]bool{}
+		for _, h := range validators {
+			accept(t, h.Open())
+			if slices.ContainsFunc(h.Places(protocol.FirstRound), checksIt) {
+				backs[h.Name] = true
+			}
+		}
+		opening := claimant.OpeningCommand()
+		opening.GetOpening().Outputs[c.wrong*puzzle.ShortSize]++
+		n.Unsigned = true
+		accept(t, n.Log(opening)[0])
+		n.Vote(validators, protocol.FirstRound, n.Colluding)
+		n.Log(n.Ruling(claim, 1, vote.Only(c.wrong)))
+		settled := n.Settle()
+
+		own := claimant.In(settled).GetPayout()
+		equal(t, "the claim is paid", own.GetPace() > 0, false)
+		equal(t, "its bond burns", own.GetBurnt() > 0, c.burns)
+		equal(t, "its host keeps a weight", own.GetNextWeight() > 0, !c.burns)
+		equal(t, "it pays as if unopened", own.GetFee() == protocol.UnopenedFee(settled.Summary().GetParams(), score), !c.burns)
+		equal(t, "some back it and some do not", len(backs) > 0 && len(backs) < len(validators), true)
+		for _, h := range validators {
+			p, punished := h.In(settled).GetPayout(), backs[h.Name] && c.burns
+			equal(t, "a validator has an offence", p.GetOffence() == pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, punished)
+			equal(t, "it keeps its bond and weight", p.GetBurnt() == 0 && p.GetNextWeight() == score, !punished)
+			equal(t, "it has wrong votes", p.GetWrongVotes() > 0, backs[h.Name] && !c.burns)
+			equal(t, "it loses just a fifth", p.GetReward() > 0 && p.GetReward() == p.GetEarned()*4/5, backs[h.Name] && !c.burns)
+		}
+	}
+}

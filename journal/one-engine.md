@@ -1,0 +1,53 @@
+# One engine for a vote, two where a bond rests
+
+## The problem
+
+Since [bug 1b](bug-01b-one-engines-word.md), every sample of a module ran in the compiler and the interpreter, at about 25 times the cost of a unit. On `scenarios/module-checks.toml` the verdict's p99 went from 4 s to 75 s, and keepers ran 99% of the samples, so committees added nothing. A runner did not help.
+
+## The design
+
+1. Under a module only samples 0 and 1 burn bonds. They always run in two engines, and a runner is never one of the two. Built-in puzzles keep all 128, as they have no engine to doubt.
+2. The others run in the fastest engine, after a trial of 1,024 units (`puzzle/trust`).
+3. A claim that is false elsewhere pays as an unopened one, which its host could have chosen anyway. A vote for it costs the duties' fifth.
+4. An outvoted engine is not used alone again. Bonded samples go to the runner too, so its trial never quite ends.
+5. Late in the window a validator asks for its briefs again, and confirms each finding in its own windows. Without that, a bug on one unit in 1,000 costs a fifth in two epochs of three, and its 18 bonded samples an epoch take some 55 epochs to show it (by arithmetic). It costs one request a host and epoch.
+6. Keepers rule on samples 0 and 1 before any other, or a fake's bond would depend on which keeper was quickest.
+
+A prototype had shown three cheaper designs unsound: a host with a runner that checks itself with the compiler alone (the runner may be the compiler), keepers that confirm only on a difference and hold no trial (they accepted 12 of 12 claims under a shared bug), and weight as the price of a wrong vote (bait took a cartel from 33% to 89%).
+
+## How long a trial
+
+A bug on a share `f` of units passes `N` with chance `(1-f)^N`, and lets a claim with a share `r` of work pass with chance `(r+f)^128`. I first took their product, by which 256 units are enough. That forgets that a claim keeps its ordinary luck when the trial does find the bug. The odds rise by the factor `1 + (1-f)^N ((1+f/r)^128 - 1)`. For 10% of padding and one checker, its peak is about 1.3 with 256 units and 1.05 with 1,024.
+
+The trial keeps its units, so a runner's costs only the runner's time. It begins when an epoch opens, while that still waits. A host that starts in a work phase gives it one core for about 25 s, once.
+
+No trial finds a bug that only the claimant's own units trigger. The tournament plays that worst case, with 16 hosts, 10 epochs and a cartel of 33% (49.9% in brackets):
+
+| strategy | earns, % of honest | padded claims paid | `r²` gives | honest hosts earn, % |
+| --- | --- | --- | --- | --- |
+| padding 1%, as dust | 96.4 (96.0) | 764 (1,172) | 765 (1,176) | 100.0 |
+| padding 10% | 87.0 (88.5) | 150 (202) | 149 (198) | 100.0 |
+| padding 100% | 11.1 (12.7) | 14 (21) | 15 (20) | 100.0 |
+| bait for validators' runners | 99.3 (99.3) | 0 | | 97.9 |
+
+## Runners
+
+A batch is many ordinary requests of one unit, written before any answer is read, so every existing runner works. One with a second's latency for each would be a thousand times slower than the module, so the trial also races it, and stops after a second if it loses. A validator that gives up on a slow sample leaves the request running, since cutting it short kills the copy.
+
+A host checks its own opening without its runner. That costs 126 compiled units, and keeps a runner's rare bug out of openings, where it would bait all who share it.
+
+## Speed
+
+With 32 hosts on 4 busy cores, the last verdict took 59.8 s before, and takes 5.6 s, or 3.6 s with native runners.
+
+## Not done
+
+**Distrust is not stored.** A restart holds a new trial, which a rare bug may pass.
+
+**Dust and late openings are still bounded by the minimum score.** For 800,000 cores the advice falls from 131 cores' work to about 7. One core's is out of reach of any rule that I found:
+
+- Half of those cores make 400,000 one-core claims, which look just like honest ones. If their owners also abstain, keepers run nearly all their samples: 400,000 × 128 × 1.4 ms is 2,000 s of 35 cores, even if they open at once.
+- So some must be left out. A cap by weight or score evicts one-core hosts, a cap by seniority shuts newcomers out, and a lottery or a rising fee hurts honest small hosts as much as the cartel.
+- A limit on late openings gains a factor of three, and lets a cartel use up the places of honest hosts that are late.
+
+What is left is more checking power: keepers' runners, which may stand for other machines, and a faster second engine, since the bonded samples of 400,000 claims alone take 35 cores 570 s.

@@ -1,0 +1,153 @@
+package wasm_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
+	"kestrelgrid.example/assay/puzzle/wasm"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+)
+
+// These test package trust, here where a real engine can be given a bug.
+
+// machine is a module whose interpreter counts its runs, and whose compiler is wrong wherever hasBug says so.
+type machine struct {
+	module      *wasm.Module
+	interpreted int
+	hasBug      func(right puzzle.Output) bool
+}
+
+func never(puzzle.Output) bool  { return false }
+func always(puzzle.Output) bool { return true }
+
+// oneIn32 escapes a trial with chance 1e-14.
+func oneIn32(right puzzle.Output) bool { return right[1]%32 == 0 }
+
+func newMachine(hasBug func(puzzle.Output) bool) *machine {
+	m := &machine{hasBug: hasBug}
+	counted := load(wasmtest.Mix()).Spoilt(wasm.Interpreter, func(*puzzle.Output) { m.interpreted++ })
+	m.module = counted.Spoilt(wasm.Compiler, func(o *puzzle.Output) { *o = withBug(*o, m.hasBug) })
+	return m
+}
+
+// withBug gives a wrong output that costs no work.
+func withBug(right puzzle.Output, hasBug func(puzzle.Output) bool) puzzle.Output {
+	if hasBug(right) {
+		return puzzle.Output{1}
+	}
+	return right
+}
+
+func (m *machine) at(cost uint32) trust.Module { return m.module.Puzzle(cost).(trust.Module) }
+
+// wantRight checks a claim's samples, of which the first two are bonded, and returns how many ran in the interpreter.
+func (m *machine) wantRight(t *testing.T, cost uint32, runner *trust.Runner, change func(s *trust.Sample, right []byte)) int {
+	t.Helper()
+	sound, before := load(wasmtest.Mix()), m.interpreted
+	samples, got, want := make([]trust.Sample, puzzle.Samples), make([]puzzle.Output, puzzle.Samples), make([]puzzle.Output, puzzle.Samples)
+	for i := range samples {
+		samples[i] = trust.Sample{Unit: puzzle.Unit{Index: uint64(i)}, Confirm: i < 2}
+		want[i] = run(sound, uint64(i), cost).Output
+		if change != nil {
+			change(&samples[i], want[i][:puzzle.ShortSize])
+		}
+	}
+	if err := trust.Compute(t.Context(), m.at(cost), runner, samples, got); err != nil || !slices.Equal(got, want) {
+		t.Errorf("the outputs are not the right ones (%v)", err)
+	}
+	return m.interpreted - before
+}
+
+func unbonded(s *trust.Sample, _ []byte) { s.Confirm = false }
+
+func TestAnEngineRunsAloneOnlyAfterItsTrialAtThatCost(t *testing.T) {
+	m := newMachine(never)
+	untried := m.wantRight(t, 1, nil, nil)
+	err := trust.Try(t.Context(), m.at(1))
+	inTrial := m.interpreted - untried
+	got := []int{untried, inTrial, m.wantRight(t, 1, nil, nil), m.wantRight(t, 2, nil, nil)}
+	if want := []int{puzzle.Samples, trust.TrialUnits, 2, puzzle.Samples}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("the interpreter ran %v units before, in and after the trial and at another cost, want %v (%v)", got, want, err)
+	}
+}
+
+func TestABugWithCheapOutputsFailsTheTrial(t *testing.T) {
+	m := newMachine(oneIn32)
+	if err := trust.Try(t.Context(), m.at(1)); !errors.Is(err, trust.ErrOutvoted) {
+		t.Errorf("the trial gives %v", err)
+	}
+	m.wantRight(t, 1, nil, unbonded)
+}
+
+func TestAnOutvotedEngineIsNeverTrustedWithTheModuleAgain(t *testing.T) {
+	for name, change := range map[string]func(*trust.Sample, []byte){
+		"on a bonded sample":     nil,
+		"against a true opening": func(s *trust.Sample, right []byte) { s.Confirm, s.Opened = false, right },
+	} {
+		m := newMachine(never)
+		must(0, trust.Try(t.Context(), m.at(1)))
+		m.hasBug = always
+		m.wantRight(t, 1, nil, change)
+		m.hasBug = never
+		err := trust.Try(t.Context(), m.at(2))
+		if confirmed := m.wantRight(t, 1, nil, nil); confirmed != puzzle.Samples || !errors.Is(err, trust.ErrOutvoted) {
+			t.Errorf("outvoted %s, it has %d samples confirmed, and another trial gives %v", name, confirmed, err)
+		}
+	}
+}
+
+// program is a runner at cost 1.
+type program struct {
+	right  puzzle.Puzzle
+	hasBug func(puzzle.Output) bool
+	takes  time.Duration
+	err    error
+}
+
+func (p *program) ask(_ context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+	for i, unit := range units {
+		outputs[i] = withBug(p.right.Unit(unit.Job, unit.Index), p.hasBug)
+	}
+	return p.takes, p.err
+}
+
+func TestOnlyARightAndFasterRunnerRunsSamples(t *testing.T) {
+	for want, p := range map[error]*program{
+		nil: {hasBug: never}, trust.ErrOutvoted: {hasBug: oneIn32}, trust.ErrSlower: {hasBug: never, takes: time.Hour},
+	} {
+		m, runner := newMachine(never), new(trust.Runner)
+		p.right = m.at(1)
+		err := runner.Admit(t.Context(), m.at(1), p.ask)
+		if !errors.Is(err, want) || runner.Runs(m.at(1)) != (want == nil) || runner.Runs(m.at(2)) {
+			t.Errorf("its trial gives %v, want %v", err, want)
+		}
+		m.wantRight(t, 1, runner, unbonded)
+	}
+}
+
+func TestARunnerIsNoSecondEngine(t *testing.T) {
+	m, runner := newMachine(never), new(trust.Runner)
+	compiler := &program{right: m.at(1), hasBug: never}
+	must(0, runner.Admit(t.Context(), m.at(1), compiler.ask))
+	m.hasBug = always
+	m.wantRight(t, 1, runner, nil)
+	m.hasBug = never
+	if err := runner.Admit(t.Context(), m.at(1), compiler.ask); !errors.Is(err, trust.ErrOutvoted) || runner.Runs(m.at(1)) {
+		t.Errorf("started again, it gets %v", err)
+	}
+}
+
+func TestARunnerThatFailsLeavesItsSamplesToTheModule(t *testing.T) {
+	m, runner := newMachine(never), new(trust.Runner)
+	p := &program{right: m.at(1), hasBug: never}
+	must(0, runner.Admit(t.Context(), m.at(1), p.ask))
+	p.hasBug, p.err = always, errors.New("it crashed")
+	if confirmed := m.wantRight(t, 1, runner, nil); confirmed != 2 || runner.Outvoted(m.at(1)) {
+		t.Errorf("%d samples were confirmed, or the crash counts as a wrong output", confirmed)
+	}
+}

@@ -1,0 +1,22 @@
+// The audit must reach this verifier's result from random logs under a module, where not every sample is bonded.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import { agree } from "./invent/agreement.js";
+import { UNDER_A_MODULE } from "./invent/reach.js";
+import { scratch } from "./project.js";
+
+const NETWORKS = Math.max(3, Number(process.env.NETWORKS ?? 0));
+const folder = scratch();
+const missed = new Set(Object.keys(UNDER_A_MODULE));
+
+for (let seed = 1; seed <= NETWORKS; seed++) {
+  test(`the audit agrees on invented network ${seed} of a module`, () => {
+    const reached = agree({ seed, version: 5, pruned: false, module: "mix" }, join(folder, String(seed)));
+    for (const situation of reached) missed.delete(situation);
+  });
+}
+
+test("the epochs that both agree on reach wrong samples with a bond and without", () => {
+  assert.deepEqual([...missed], []);
+});
