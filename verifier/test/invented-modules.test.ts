@@ -7,16 +7,15 @@ import { UNDER_A_MODULE } from "./invent/reach.js";
 import { scratch } from "./project.js";
 
 const NETWORKS = Math.max(3, Number(process.env.NETWORKS ?? 0));
+/** More are played, up to this many, while some situation has not come up. */
+const MOST_NETWORKS = 12;
 const folder = scratch();
-const missed = new Set(Object.keys(UNDER_A_MODULE));
 
-for (let seed = 1; seed <= NETWORKS; seed++) {
-  test(`the audit agrees on invented network ${seed} of a module`, () => {
+test("the audit agrees on invented networks of a module, which reach wrong samples with a bond and without", () => {
+  const missed = new Set(Object.keys(UNDER_A_MODULE));
+  for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed.size > 0); seed++) {
     const reached = agree({ seed, version: 5, pruned: false, module: "mix" }, join(folder, String(seed)));
     for (const situation of reached) missed.delete(situation);
-  });
-}
-
-test("the epochs that both agree on reach wrong samples with a bond and without", () => {
+  }
   assert.deepEqual([...missed], []);
 });

@@ -15,7 +15,16 @@ export type Kind = pb.Command["kind"];
 
 const NEVER = 1e9;
 /** A module changes only what false claims cost, so its networks have many. */
-const CHEATING = { claim: 1, opening: 1, ballot: 1, timelyBallot: 1, congested: false, padding: 2, lie: 2 };
+const CHEATING = {
+  claim: 1,
+  opening: 1,
+  ballot: 1,
+  timelyBallot: 1,
+  congested: false,
+  busy: false,
+  padding: 2,
+  lie: 2,
+};
 
 /** One in how many chances brings a claim, a lie, an outage and so on. They are drawn anew each epoch. */
 function drawOdds(dice: Dice, version: number) {
