@@ -34,6 +34,12 @@ func TestShippedScenariosSurviveSaving(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("no scenarios found")
 	}
+	// One names a runner that its user builds.
+	programs := t.TempDir()
+	t.Setenv("PATH", programs)
+	if err := os.Symlink("/bin/sh", filepath.Join(programs, "matmul")); err != nil {
+		t.Fatal(err)
+	}
 	for _, path := range paths {
 		s, err := Load(path)
 		if err != nil {
