@@ -38,13 +38,34 @@ A host checks its own opening without its runner. That costs 126 compiled units,
 
 ## Speed
 
-With 32 hosts on 4 busy cores, the last verdict took 59.8 s before, and takes 5.6 s, or 3.6 s with native runners.
+`module-checks.toml` with 32 hosts in one swarm, at equal priority, on 4 cores of a machine with a load of 120 to 240. Seconds from the seal to the last verdict. Each figure is one run, and none is left out.
+
+| | no runner | keepers' share, % | native runners |
+| --- | --- | --- | --- |
+| before (6be6c20) | 59.8, 56.5 | 97, 91 | |
+| one engine for a host's own check alone | 44.4 | 87 | |
+| for keepers alone | 40.1 | 60 | |
+| for votes alone | 13.3 | 7 | |
+| **for all three** | **5.6, 4.5, 4.5** | **3, 3, 4** | **3.6, 2.3, 1.9** |
+| the same, with hosts at their usual low priority | 5.1 | 3 | 3.3 |
+| with one request a sample | | | 4.2 |
+| with bonded checks put off | 7.3 | 20 | 3.1 |
+| floor: no sample in two engines | 4.5, 4.2 | 22, 14 | 2.0 |
+| `examples/sort` at cost 5, before and after | 62.0, 5.5 | 99, 6 | |
+
+The first row is the last release, so the three after it include whatever else has changed since.
+
+A validator cuts a slow sample short and tries it later, which at first struck every bonded one. I guessed that this would bring verdicts sooner. It left the neighbouring samples to the keepers, so a bonded sample now gets 32 times the patience.
+
+With the heaviest quarter silent, every claim was final after 4.8 and 6.2 s, and keepers ran 41%. In the second run one claim never got 86 votes, so its verdict waited for the deadline.
+
+The new tests cost about 35 s for two planted networks, and 10 to 20 s for the tournament, on those cores.
 
 ## Not done
 
 **Distrust is not stored.** A restart holds a new trial, which a rare bug may pass.
 
-**Dust and late openings are still bounded by the minimum score.** For 800,000 cores the advice falls from 131 cores' work to about 7. One core's is out of reach of any rule that I found:
+**Dust and late openings are still bounded by the minimum score.** For 800,000 cores the advice falls from 131 cores' work to 7. One core's is out of reach of any rule that I found:
 
 - Half of those cores make 400,000 one-core claims, which look just like honest ones. If their owners also abstain, keepers run nearly all their samples: 400,000 × 128 × 1.4 ms is 2,000 s of 35 cores, even if they open at once.
 - So some must be left out. A cap by weight or score evicts one-core hosts, a cap by seniority shuts newcomers out, and a lottery or a rising fee hurts honest small hosts as much as the cartel.
