@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -60,6 +61,31 @@ func FuzzDecodeMessage(f *testing.F) {
 			t.Errorf("%+v came back as %+v: %v", m, again, err)
 		}
 	})
+}
+
+func TestNoFlippedBitChangesTheRoundOfARead(t *testing.T) {
+	c := running(t, 3)
+	for _, kind := range []pb.MessageType{pb.MsgReadIndex, pb.MsgReadIndexResp} {
+		var sent, round []byte
+		c.divert = func(m Message) bool {
+			if m.raft.GetType() == kind {
+				sent, round = must(m.Encode()), m.raft.GetEntries()[0].GetData()
+			}
+			return false
+		}
+		must(c.keepers[2].Read())
+		c.until("the read's message", func() bool { return sent != nil })
+		for bit := range 8 * len(sent) {
+			flipped := bytes.Clone(sent)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			for from, to := range map[uint64]uint64{1: 2, 2: 1} {
+				m, err := DecodeMessage(from, to, flipped)
+				if err == nil && m.raft.GetType() == kind && !bytes.Equal(m.raft.GetEntries()[0].GetData(), round) {
+					t.Fatalf("with bit %d flipped, a %v is taken for another round", bit, kind)
+				}
+			}
+		}
+	}
 }
 
 func FuzzStoredEntry(f *testing.F) {

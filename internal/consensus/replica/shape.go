@@ -38,8 +38,8 @@ func (m *Message) checkRaft() error {
 		if e := r.GetEntries(); len(e) != 1 || len(e[0].GetData()) != readContextSize {
 			return errors.New("the message has a malformed read")
 		}
-		if m.signed.index != r.GetIndex() {
-			return errors.New("the message gives two indexes for a read")
+		if m.signed != repeatRead(r) {
+			return errors.New("the message gives two indexes or rounds for a read")
 		}
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 		size := len(r.GetContext())

@@ -81,8 +81,8 @@ func (n *Node) withProof(m *pb.Message) Message {
 			end := n.election.candidateEnd
 			out.signed = n.sign(topicVote, underReceiver, end.index, end.hash)
 		}
-	case pb.MsgReadIndexResp:
-		out.signed.index = m.GetIndex() // nothing can prove it, so it is only said twice
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		out.signed = repeatRead(m)
 	case pb.MsgTimeoutNow:
 		out.signed = n.sign(topicHandover, leadership{m.GetTerm() + 1, m.GetTo()}, 0, digest{})
 	case pb.MsgAppResp:
@@ -98,6 +98,15 @@ func (n *Node) withProof(m *pb.Message) Message {
 		out.votes, out.acks = n.proofsFor(n.link(m.GetTo()))
 	}
 	return out
+}
+
+// repeatRead says a read's index and round a second time. Nothing can prove them, but a flipped bit in either would make it stale.
+func repeatRead(m *pb.Message) signed {
+	again := signed{index: m.GetIndex()}
+	for _, e := range m.GetEntries() {
+		copy(again.hash[:], e.GetData())
+	}
+	return again
 }
 
 // proofsFor returns those of a leader's proofs that a follower may still need.

@@ -19,7 +19,6 @@ func (w *world) planFaults() {
 		return
 	}
 	var faults []func()
-	// A flipped bit can be in a reading of the clock, and two wrong clocks of three would set the time.
 	unsound := w.keepers[w.rand.IntN(len(w.founders))]
 	for _, fault := range []func(){
 		w.crash, w.crashMany, w.crashInWrite, w.pause, w.failDisk, w.slowDisk, w.wipe, w.rollBack,

@@ -18,9 +18,15 @@ type flips struct {
 	until  time.Duration
 }
 
-// flipFault returns a fault that strikes the same keeper each time.
-func (w *world) flipFault(id uint64) func() {
+// flipFault returns a fault that strikes the founder after the one with the wrong clock. A flipped bit can be in
+// a reading of the clock, so where two keepers are no minority, it strikes the one with the wrong clock.
+func (w *world) flipFault(wrongClock uint64) func() {
+	const outvoteTwo = 5
 	return func() {
+		id := wrongClock
+		if w.operator.smallest >= outvoteTwo {
+			id = wrongClock%uint64(len(w.founders)) + 1
+		}
 		w.note("flip bits", id)
 		w.net.flips = flips{keeper: id, chance: pick(w, 0.02, 0.2, 0.6), until: w.now + w.span()}
 	}

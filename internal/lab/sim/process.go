@@ -159,7 +159,7 @@ func (p *process) archiveSettled() {
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
 	p.w.checkAccused(p, now.Faulty)
-	if now.Leader == 0 && !now.Lagging && !now.Recovering { // otherwise it may go by its own wrong clock
+	if now.Leader == 0 && !now.Lagging && (!now.Recovering || p.clockShowsRecordTime()) {
 		p.leaderlessAt = now.Record
 	}
 	if !now.Recovering {
@@ -184,6 +184,11 @@ func (p *process) step() {
 	if !p.checking {
 		p.check(now)
 	}
+}
+
+// clockShowsRecordTime matters while a keeper recovers, since it may then go by its own clock.
+func (p *process) clockShowsRecordTime() bool {
+	return p.w.leadMs == 0 && max(p.skewMs, -p.skewMs) <= clockSlackMs
 }
 
 func (p *process) propose(data []byte) error {
