@@ -25,6 +25,16 @@ func (e *Epoch) Settled() (*pb.Epoch, []*pb.HostRecord) {
 	return nil, nil
 }
 
+// HeartbeatLagMs is how long a deadline may wait for heartbeats before the log must show why.
+const HeartbeatLagMs = 1000
+
+// Lengthened reports whether a settled epoch has a seal or deadlines that only its log can justify.
+func Lengthened(e *pb.Epoch) bool {
+	p := e.GetParams()
+	usualSecondDeadline := e.GetSeedAt() + p.GetValidationMs() + p.GetEscalationMs()/2
+	return e.GetSealAt()-e.GetWorkAt() > p.GetWorkMs() || e.GetSecondDeadline()-usualSecondDeadline > HeartbeatLagMs
+}
+
 // Facts yields each fact from the stream, with the time at which it arrived.
 func (o *Observed) Facts() iter.Seq2[*pb.Fact, int64] {
 	return func(yield func(*pb.Fact, int64) bool) {

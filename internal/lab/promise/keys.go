@@ -28,6 +28,8 @@ func replacedKeysAreRefused(r *run, result *Result) {
 			inForce[holder], seen[string(key)] = string(key), true
 		}
 	}
+	var stale []stalePost
+	rightlySentAt := map[string]int64{}
 	// One holder's keys are replaced one after another, and by one process, so these times are of one clock.
 	for _, c := range slices.SortedFunc(slices.Values(r.Calls), func(a, b history.Exchange) int { return cmp.Compare(a.EndUs(), b.EndUs()) }) {
 		var key string
@@ -52,10 +54,29 @@ func replacedKeysAreRefused(r *run, result *Result) {
 			key = signerOf(r.GetGoodbye(), r.GetGoodbye().GetHost())
 		}
 		if at, replaced := replacedAt[key]; replaced && c.GetAtUs() > at {
-			// An operator's order that was carried out before is answered as a repeat, whoever signs it. checkOrders sees that it was.
-			answer, _ := c.Response.(*pb.PostOrderResponse)
-			result.expect(c.Response == nil || answer.GetRepeated(), "keeper %d took a %s from a key that was replaced %d ms before",
-				c.GetKeeper(), proto.MessageName(c.Request).Name(), (c.GetAtUs()-at)/1000)
+			stale = append(stale, stalePost{c, at})
+		} else if id := orderID(c); id != "" {
+			rightlySentAt[id] = min(c.GetAtUs(), cmp.Or(rightlySentAt[id], never))
 		}
 	}
+	for _, c := range stale {
+		// An order that a key in force has given is answered as a repeat, whoever signs it.
+		answer, _ := c.Response.(*pb.PostOrderResponse)
+		sentAt, sent := rightlySentAt[orderID(c.Exchange)]
+		repeats := answer.GetRepeated() && sent && sentAt < c.EndUs()
+		result.expect(c.Response == nil || repeats, "keeper %d took a %s from a key that was replaced %d ms before",
+			c.GetKeeper(), proto.MessageName(c.Request).Name(), (c.GetAtUs()-c.replacedAt)/1000)
+	}
+}
+
+// stalePost is one that was sent after its key's replacement.
+type stalePost struct {
+	history.Exchange
+	replacedAt int64
+}
+
+// orderID is empty unless the call posts an operator's order.
+func orderID(c history.Exchange) string {
+	request, _ := c.Request.(*pb.PostOrderRequest)
+	return request.GetOrder().GetId()
 }

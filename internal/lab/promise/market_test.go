@@ -57,6 +57,10 @@ func TestKeysOwnersAndModulesAreJudged(t *testing.T) {
 			p.call(&pb.Succession{Key: historytest.Key(2)}, new(pb.Succession))
 			p.carryOut(&pb.Order{Id: "x"})
 		}},
+		{"a replaced key's new order, called a repeat", "was replaced", func(p patient) {
+			p.call(&pb.Succession{Key: historytest.Key(2)}, new(pb.Succession))
+			p.call(&pb.PostOrderRequest{Order: &pb.Order{Id: "x"}}, &pb.PostOrderResponse{Repeated: true})
+		}},
 		{"a replaced key's claim", "was replaced", func(p patient) {
 			p.call(replace, new(pb.PostOrderResponse))
 			p.call(&pb.PostClaimRequest{Claim: &pb.Claim{Host: historytest.Key(1)}}, new(pb.PostClaimResponse))

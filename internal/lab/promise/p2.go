@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -78,15 +79,23 @@ func checkDeadlinesStay(rec *record, result *Result) {
 			if seen.GetSeal() != nil && seen.GetDeadline() == 0 {
 				result.broken(rec.Number, "keeper %d showed a seal with no deadline", e.GetKeeper())
 			}
-			for _, d := range []struct{ shown, final int64 }{
-				{seen.GetDeadline(), rec.summary.GetDeadline()},
-				{seen.GetSecondDeadline(), rec.summary.GetSecondDeadline()},
-			} {
-				if moved := d.shown > d.final || d.shown != 0 && d.shown < d.final && !rec.hasServiceClock(); moved && d.final != rec.summary.GetClosedOutAt() {
-					result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", e.GetKeeper(), d.shown, d.final)
-				}
-			}
+			checkDeadlineStays(rec, e, (*pb.Epoch).GetDeadline, pb.Phase_PHASE_VALIDATION, result)
+			checkDeadlineStays(rec, e, (*pb.Epoch).GetSecondDeadline, pb.Phase_PHASE_ESCALATION, result)
 		}
+	}
+}
+
+// checkDeadlineStays holds one phase's deadline, as a read showed it, against the final one.
+func checkDeadlineStays(rec *record, read *history.Event, deadline func(*pb.Epoch) int64, phase pb.Phase, result *Result) {
+	seen := read.GetEpochRead().GetSummary()
+	shown, final := deadline(seen), deadline(rec.summary)
+	switch {
+	case shown == 0 || shown == final:
+	case rec.closedOut() && final == rec.summary.GetClosedOutAt():
+	case final < shown || seen.GetPhase() > phase || !rec.hasServiceClock():
+		result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", read.GetKeeper(), shown, final)
+	case rec.log == nil && final-shown > history.HeartbeatLagMs:
+		result.unproven("a deadline of epoch %d moved %d ms later, and its log was not read back", rec.Number, final-shown)
 	}
 }
 

@@ -177,6 +177,16 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 		{"under a deadline that moved earlier", "and it moved to", func(p patient) {
 			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() + 1}
 		}},
+		{"under a deadline that moved once it had passed", "and it moved to", func(p patient) {
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Phase: pb.Phase_PHASE_ESCALATION, Deadline: p.summary.GetDeadline() - 1}
+		}},
+		{"under a deadline that was put off with no log to say why", "was not read back", func(p patient) {
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - history.HeartbeatLagMs - 1}
+		}},
+		{"under a deadline that vanished", "and it moved to 0", func(p patient) {
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{SecondDeadline: p.summary.GetSecondDeadline()}
+			p.summary.SecondDeadline = 0
+		}},
 		{"a guessed tag", "an unchecked vote counts as valid", func(p patient) { p.spoilTag() }},
 		{"a lazy host's right tag", "its host is lazy", func(p patient) { p.Roles[2].Behaviour = "lazy" }},
 		{"a right tag is marked invalid", "not marked as the opening says", func(p patient) { p.claim(2).FirstVotes = bytes.Repeat([]byte{protocol.SlotInvalid}, 128) }},

@@ -108,7 +108,7 @@ func (o *observer) fetch(ctx context.Context, keeper *client.Client, epoch uint6
 	return readback, nil
 }
 
-// readLogs exports the small epochs, and those in which only the log can show a pace: their work phase was lengthened.
+// readLogs exports the small epochs, and those in which only the log can show a pace or justify a deadline.
 func (o *observer) readLogs(ctx context.Context) {
 	for epoch := uint64(1); epoch <= o.Scenario.Epochs; epoch++ {
 		if err := o.readLog(ctx, epoch); err != nil {
@@ -120,8 +120,7 @@ func (o *observer) readLogs(ctx context.Context) {
 func (o *observer) readLog(ctx context.Context, epoch uint64) error {
 	response, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
 	summary := response.GetEpoch()
-	lengthened := summary.GetSealAt()-summary.GetWorkAt() > summary.GetParams().GetWorkMs()
-	if err != nil || summary.GetSeal().GetClaims() > loggedClaims && !lengthened {
+	if err != nil || summary.GetSeal().GetClaims() > loggedClaims && !history.Lengthened(summary) {
 		return err
 	}
 	export, err := history.Collect(o.Client.ExportWithoutOpenings(ctx, epoch))
