@@ -50,7 +50,7 @@ func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
 	keyFile, receipt := filepath.Join(dir, "payments.key"), filepath.Join(dir, "paid.csv")
 	public := strings.TrimSpace(expectOn(t, c, keysCommand(), 0, "", "new", keyFile))
 	payout := []string{"--id", "payout", "--csv", fileHolding(t, all), "--payments-key", keyFile}
-	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", append(payout, "--id", "after the revocation")...)
+	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", payout...)
 	expectOn(t, c, keysCommand(), 0, "may debit now", "payments", public)
 	expectOn(t, c, keysCommand(), 0, "payments  "+public, "list")
 	expectOn(t, c, creditCommand(), exitBadInput, "not the operator key", "--id", "b", "host-0", "1", "--operator-key", keyFile)

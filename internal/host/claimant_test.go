@@ -130,6 +130,16 @@ func TestHostWorksAgainWhenAnOutageRestartsThePhase(t *testing.T) {
 	})
 }
 
+func TestHostIsPaidInFullAfterAnOutageThatOnlyLengthensThePhase(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		r.start(0, honest, onDisk(memdisk.New()))
+		r.until(claimed)
+		r.outage(30 * time.Second)
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
 func TestUnfundedHostSaysWhatToDoAndClaimsWhatACreditCovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)

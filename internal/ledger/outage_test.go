@@ -140,6 +140,23 @@ func TestOneKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 	}
 }
 
+func TestOneKeeperNeitherCausesNorPreventsARestartOfTheWork(t *testing.T) {
+	const liar = 1
+	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
+		for turn := range len(others) + 1 {
+			for _, outageMs := range []int64{0, window / 2} {
+				n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+				workAt := n.Now
+				n.Now += window
+				beat(n, workAt+outageMs, others[:turn]...)
+				n.LogAs(liar, ledgertest.Heartbeat(workAt+window/2-outageMs, 1<<62))
+				beat(n, workAt+outageMs, others[turn:]...)
+				equal(t, fmt.Sprintf("beside %v, in turn %d, a restart", others, turn), n.Open().Summary().GetAttempt() > 0, outageMs > 0)
+			}
+		}
+	}
+}
+
 func TestKeepersThatAreAwayInTurnMakeNoOutage(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	backAt := map[uint64]int64{}

@@ -100,7 +100,7 @@ func (c *cluster) start(ids ...uint64) {
 		k.disk.Crash(nil)
 		k.unapplied = nil
 		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(TickInterval.Milliseconds())
-		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{PageBytes: 64}))}
+		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{}))}
 		cfg.Clock = func() (int64, int64) { return epochMs + c.nowMs + k.skewMs, c.nowMs }
 		copy(cfg.Seed[:], appendWords(nil, c.rand.Uint64()))
 		k.Node = must(NewNode(cfg))

@@ -28,10 +28,12 @@ type rig struct {
 const rigStep = 10 * time.Millisecond
 
 // newRig returns a rig whose work phase has just begun.
-func newRig(window time.Duration) *rig {
+func newRig(window time.Duration) *rig { return newSlowRig(window, 0) }
+
+func newSlowRig(window, delay time.Duration) *rig {
 	params := ledgertest.Params()
 	params.WorkMs, params.ValidationMs, params.EscalationMs = window.Milliseconds(), window.Milliseconds(), window.Milliseconds()
-	r := &rig{keeper: newSoleKeeper(params, func([]byte) {}), now: leading}
+	r := &rig{keeper: newSoleKeeper(params, func([]byte) {}), now: leading, delay: delay}
 	r.runUntil(pb.Phase_PHASE_WORK, time.Minute)
 	return r
 }
@@ -85,6 +87,20 @@ func TestALogThatStaysSlowCountsAsAnOutageOnlyAtFirst(t *testing.T) {
 		r.delay = delay
 		r.wantSealLate(t, 0, delay)
 	}
+}
+
+// A keeper learns how slow its log is from its first heartbeat. Until then a long delay is an outage at the challenge.
+func TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce(t *testing.T) {
+	newSlowRig(2*time.Second, 400*time.Millisecond).wantSealLate(t, 0, 400*time.Millisecond)
+
+	const window, delay = 5 * time.Minute, 12 * time.Second
+	r := newSlowRig(window, delay)
+	r.work(window + 3*delay)
+	if e := r.View().Summary(); e.GetSealedAt() == 0 || e.GetAttempt() > 1 {
+		t.Fatalf("the first epoch is {%v}", e)
+	}
+	r.runUntil(pb.Phase_PHASE_WORK, time.Hour)
+	r.wantSealLate(t, 0, delay)
 }
 
 func TestHostsGetBackTheTimeInWhichAKeeperDidNotServe(t *testing.T) {

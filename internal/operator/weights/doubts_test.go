@@ -171,6 +171,11 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 		{splitBalance, Totals{BalanceFlag: 2500}, "adds up to 2,"},
 		{splitBalance, Totals{BalanceFlag: 2}, ""},
 		{"name,price,weight,note\na,USD 1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,USD1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,R1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,approx.1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,2 x 1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 	} {
 		_, _, err := ReadHostsFile(saved(t, c.sheet), c.totals)
 		expectError(t, c.sheet, err, c.want)

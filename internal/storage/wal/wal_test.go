@@ -151,11 +151,16 @@ func writeUntilFailure(t *testing.T, rng *rand.Rand, l *Log, writes int, allowed
 	return allowed, nil
 }
 
-func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) { playFaults(t, 0) }
+func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) { playFaults(t, small, 0) }
 
-func TestATornSectorLosesNothingThatWasSynced(t *testing.T) { playFaults(t, smallPage) }
+func TestATornSectorLosesNothingThatWasSynced(t *testing.T) { playFaults(t, small, smallPage) }
 
-func playFaults(t *testing.T, sector int) {
+func TestPagesOfTheDefaultSizeLoseNothingThatWasSynced(t *testing.T) {
+	const sector = 4 << 10
+	playFaults(t, Options{SegmentBytes: 8 * sector, CacheBytes: small.CacheBytes}, sector)
+}
+
+func playFaults(t *testing.T, options Options, sector int) {
 	faults := []struct {
 		start func(*memdisk.Disk, *rand.Rand)
 		want  error
@@ -168,7 +173,7 @@ func playFaults(t *testing.T, sector int) {
 	for seed := range *seeds {
 		rng, d := rand.New(rand.NewPCG(seed, 1)), memdisk.New()
 		d.TearSectors(sector)
-		l := must(Open(d, small))
+		l := must(Open(d, options))
 		for range 12 {
 			allowed, err := writeUntilFailure(t, rng, l, rng.IntN(15), nil)
 			check(t, err)
@@ -183,7 +188,7 @@ func playFaults(t *testing.T, sector int) {
 			if err := l.Sync(); !errors.Is(err, fault.want) {
 				t.Fatalf("seed %d: a write after a failure got %v", seed, err)
 			}
-			l = restart(t, rng, d)
+			l = restart(t, rng, d, options)
 			if got := observe(t, l).String(); !slices.Contains(allowed, got) {
 				t.Fatalf("seed %d: found\n%s\nwant one of\n%q", seed, got, allowed)
 			}
@@ -209,7 +214,7 @@ func failSegmentSync(t *testing.T, d *memdisk.Disk) {
 
 // restart kills the process or cuts the power, perhaps with more faults during
 // recovery, and checks that what Open returns survives one more power cut.
-func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk) *Log {
+func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk, options Options) *Log {
 	t.Helper()
 	stop := func() {
 		if rng.IntN(3) == 0 {
@@ -221,7 +226,7 @@ func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk) *Log {
 	stop()
 	if rng.IntN(3) == 0 {
 		d.StopAfter(rng.IntN(7))
-		if _, err := Open(d, small); err != nil && !errors.Is(err, memdisk.ErrStopped) {
+		if _, err := Open(d, options); err != nil && !errors.Is(err, memdisk.ErrStopped) {
 			t.Fatal(err)
 		}
 		stop()
@@ -230,14 +235,14 @@ func restart(t *testing.T, rng *rand.Rand, d *memdisk.Disk) *Log {
 		failSegmentSync(t, d)
 		stop()
 	}
-	l, err := Open(d, small)
+	l, err := Open(d, options)
 	check(t, err)
 	if rng.IntN(2) == 0 {
 		return l
 	}
 	opened := observe(t, l)
 	d.Crash(rng)
-	l, err = Open(d, small)
+	l, err = Open(d, options)
 	check(t, err)
 	if got := observe(t, l); got.String() != opened.String() {
 		t.Fatalf("Open returned\n%v\nbut a power cut left\n%v", opened, got)
