@@ -22,15 +22,21 @@ func TestSlowKeeperIsProbedEverMoreRarely(t *testing.T) {
 }
 
 func TestCallInALargeNetworkStaysThroughAShortElection(t *testing.T) {
+	claimInAShortElection(t, 4000, 1)
+}
+
+func TestAShortElectionCostsASmallNetworkOneCopyOfACall(t *testing.T) { claimInAShortElection(t, 0, 2) }
+
+func claimInAShortElection(t *testing.T, hosts uint32, posts int32) {
 	const election = 2500 * time.Millisecond
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 2)
 		c, preferred := newClient(t, network, mocks, Options{})
-		c.signed.noteEpoch(new(pb.Epoch), 4000)
+		c.signed.noteEpoch(new(pb.Epoch), hosts)
 		preferred[0].onClaim = answerAfter(election)
 		time.AfterFunc(election/5, func() { preferred[0].behind.Store(true) })
 		time.AfterFunc(election/5+probeAfter, func() { preferred[0].behind.Store(false) })
-		if err := claim(t, c); err != nil || preferred[0].probes.Load() == 0 || total(mocks, claimsOf) != 1 {
+		if err := claim(t, c); err != nil || preferred[0].probes.Load() == 0 || total(mocks, claimsOf) != posts {
 			t.Errorf("after %d probes and %d posts: %v", preferred[0].probes.Load(), total(mocks, claimsOf), err)
 		}
 	})

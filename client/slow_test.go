@@ -45,7 +45,7 @@ func TestStarvedKeeperHoldsNoClaim(t *testing.T) {
 					m.delay.Store(int64(800 * time.Millisecond))
 				}
 				start := time.Now()
-				if err := claim(t, c); err != nil || time.Since(start) >= work || total(preferred[1:], claimsOf) > int32(starved) {
+				if err := claim(t, c); err != nil || time.Since(start) >= work || total(preferred[starved:], claimsOf) != 1 || preferred[1].claims.Load() > 1 {
 					t.Errorf("a claim took %v, and the other keepers got it %d times: %v", time.Since(start), total(preferred[1:], claimsOf), err)
 				}
 			})
