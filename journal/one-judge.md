@@ -24,7 +24,7 @@ the simulation, which plays the most faults, never looked at a reward, a tally o
 | `Fault` | what the rig did, and what follows from it: no quorum for so long, or no loss for any host. A script writes these as JSON lines. |
 | `Breach` | a broken promise that only the rig can see, such as an entry on too few disks |
 | `RightOutputs` | the truth about a claim's samples, where the puzzle is cheap enough to do them all |
-| logs and proofs in a `Readback` | an export, stored once for all keepers. Test networks read it for epochs of up to 1,000 claims, and for any whose work phase was lengthened. |
+| logs and proofs in a `Readback` | an export, stored once for all keepers. Test networks read it for epochs of up to 1,000 claims, and for any whose work phase was lengthened or whose deadlines moved by over 1 s. |
 
 `internal/lab/promise` has one checker for each promise, and `assay check` runs them on a folder from any rig.
 They take the draw and the windows from the product, for speed. `internal/lab/naive` is the fault check's own draw, windows, picks and root, and P1 holds the product's to it.

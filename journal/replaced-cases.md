@@ -102,7 +102,10 @@ late now looks for a refused vote, since such a vote is paid. The simulation kee
 | The simulation | It has one more kind of fault, so each seed draws another schedule. A burst's large command is a call, since a malformed claim is now skipped. |
 | The CometBFT peer's refusals of forged commands | Removed with its own copy of those checks. The ledger's `TestOneFaulty` tests have them. |
 
-These changed with [the one judge](one-judge.md), and have not yet been read by another.
+## Tests changed for the one judge
+
+A model that wrote none of [the one judge](one-judge.md) read these. P2 and `keys` had lost strictness, which is [restored](#what-the-second-reading-restored).
+The rest are as strict, and the 180 s are stricter. It compared the test networks' and the simulation's old checkers with the new, but of the fault check's old judge only `keys`.
 
 | change | why |
 | --- | --- |
@@ -113,9 +116,13 @@ These changed with [the one judge](one-judge.md), and have not yet been read by 
 | The sound history has two keepers' rulings, a fee for its fake, and no duty of a second committee that was not needed. | Rules 5, and fees are now checked. |
 | The fault check upgrades from 6be6c20, not 12f23fd, and cannot count votes of rules 2. | That is the last release. |
 | The fault check's last epoch gets 180 s, not 270. | The record is then read back, so that a loss shows as one. |
+| `catch` expects `trusts-old-disk` to break P7, where it first expected P5. | At 6be6c20 any broken promise would do, so either is stricter. Two other bugs must still break P5. |
+| The test networks' bug against P9 also stops waiting for votes. | It is a cruder bug, but the judge must still name an open claim. |
+
 ## Making good by hand is gone
 
-Not yet read by another.
+A model that wrote none of these read them. They are as strict, and the adoption's is stricter. Three more tests went with their procedure: of a loan against locked earnings, of a lost payout
+before a lost credit, and of a second refounding's back pay. A lost payout is still refused until its funds are there.
 
 | was | is |
 | --- | --- |
@@ -155,11 +162,11 @@ flipped bits were narrowed after a schedule had failed. That is sound: the fault
 | `TestPostsDoNotHideAHangOfAllKeepers` | It still wants every keeper to say so, but no gap. |
 | `TestKeepersThatFallEverFurtherBehindLeaveGaps` | Removed with the gaps. Heartbeats now show that time. |
 | `TestTimeInWhichNoProofCanBeStoredIsAnOutageThatOrdersStillPass` | Replaced by `TestKeepersThatCanStoreNoProofSaySoAndOrdersStillPass`: entries flow, where it wanted gaps. |
-| The simulation's flipped bits | A new fault, so each seed draws another schedule. It first struck any keeper. In schedule 793 a flipped clock reading and another keeper's wrong clock were two of three, and moved record time by 2 s. Both faults now strike the same keeper. |
+| The simulation's flipped bits | A new fault, so each seed draws another schedule. It first struck any keeper. In schedule 793 a flipped clock reading and another keeper's wrong clock were two of three, and moved record time by 2 s. Both faults now strike the same keeper, if there are fewer than five. |
 
 ## The explorer's page for an outage is gone
 
-Not yet read by another. Every status that they expect is the same.
+A model that wrote none of these read them. They are as strict or stricter, and every status that they expect is the same.
 
 | test | change |
 | --- | --- |
@@ -169,8 +176,8 @@ Not yet read by another. Every status that they expect is the same.
 
 ## Tests changed for the service clock and late votes
 
-[Another model's reading](#tests-changed-for-the-service-clock-as-another-read-them) is above. It also found the alert's and the gray test as strict. It did not
-read the changes to the twin, `explain`, the explorer or the rigs.
+[Another model's reading](#tests-changed-for-the-service-clock-as-another-read-them) is above. It also found the alert's and the gray test as strict. A further model, which wrote none of them,
+read the changes to the twin, `explain`, the explorer and the rigs. They state the new rules as exactly as they did the old. The host's outage of 30 s is back as a test of its own.
 
 | was | is |
 | --- | --- |
@@ -185,10 +192,11 @@ read the changes to the twin, `explain`, the explorer or the rigs.
 
 ## Exports that resume
 
-Not yet read by another. The two mock servers of exports in `client` now honour `skip`, as keepers do. No check has changed.
+The two mock servers of exports in `client` now honour `skip`, as keepers do. A model that did not write this read it: no check has changed.
+
 ## Tests changed for the hedge
 
-These changed with [the hedge](hedge.md), and have not yet been read by another. All are in `client`. No limit on a caller's time or result was raised. The first five now allow a post to be sent again, which is the design.
+A model that wrote none of [the hedge](hedge.md) read these. Those that count posts or dials are looser by one or two, and two cases are [restored](#what-the-second-reading-restored). All are in `client`. No limit on a caller's time or result was raised. The first five now allow a post to be sent again, which is the design.
 
 | test | change |
 | --- | --- |
@@ -208,3 +216,27 @@ These changed with [the hedge](hedge.md), and have not yet been read by another.
 | `TestAdviceFollowsTheNetworksSize`, `TestWarningsComeOnlyWhenDue` | Their figures follow a sample's mean time, not a bonded one's. |
 | `TestInitWarnsOfAWindowTooShortForAModulesChecks` | Its short window is 100 ms, since 1 s is now enough. |
 | `TestZerosForUnitsThatDoNotFailAreAFalseClaim` | Its claim is false in an unbonded sample, so it wants the fee of an unopened claim in place of an offence. |
+
+## What the second reading restored
+
+A model that wrote none of the changes read the entries above that had no reader, and searched the tests' differences from 6be6c20 for others. It wrote these repairs, and no other has read them.
+
+| what was lost | now | first run |
+| --- | --- | --- |
+| After schedule 793, flipped bits and the wrong clock shared a keeper in networks of every size. Five keepers must bear two wrong clocks. | With five or more they strike different keepers. No draw has moved. | **Schedule 149 broke P4.** See below. |
+| Not listed: the simulation passed over a recovering keeper's heartbeats, since its clock may be wrong. | It does so only if that clock is off record time. | passed |
+| P2 took any later deadline with no log, even after it had passed. By a slip it also took one that became 0. | A passed deadline stays exactly. One that moves by over 1 s needs the log, which test networks then read at any size. Within that second it is still looser, above 1,000 claims. | passed |
+| `keys` took a keeper's word that a replaced key's order was a repeat. | A key in force must have sent that order before the answer. | passed |
+| The log's, the replica's and the simulation's faults all ran on pages of 64 bytes, and none on the real 4 KiB. | The replica's tests have real pages again, and the log's faults run on both. The simulation keeps small ones, so that its segments still hold several batches. | passed |
+| Not listed: when outages at the challenge came to restart the work, two tests were moved a quarter into the phase. | Their first timing is back beside them: a lying keeper neither causes nor prevents a restart, and a log is slow from the start. | A log of 12 s restarts the first epoch's work once, as the new rule says. The test now allows that one, within 36 s, and none in the next epoch. |
+| The host's outage of 30 s became 70 s. | Both are played, and want full pay. | passed |
+| `TestStarvedKeeperHoldsNoClaim` would pass with no copy sent, and no small network had a short election. | Exactly one sound keeper gets the claim. The election costs exactly one copy. | passed |
+
+**The bug.** In schedule 149 the leader flipped a bit, and a sound follower ended a quorum read one entry short. A read's index was sent twice against that, but its round was not, so an earlier round's answer could pass
+for a later one's. Both are now sent twice. The schedule passes, and `TestNoFlippedBitChangesTheRoundOfARead` fails without the check. No wrong clock had a part: the narrowed fault could have found it too, with another seed.
+
+**One loss stays.** Six rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` were deleted with [bug 62](bug-62-control-totals.md), and not listed. All six fail today: `b,RM1,200,70` is read as 200, where 6be6c20 refused it.
+They cannot come back as they were, since `b,GH200,850,72` has the same shape and must be read. A test now shows that a control total catches each. The old rows on subtotals are all still refused.
+
+**Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes play more seeds until every situation has come up, and check each.
+The fault check adds relays while the operator's key stands still, as it already changed keepers.
