@@ -10,3 +10,14 @@ The one test of that limit had a leader that dropped everything.
 The limit starts again only when the *oldest* waiting proposal is committed, which bounds the censoring of large ones.
 
 **Test.** `TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed`, for both sizes.
+
+## One victim
+
+With 3 or 20 honest hosts that was enough. With one, and a work phase of 20 s, the host once lost three epochs in a row. Its post is at one follower
+at a time, and that follower's complaint ended soon after it gave the post up, so two complaints had to meet by luck.
+
+A complaint of a proposal that was passed over now counts for 10 minutes. The follower still lags only while it has such a proposal, so it can serve again.
+Keeping the complaint for the whole term would let two mishaps that are weeks apart depose a sound leader.
+
+`TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed` fails without this. Runs on processes show little: six passed with it, but so did one without it.
+The leader is deposed only once the host has tried a second follower, so a short work phase can still cost it an epoch.

@@ -60,6 +60,11 @@ func (n *Node) complaint() string {
 	return ""
 }
 
+// accusesLeader reports whether this node has a complaint, or lately had a proposal passed over. Only the first makes it lag.
+func (n *Node) accusesLeader() bool {
+	return n.complaint() != "" || n.ticks < n.following.conduct.offers.accusesUntilTick
+}
+
 // complainants returns the voters that complain of a leader.
 func (n *Node) complainants(of leadership) (ids []uint64) {
 	for _, l := range n.links {

@@ -38,7 +38,7 @@ type history struct {
 func (n *Node) report() report {
 	committed, _ := n.chain.at(n.hard.GetCommit())
 	return report{
-		follows: n.following.leadership, head: n.following.head, complains: n.complaint() != "",
+		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(),
 		commit: point{n.hard.GetCommit(), committed.hash}, snapshot: n.snapshots.signed,
 	}
 }

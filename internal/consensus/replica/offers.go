@@ -19,6 +19,8 @@ const (
 	passOverTicks = 2 * ticksASecond
 	// A proposal that is not repeated for forgetOfferTicks has been given up.
 	forgetOfferTicks = 10 * ticksASecond
+	// A host tries one keeper after another, so a complaint outlasts its proposal by accuseTicks, for a second to join it.
+	accuseTicks = 600 * ticksASecond
 	// A leader can feign most excuses. None holds for starvedTicks, which outlast the longest that a sound leader goes on without commits.
 	starvedTicks = 2 * fruitlessTicks << maxDoublings
 )
@@ -33,6 +35,8 @@ type offers struct {
 	// newestCommitted is when the newest that is committed was first tried.
 	newestCommitted int64
 	passedOver      bool
+	// accusesUntilTick is when the last proposal that was passed over stops counting against the leader.
+	accusesUntilTick int64
 }
 
 type offered struct {
@@ -112,6 +116,9 @@ func (n *Node) tickOffers() {
 	}
 	if n.ticks-all.servedTick > starvedTicks+slowWrites*n.quorumWriteTicks() { // guard: starved-follower
 		all.passedOver = true
+	}
+	if all.passedOver {
+		all.accusesUntilTick = n.ticks + accuseTicks
 	}
 }
 

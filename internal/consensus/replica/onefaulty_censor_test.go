@@ -63,6 +63,20 @@ func TestOneFaultyLeadersOnlyVictimSendsItsHostsElsewhere(t *testing.T) {
 	}
 }
 
+// One host's post comes through one follower at a time, and each has given it up before the next tries.
+func TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed(t *testing.T) {
+	for between, isDeposed := range map[time.Duration]bool{time.Minute: true, 11 * time.Minute: false} {
+		c := naming(t, 3)
+		c.divert = censor(2, 3)
+		c.insist(6*time.Second, small, 2)
+		c.run(between)
+		c.insist(6*time.Second, small, 3)
+		if c.leads(1) == isDeposed {
+			t.Errorf("with %v between two complaints, deposed is %v", between, !isDeposed)
+		}
+	}
+}
+
 func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
 	c := naming(t, 5)
 	c.divert = func(m Message) bool {
