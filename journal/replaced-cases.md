@@ -240,3 +240,24 @@ They cannot come back as they were, since `b,GH200,850,72` has the same shape an
 
 **Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes play more seeds until every situation has come up, and check each.
 The fault check adds relays while the operator's key stands still, as it already changed keepers.
+
+## The finders' cases under version 5
+
+A model that wrote none of version 5 played all 167 cases at cedbbcc, 8 to 13 at a time on four full cores, and 150 passed.
+Four of the rest were bugs 71 and 76, then still open, and one was the limit of bug 36. Two take a step that has changed.
+The 54 cases that depend most on the client or the backup were played again at f4fd601, after [the hedge](hedge.md). One failed, and is the third row.
+
+Each copy changes only the step named, and passed on its first run. The copies have not yet been read by another.
+
+| bug, case | why it fails | the copy | the test that counts in its place |
+| --- | --- | --- | --- |
+| [11](bug-11-a-false-brief.md), `false_brief_burns_honest_bond_unseen` | It adds ballots to a batch, which breaks the keeper's signature. | It signs the batch again. Nothing burns, and both verifiers exit with 1. | `TestAFalseBriefBurnsNothingAndIsReported` wants both, where the case takes either. |
+| [42](bug-42a-who-may-sign.md), `forged_keys_in_first_checkpoint_pass_audit` | Its invented log has no signatures or heartbeats, so it never reaches the seal. | The forger also has two keepers' signing keys. Both verifiers refuse the operator's key, and say that they did not check the host's. | `TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess` wants that refusal and that warning by their words. |
+| [13](bug-13a-refused-order-carried-out.md), `refused_debit_is_carried_out_later`, in one run of two | It holds back one retry while another debit takes the funds. A hedge can send two. The debit exited with 0, and the balance shows it taken once and the other debit not at all, which the case's sum leaves out. | It holds back every retry. In three runs of three the debit was refused, and stayed so. | `TestADebitThatKeepersRefusedIsNotCarriedOutWhenItsBytesComeAgain` always delivers the first try late, where the case leaves that to chance. |
+
+**Two cases pass, but no longer show their bugs.** `settlement_proof_vouches_for_forged_ending` and `verifiers_differ_on_a_ruling_that_does_not_count` also alter a batch, which is now enough to be refused.
+Copies that sign it again passed: the audit lists the ending as unchecked, and both verifiers refuse the ruling.
+
+**Nine failed on the full cores, and passed in one more run,** at f4fd601 and one or two at a time: `arm64_host`, `known_k46_missing_newest_segment`, `at_once_in_escalation`,
+`slow_follower`, `deaf_follower`, `restarted_keeper_calls`, `runner_stuck_in_kernel`, `runner_zeros` and `claim_not_repeated`. So did `release_archive`, once its build was cached, and the older `briefs_flood`.
+Only `runner_stuck_in_kernel` was also played on 6be6c20 under that load, beside cedbbcc, and both failed alike.
