@@ -120,7 +120,7 @@ func (r *race) awaitEvent(wakeAt time.Time, moved <-chan struct{}) *entrant {
 	select {
 	case n := <-r.events:
 		return n
-	case <-time.After(min(hedge.SlowFactor*time.Since(wakeAt), silenceLimit)):
+	case <-time.After(hedge.Backlog(time.Since(wakeAt))):
 		return nil
 	}
 }
@@ -129,7 +129,11 @@ func (r *race) awaitEvent(wakeAt time.Time, moved <-chan struct{}) *entrant {
 func (r *race) advance() hedge.Step {
 	now, tries := time.Now(), make([]hedge.Try, len(r.open))
 	for i, n := range r.open {
+		wasShaking := n.Stage == hedge.Shaking
 		n.look(n == r.first)
+		if wasShaking && n.Stage == hedge.Sent { // a server that was slow over the handshake will be over the answer
+			r.terms.Delay = max(r.terms.Delay, min(hedge.SlowFactor*time.Duration(n.endpoint.handshakeTook.Load()), r.terms.Patience))
+		}
 		tries[i] = n.Try
 	}
 	s := r.terms.Next(now, tries)

@@ -160,3 +160,25 @@ func TestACrowdHoldsNoSecondWatch(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACrowdWaitsLongerAfterASlowAnswerOrAMove(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, _ := newClient(t, network, mocks, Options{})
+		want := func(when string, delay time.Duration) {
+			for hosts, delay := range map[uint32]time.Duration{100: hedge.LeastDelay, 10_000: delay} {
+				c.signed.noteEpoch(new(pb.Epoch), hosts)
+				if got := c.signed.terms(new(pb.PostClaimRequest), c.route.history(c.route.current())).Delay; got != delay {
+					t.Errorf("%s, %d hosts have a delay of %v", when, hosts, got)
+				}
+			}
+		}
+		c.route.noteAnswerTime(0)
+		c.route.noteAnswerTime(2 * time.Second)
+		want("after a slow answer", 15*time.Second)
+		time.Sleep(15 * time.Second)
+		want("later", hedge.LeastDelay)
+		c.route.leave(c.route.current())
+		want("after a move", silenceLimit)
+	})
+}

@@ -51,6 +51,8 @@ type route struct {
 
 	times  hedge.AnswerTimes
 	hedges hedge.Budget
+	// busyUntil is when the overload that slow answers have shown may be over.
+	busyUntil time.Time
 	// Calls that are late together share the token that was taken for paidFor at paidAt.
 	paidFor *endpoint
 	paidAt  time.Time
@@ -126,6 +128,8 @@ type history struct {
 	times hedge.AnswerTimes
 	// owed is how long the endpoint has kept abandoned calls waiting.
 	owed time.Duration
+	// busy is what is left of an overload.
+	busy time.Duration
 	// moved is set if the client has had no answer since it last moved.
 	moved    bool
 	slowdown time.Duration
@@ -134,7 +138,7 @@ type history struct {
 func (r *route) history(e *endpoint) history {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := history{times: r.times, moved: r.stay > 0, slowdown: r.cluster.slowdown()}
+	h := history{times: r.times, busy: time.Until(r.busyUntil), moved: r.stay > 0, slowdown: r.cluster.slowdown()}
 	if r.home == e && !r.probing.Load() {
 		h.owed = r.owed
 	}
@@ -145,6 +149,9 @@ func (r *route) noteAnswerTime(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.times.Note(took)
+	if took > probeAfter {
+		r.busyUntil = time.Now().Add(hedge.Backlog(took))
+	}
 }
 
 // noteOwed adds the wait of an abandoned call, and reports whether the caller is to race probes. The first since an answer does.

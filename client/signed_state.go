@@ -81,6 +81,13 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	defer s.mu.Unlock()
 	t := hedge.NewTerms(past.times, s.crowd, proto.Size(request), patience)
 	t.Moved = past.moved
+	// A crowd that has just moved, or been kept waiting, did so as one. Its hedges would feed the overload.
+	if s.crowded() {
+		t.Delay = max(t.Delay, past.busy)
+		if past.moved {
+			t.Delay = max(t.Delay, silenceLimit)
+		}
+	}
 	if !past.times.Known && s.epoch == nil {
 		t.Cold = past.slowdown * hedge.LongestQuiet
 	}
@@ -93,6 +100,11 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	return t
 }
 
+// crowded reports whether the hosts' posts queue for longer than the least delay. The caller holds the lock.
+func (s *signedState) crowded() bool {
+	return time.Duration(s.crowd)*hedge.QuietAHost > hedge.LeastDelay
+}
+
 // untilNews returns the time until a Watch may bring a challenge or a seed, if one of those is next.
 func (s *signedState) untilNews(request proto.Message) (_ time.Duration, expected bool) {
 	if watch, isWatch := request.(*pb.WatchRequest); !isWatch || len(watch.GetHost()) == 0 {
@@ -100,7 +112,7 @@ func (s *signedState) untilNews(request proto.Message) (_ time.Duration, expecte
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Duration(s.crowd)*hedge.QuietAHost > hedge.LeastDelay {
+	if s.crowded() {
 		return 0, false // a crowd's probes and second polls would themselves delay the news
 	}
 	until := func(recordMs int64) time.Duration {

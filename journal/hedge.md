@@ -96,6 +96,16 @@ So the second `Watch` lost in a crowd: hosts that waited for the first challenge
 
 Both rows give a probe that is sent late its full time. Without that, and with every `Watch` so timed, 16,000 hosts made 1.43 connections each, against 1.00 in the next run with the old client.
 
+**A relay restarts.** The same network loses one relay for 2 s, just after the seal. Hosts, relays and keepers are all short of cores. Each row is again one run beside the old client.
+
+| the new client | connections a host (old) | relays' CPU, s (old) | claims that committees passed (old) |
+| --- | --- | --- | --- |
+| as above, with 70 s to vote | 3.96 (2.54) | 46.1 (40.5) | 10,000 (10,000) |
+| waits longer after its own slow handshake; 56 s to vote | 5.08 (2.36) | 44.7 (37.1) | **6,256** (10,000) |
+| **also waits longer in a crowd, after a slow answer or a move, and when it runs late itself** | 3.52 (2.66) | 41.7 (41.6) | 9,104 (8,336) |
+
+So hedges did feed an overload, and we put back three of the old client's waits, which we did not measure apart. Keepers upheld all other claims, and nobody lost pay. Both clients miss the goal of two connections, the new one by more. The bad day above is too small to meet these waits, and what they cost a crowd on one is not measured.
+
 ## What failed on the way
 
 All of these were found by the client's older tests, in virtual time.

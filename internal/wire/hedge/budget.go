@@ -34,3 +34,6 @@ func (a *AnswerTimes) Note(took time.Duration) {
 	}
 	*a = AnswerTimes{last: took, usual: min(a.last, took), Known: true}
 }
+
+// Backlog returns how long an overload is taken to last, given one delay that it has caused.
+func Backlog(delay time.Duration) time.Duration { return min(SlowFactor*SlowFactor*delay, Limit/2) }
