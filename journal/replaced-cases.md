@@ -212,10 +212,17 @@ A model that wrote none of [the hedge](hedge.md) read these. Those that count po
 | `TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper` | The same check. The answer takes 125 ms, not 1 s, which is now late. |
 | `TestSlowLinkThatCarriesBytesIsNotLeft` | Without frames, the claim that waits 20 s behind the export is hedged, at one dial. The export still stays. |
 | `TestKnownIssueStarvedKeeperHoldsAChallenge` | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |
+
+## Tests changed for one engine
+
+A model that wrote none of these read them, and P8's new rule. Fewer bonds burn, by design, and the checks of which ones are exact.
+
+| test | change |
+| --- | --- |
 | `TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored` | It wanted three cheats' bonds. The one with half its work now keeps its bond one time in four, [by design](one-engine.md). It wants two or three, and no cheat accepted; P8 requires exactly the right ones. |
 | `TestAdviceFollowsTheNetworksSize`, `TestWarningsComeOnlyWhenDue` | Their figures follow a sample's mean time, not a bonded one's. |
 | `TestInitWarnsOfAWindowTooShortForAModulesChecks` | Its short window is 100 ms, since 1 s is now enough. |
-| `TestZerosForUnitsThatDoNotFailAreAFalseClaim` | Its claim is false in an unbonded sample, so it wants the fee of an unopened claim in place of an offence. |
+| `TestZerosForUnitsThatDoNotFailAreAFalseClaim` | Its claim is false in an unbonded sample, so it wants the fee of an unopened claim in place of an offence. Its reader brought the offence back: each quarter of the units is zeroed in turn, and both kinds of sample must come up. |
 
 ## What the second reading restored
 
@@ -238,8 +245,9 @@ for a later one's. Both are now sent twice. The schedule passes, and `TestNoFlip
 **One loss stays.** Six rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` were deleted with [bug 62](bug-62-control-totals.md), and not listed. All six fail today: `b,RM1,200,70` is read as 200, where 6be6c20 refused it.
 They cannot come back as they were, since `b,GH200,850,72` has the same shape and must be read. A test now shows that a control total catches each. The old rows on subtotals are all still refused.
 
-**Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes play more seeds until every situation has come up, and check each.
-The fault check adds relays while the operator's key stands still, as it already changed keepers.
+**Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes and modules play more seeds until every situation has come up, and check each.
+The fault check adds relays while the operator's key stands still, as it already changed keepers. The hosts of the keepers' tests claim again if an outage restarts the work, and a long poll may end for an outage.
+Those two would no longer notice an outage that was reported for no reason.
 
 ## The finders' cases under version 5
 
@@ -247,7 +255,7 @@ A model that wrote none of version 5 played all 167 cases at cedbbcc, 8 to 13 at
 Four of the rest were bugs 71 and 76, then still open, and one was the limit of bug 36. Two take a step that has changed.
 The 54 cases that depend most on the client or the backup were played again at f4fd601, after [the hedge](hedge.md). One failed, and is the third row.
 
-Each copy changes only the step named, and passed on its first run. The copies have not yet been read by another.
+Each copy changes only the step named, and passed on its first run. Another model read the five copies against their cases, and did not run them. None changes its verdict.
 
 | bug, case | why it fails | the copy | the test that counts in its place |
 | --- | --- | --- | --- |
@@ -261,3 +269,4 @@ Copies that sign it again passed: the audit lists the ending as unchecked, and b
 **Nine failed on the full cores, and passed in one more run,** at f4fd601 and one or two at a time: `arm64_host`, `known_k46_missing_newest_segment`, `at_once_in_escalation`,
 `slow_follower`, `deaf_follower`, `restarted_keeper_calls`, `runner_stuck_in_kernel`, `runner_zeros` and `claim_not_repeated`. So did `release_archive`, once its build was cached, and the older `briefs_flood`.
 Only `runner_stuck_in_kernel` was also played on 6be6c20 under that load, beside cedbbcc, and both failed alike.
+That reader counts these nine as unexplained under load, since a later pass does not show why they failed.

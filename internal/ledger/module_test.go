@@ -145,6 +145,24 @@ func TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward(t *testing.T) {
 }
 
 func TestZerosForUnitsThatDoNotFailAreAFalseClaim(t *testing.T) {
+	seen := map[bool]bool{}
+	for quarter := range 4 {
+		own := settleWithZeros(t, quarter)
+		bonded := vote.Spot().Has(int(own.GetClaim().GetFinding().GetSample()))
+		seen[bonded] = true
+		fee, offence := protocol.UnopenedFee(ledgertest.Params(), score), noOffence
+		if bonded {
+			fee, offence = ledgertest.Params().GetFee(), pb.Offence_OFFENCE_BAD_CLAIM
+		}
+		equal(t, "it is false", own.GetClaim().GetRuledFalse(), true)
+		equal(t, "the offence", own.GetPayout().GetOffence(), offence)
+		equal(t, "the fee", own.GetPayout().GetFee(), fee)
+	}
+	equal(t, "the kinds of sample that had zeros", len(seen), 2)
+}
+
+// settleWithZeros returns the record of a host that claims zeros for one quarter of its units.
+func settleWithZeros(t *testing.T, quarter int) *pb.HostRecord {
 	n := moduleNet(t, wasmtest.Mix())
 	cheat := n.Hosts[0]
 	job := puzzle.NewJob(cheat.Network, 1, n.Open().Summary().GetChallenge(), cheat.Public())
@@ -153,16 +171,14 @@ func TestZerosForUnitsThatDoNotFailAreAFalseClaim(t *testing.T) {
 		t.Fatal(err)
 	}
 	outputs := make([]byte, score*puzzle.OutputSize)
-	if err := puzzle.Work(t.Context(), module.Puzzle(ledgertest.Params().GetCost()), job, 0, outputs[:len(outputs)*3/4]); err != nil {
+	if err := puzzle.Work(t.Context(), module.Puzzle(ledgertest.Params().GetCost()), job, 0, outputs); err != nil {
 		t.Fatal(err)
 	}
+	clear(outputs[quarter*len(outputs)/4:][:len(outputs)/4])
 	accept(t, n.Post(cheat.ClaimCommand(outputs)))
 	n.Seal()
 	accept(t, cheat.Open())
-	own := cheat.In(n.Settle())
-	equal(t, "it is false", own.GetClaim().GetRuledFalse(), true)
-	equal(t, "its wrong sample is bonded", vote.Spot().Has(int(own.GetClaim().GetFinding().GetSample())), false)
-	equal(t, "the fee", own.GetPayout().GetFee(), protocol.UnopenedFee(ledgertest.Params(), score))
+	return cheat.In(n.Settle())
 }
 
 func TestHowManyFailedSamplesAnOpeningMayHave(t *testing.T) {
