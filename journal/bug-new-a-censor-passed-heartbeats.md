@@ -21,3 +21,15 @@ Keeping the complaint for the whole term would let two mishaps that are weeks ap
 
 `TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed` fails without this. Runs on processes show little: six passed with it, but so did one without it.
 The leader is deposed only once the host has tried a second follower, so a short work phase can still cost it an epoch.
+
+## Every proposal late
+
+The tester's next leader echoed no probe, and held every proposal for 20 s, in order. It still led after 261 s, with epoch 1 unsealed. Nothing was
+overtaken, and each late commit of the oldest proposal started the limit of 160 s again. Keepers give a post up after 15 s, so no host was served.
+
+Calling a link without echoes unsound was not built: the leader can feign the other excuses too. The limit now has no restart. A follower counts up while its
+oldest proposal is over 5 s old, plus three writes of the quickest majority, and down otherwise. It complains at 160 s. The price is that a sound leader
+which is that late for that long, to two followers, is deposed too.
+
+`TestOneFaultyLeaderThatFeignsASlowLinkAndCommitsEverythingLateIsDeposed` has that leader, and one that commits once a minute.
+As a process, the first was deposed after 170 s.

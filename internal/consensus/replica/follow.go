@@ -76,7 +76,7 @@ func (n *Node) follow(from *link, m Message) bool {
 		return false
 	}
 	n.following = following{leadership: claimed, acked: map[uint64]uint64{}}
-	n.following.conduct.offers = offers{byHash: map[digest]*offered{}, servedTick: n.ticks}
+	n.following.conduct.offers = offers{byHash: map[digest]*offered{}}
 	neededOurs := elected && !n.isQuorum(func(id uint64) bool { return id != n.cfg.ID && hasSigner(votes, id) })
 	if neededOurs && n.election.votedFor == claimed {
 		n.following.elected = n.election.votedAt

@@ -30,8 +30,8 @@ type offers struct {
 	byHash map[digest]*offered
 	// When the leader last had an excuse for any proposal, and for a large one.
 	excusedTick, largeExcusedTick int64
-	// servedTick is when the oldest was last committed, or none waited.
-	servedTick int64
+	// lateTicks counts up while a proposal is late, and down while none is.
+	lateTicks int64
 	// newestCommitted is when the newest that is committed was first tried.
 	newestCommitted int64
 	passedOver      bool
@@ -84,7 +84,7 @@ func (n *Node) noteLogged(e *pb.Entry, payload digest) {
 func (n *Node) tickOffers() {
 	all := &n.following.conduct.offers
 	if n.leader == raft.None || n.role == raft.StateLeader {
-		all.excusedTick, all.servedTick = n.ticks, n.ticks
+		all.excusedTick = n.ticks
 		return
 	}
 	leader := n.link(n.leader)
@@ -106,19 +106,23 @@ func (n *Node) tickOffers() {
 	}
 	for _, o := range committed {
 		all.newestCommitted = max(all.newestCommitted, o.firstTick)
-		if o.firstTick <= oldestWaiting {
-			all.servedTick = n.ticks
-		}
 	}
 	maps.DeleteFunc(all.byHash, func(_ digest, o *offered) bool { return n.ticks-o.lastTick > forgetOfferTicks })
-	if len(all.byHash) == 0 {
-		all.servedTick = n.ticks
-	}
-	if n.ticks-all.servedTick > starvedTicks+slowWrites*n.quorumWriteTicks() { // guard: starved-follower
+	all.countLate(n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks())
+	if all.lateTicks == starvedTicks { // guard: starved-follower
 		all.passedOver = true
 	}
 	if all.passedOver {
 		all.accusesUntilTick = n.ticks + accuseTicks
+	}
+}
+
+// countLate notes one tick. A leader makes up for lateness only by being prompt for as long, not by a commit now and then.
+func (all *offers) countLate(isLate bool) {
+	if isLate {
+		all.lateTicks = min(all.lateTicks+1, starvedTicks)
+	} else {
+		all.lateTicks = max(all.lateTicks-1, 0)
 	}
 }
 

@@ -117,6 +117,39 @@ func TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed(t *te
 	}
 }
 
+func TestOneFaultyLeaderThatFeignsASlowLinkAndCommitsEverythingLateIsDeposed(t *testing.T) {
+	for name, releaseMs := range map[string]func(nowMs int64) int64{
+		"each after 20 s":   func(nowMs int64) int64 { return nowMs + 20_000 },
+		"all once a minute": func(nowMs int64) int64 { return nowMs - nowMs%60_000 + 60_000 },
+	} {
+		c := naming(t, 5)
+		c.divert = func(m Message) bool {
+			switch {
+			case m.From == 1 && m.kind == kindProbe:
+				m.echoTick = 0
+				c.flying = append(c.flying, flight{m, c.nowMs})
+			case censor(c.ids...)(m):
+				c.flying = append(c.flying, flight{m, releaseMs(c.nowMs)})
+			default:
+				return false
+			}
+			return true
+		}
+		for took := time.Duration(0); took < 4*time.Minute && c.leads(1); took += time.Second {
+			for _, id := range []uint64{2, 3} {
+				// A post is made every 5 s, and repeated for 15 s.
+				for made := max(took.Truncate(5*time.Second)-10*time.Second, 0); made <= took; made += 5 * time.Second {
+					_ = c.keepers[id].Propose(fmt.Append(nil, "post ", id, made))
+				}
+			}
+			c.run(time.Second)
+		}
+		if c.leads(1) {
+			t.Errorf("a leader that commits %s still leads", name)
+		}
+	}
+}
+
 func TestOneFaultyLeaderThatHoldsTimeBackIsDeposed(t *testing.T) {
 	c := naming(t, 5)
 	leader, frozen := c.keepers[1], c.commit(1).Stamp
