@@ -6,6 +6,8 @@
 
 **Fix.** `keepertest` claims again when the attempt rises, and only then. The long poll is repeated only after an answer that moved the seal or the attempt, so one that ends for no reason still fails. What the tests assert at the seal is unchanged.
 
+Two more tests failed under load because they asked only once. An export is now repeated while its keeper says that it is unavailable, and a timeout in the body of a fetch counts like one before it.
+
 **Test.** `TestHostsClaimAgainWhenAnOutageRestartsTheWork`.
 
 **Limit.** A test that posts a claim by hand, and not through `Seal` or `SealClaims`, can still lose it this way.

@@ -54,7 +54,7 @@ func playArchived(t *testing.T, c *keepertest.Cluster, last uint64, keepers ...u
 	}
 	for _, id := range keepers {
 		for number := uint64(1); number <= last; number++ {
-			get(exportOf(t, c, id, number))
+			awaitExport(t, c, id, number)
 		}
 	}
 }
@@ -166,7 +166,7 @@ func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
 		t.Errorf("it says %q", waiting)
 	}
 	c.Play()
-	get(exportOf(t, c, 1, 2))
+	awaitExport(t, c, 1, 2)
 	copyEpochs(c.Disk(1), whole, 1, 1)
 	c.Until("it is well", func() bool { return c.Status(1).GetWaiting() == "" })
 	get(verdictOf(t, c, 1, 1))

@@ -87,14 +87,14 @@ func TestEmptyKeeperIsRefilledAcrossCompaction(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) { config.KeepOpenings = 1 }})
 	c.Play()
 	c.Play()
-	want := get(exportOf(t, c, 1, 2))
-	get(exportOf(t, c, 2, 2))
+	want := awaitExport(t, c, 1, 2)
+	awaitExport(t, c, 2, 2)
 	c.Stop(3)
 	c.Disk(3).Wipe()
 	c.Start(3)
 	c.Leader()
 
-	if got := get(exportOf(t, c, 3, 2)); !slices.EqualFunc(got, want, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
+	if got := awaitExport(t, c, 3, 2); !slices.EqualFunc(got, want, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
 		t.Error("the refilled keeper exports another epoch 2")
 	}
 	wantEqual(t, get(verdictOf(t, c, 3, 1)), get(verdictOf(t, c, 1, 1)))

@@ -69,7 +69,11 @@ func fetch(client *http.Client, url, body string) (code int, text string) {
 		return 0, err.Error()
 	}
 	defer response.Body.Close()
-	return response.StatusCode, string(get(io.ReadAll(response.Body)))
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err.Error()
+	}
+	return response.StatusCode, string(answer)
 }
 
 func exportOf(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (items []*pb.ExportResponse, _ error) {
@@ -80,6 +84,16 @@ func exportOf(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (items 
 		items = append(items, item)
 	}
 	return items, nil
+}
+
+// awaitExport asks again while the keeper is unavailable, as it is when a busy machine makes it lag.
+func awaitExport(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (items []*pb.ExportResponse) {
+	var err error
+	c.Until("the keeper is available", func() bool {
+		items, err = exportOf(t, c, keeper, epoch)
+		return pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE
+	})
+	return get(items, err)
 }
 
 func verdictOf(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (*pb.Fact, error) {

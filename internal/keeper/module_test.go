@@ -44,7 +44,7 @@ func TestAKeeperWithAnEmptyDiskGetsTheModuleFromTheOthers(t *testing.T) {
 	c.Start(4)
 	c.Leader() // the client learns the roster
 	awaitModule(4)
-	if before := get(exportOf(t, c, 2, 2))[1].GetBefore(); !bytes.Equal(before.GetModule(), module) {
+	if before := awaitExport(t, c, 2, 2)[1].GetBefore(); !bytes.Equal(before.GetModule(), module) {
 		t.Errorf("the export starts with %d bytes of module", len(before.GetModule()))
 	}
 }

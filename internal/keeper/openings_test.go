@@ -21,7 +21,7 @@ import (
 // wantAllProofs checks that keepers export the same epoch 1, with every host's proof.
 func wantAllProofs(t *testing.T, c *keepertest.Cluster, keepers ...uint64) {
 	t.Helper()
-	first, hosts := get(exportOf(t, c, keepers[0], 1)), map[string]bool{}
+	first, hosts := awaitExport(t, c, keepers[0], 1), map[string]bool{}
 	for _, item := range first {
 		for _, command := range item.GetEntry().GetBatch().GetCommands() {
 			o := command.GetOpening()
@@ -34,7 +34,7 @@ func wantAllProofs(t *testing.T, c *keepertest.Cluster, keepers ...uint64) {
 		t.Errorf("the export has the proofs of %d hosts, not %d", len(hosts), len(c.Hosts))
 	}
 	for _, id := range keepers[1:] {
-		if !slices.EqualFunc(get(exportOf(t, c, id, 1)), first, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
+		if !slices.EqualFunc(awaitExport(t, c, id, 1), first, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
 			t.Errorf("keeper %d exports another epoch", id)
 		}
 	}
