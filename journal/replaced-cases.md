@@ -270,3 +270,8 @@ Copies that sign it again passed: the audit lists the ending as unchecked, and b
 `slow_follower`, `deaf_follower`, `restarted_keeper_calls`, `runner_stuck_in_kernel`, `runner_zeros` and `claim_not_repeated`. So did `release_archive`, once its build was cached, and the older `briefs_flood`.
 Only `runner_stuck_in_kernel` was also played on 6be6c20 under that load, beside cedbbcc, and both failed alike.
 That reader counts these nine as unexplained under load, since a later pass does not show why they failed.
+
+## Exports that are asked for again
+
+The keepers' tests now repeat an export that is refused as unavailable, since a busy machine makes keepers lag. A model that did not write this read it.
+It also gave a refilled keeper time to fetch openings that it should already have. That refusal fails at once again.

@@ -87,11 +87,12 @@ func exportOf(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (items 
 }
 
 // awaitExport asks again while the keeper is unavailable, as it is when a busy machine makes it lag.
+// One that serves, and lacks the epoch's openings, gets no more time.
 func awaitExport(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (items []*pb.ExportResponse) {
 	var err error
 	c.Until("the keeper is available", func() bool {
 		items, err = exportOf(t, c, keeper, epoch)
-		return pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE
+		return pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || strings.Contains(err.Error(), "it can be exported without")
 	})
 	return get(items, err)
 }
