@@ -74,6 +74,8 @@ func TestAKeyThatRunsTwiceAlerts(t *testing.T) {
 	n.await(twin, "assay_host_score", 2*keepertest.Score)
 	n.RunTo(2, pb.Phase_PHASE_VALIDATION)
 	n.await(h, "assay_host_key_elsewhere", 1)
+	// The keeper has alerts of its own, as the other hosts were absent from epoch 1.
+	n.nodes = []*node{h, twin}
 	n.prometheus().scrape(1).wantFiring("AssayHostKeyElsewhere")
 }
 

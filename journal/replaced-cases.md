@@ -275,3 +275,13 @@ That reader counts these nine as unexplained under load, since a later pass does
 
 The keepers' tests now repeat an export that is refused as unavailable, since a busy machine makes keepers lag. A model that did not write this read it.
 It also gave a refilled keeper time to fetch openings that it should already have. That refusal fails at once again.
+
+## Changes after the first whole run of version 5's checks
+
+No second reader has seen these yet.
+
+| test | change |
+| --- | --- |
+| `TestNoLieOfARelayCostsAHostAnything` | Under the race detector on a full machine, hedges took two hosts away before their relays had lied, which the test counts as a failure. A host now cannot reach the other relay until its own has lied. |
+| `TestAKeyThatRunsTwiceAlerts` | It now plays a second epoch, in which the keeper rightly alerts on absent hosts. Only the two hosts are scraped. |
+| `TestAPublicFileHasItsModeBeforeItIsSynced` | It traces `fchmod`, as the mode is now set on the open file. |

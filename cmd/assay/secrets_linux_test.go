@@ -56,8 +56,8 @@ func TestAKeyThatExistsIsMadeDurableBeforeItIsPrinted(t *testing.T) {
 
 func TestAPublicFileHasItsModeBeforeItIsSynced(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{})
-	calls := fileCalls(t, "fsync,fchmodat", "keys", "replace-authority", "--network", c.Layout.Network())
-	if !regexp.MustCompile(`(?s)fchmodat\([^\n]*network\.json[^\n]*0644.*fsync\([^\n]*network\.json`).MatchString(calls) {
+	calls := fileCalls(t, "fsync,fchmod", "keys", "replace-authority", "--network", c.Layout.Network())
+	if !regexp.MustCompile(`(?s)fchmod\([^\n]*network\.json[^\n]*0644.*fsync\([^\n]*network\.json`).MatchString(calls) {
 		t.Errorf("the network file's mode is not synced:\n%s", calls)
 	}
 }

@@ -74,6 +74,11 @@ func chanceToOpen(share float64) float64 {
 // hopeless reports whether more work is unlikely to raise the claimable score.
 func (f *failures) hopeless() bool { return f.Failed > f.Seen/unitsPerFailure+hopelessFailures }
 
+// moduleIsHopeless is false for a built-in puzzle, which has no failed units whatever its outputs are.
+func (c *claimant) moduleIsHopeless() bool {
+	return puzzle.IsModule(c.params().GetPuzzle()) && c.outputs.failures.hopeless()
+}
+
 // claimable returns how many of the units done are worth claiming. It warns once if the module has failed on any.
 func (c *claimant) claimable() uint64 {
 	if !puzzle.IsModule(c.params().GetPuzzle()) {

@@ -105,7 +105,7 @@ func (c *claimant) awaitSeal() *view {
 func (c *claimant) explainNoClaim(sealed *view) {
 	switch {
 	case sealed.standing.GetScore() > 0:
-	case c.outputs.failures.hopeless() && c.score.Load() == 0:
+	case c.moduleIsHopeless() && c.score.Load() == 0:
 		c.log.Error("no claim is made, as the module fails on too many units", "advice", adviceModule)
 	case c.score.Load() > 0:
 		c.log.Warn("the claim got no place, as the epoch has too many",

@@ -101,6 +101,8 @@ func (n *network) address(relay uint64) string { return protocol.FindRelay(n.lis
 type line struct {
 	*client.Client
 	dialled atomic.Value
+	// confinedUntil, if it is there, keeps the line to its first choice until it is set.
+	confinedUntil atomic.Pointer[atomic.Bool]
 }
 
 // connect returns a client of a network file whose first choice is the given address. Unless
@@ -111,6 +113,9 @@ func (n *network) connect(file *pb.Network, first string, keepersOpen bool) *lin
 		dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
 			if !keepersOpen && slices.ContainsFunc(file.GetKeepers(), func(k *pb.Keeper) bool { return k.GetAddress() == address }) {
 				return nil, fmt.Errorf("%s is private", address)
+			}
+			if free := l.confinedUntil.Load(); free != nil && !free.Load() && address != first {
+				return nil, fmt.Errorf("%s is out of reach for now", address)
 			}
 			l.dialled.Store(address)
 			return new(net.Dialer).DialContext(ctx, kind, address)

@@ -200,6 +200,8 @@ func TestNoLieOfARelayCostsAHostAnything(t *testing.T) {
 	names := slices.Sorted(maps.Keys(lies))
 	for i, name := range names {
 		l, line := n.startLiar(lies[name])
+		// A call that is merely late would take the host away from the liar before its lie.
+		line.confinedUntil.Store(&l.lied)
 		liars, players = append(liars, l), append(players, &player{Host: n.Hosts[i], line: line, t: t})
 		t.Logf("the relay of %s %s", n.Hosts[i].Name, name)
 	}
