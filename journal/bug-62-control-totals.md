@@ -17,7 +17,9 @@ The same total settles bare digits that may be one number. The reader no longer 
 **Cost.** Ordinary sheets with a small number before a figure of three digits, such as `b,12,500`, now need a total or semicolons. So do most lists of thousands of keyless hosts with
 uneven weights, by [an earlier estimate](bug-20d-subtotal-becomes-a-host.md).
 
-**What no rule sees.** `b,USD 1,200,70` has the shape of `b,Rack 7,850,70`, and is read by the standard, where it used to be refused. A subtotal that equals two hosts' own figure passes,
+**What no rule sees.** `b,RM1,200,70` has the shape of `b,GH200,850,72`, and is read by the standard, where it used to be refused.
+The first fix read `USD 1,200` so too. After a second reader objected, codes of ISO 4217 count as a currency's sign does, by a library's list.
+ A subtotal that equals two hosts' own figure passes,
 if every other subtotal does too. So does a sheet of amounts whose first group has one row. A total that is given catches all three.
 
 **Tests.** `internal/operator/weights/doubts_test.go`.

@@ -4,15 +4,26 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"golang.org/x/text/currency"
 )
 
 // grouped matches cells that begin with one number in groups, such as 2,500, $1,200.50 or 1,00,000.
 var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc})?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
 
+// afterCurrencyCode returns a text without the code of ISO 4217, such as USD, that it may begin with.
+func afterCurrencyCode(text string) string {
+	const letters = 3
+	if unit, err := currency.ParseISO(text[:min(len(text), letters)]); err == nil {
+		return strings.TrimSpace(strings.TrimPrefix(text, unit.String()))
+	}
+	return text
+}
+
 // checkUnsplit doubts the first figure at or after bare digits that may be one number, which its comma has split. text is the row as it is in the file.
 func (s *sheet) checkUnsplit(cells []string, text string, hasKey bool) error {
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
-		match := grouped.FindStringSubmatch(strings.Join(cells[i:], ","))
+		match := grouped.FindStringSubmatch(afterCurrencyCode(strings.Join(cells[i:], ",")))
 		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
 			continue
 		}

@@ -60,6 +60,9 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000":           "",
 		"name,gpu,N,invoice\na,GH200,850,72\nb,Jan 5,850,INV-1042":            "",
 		"N,name\n2,500":                                                       "",
+		"name,price,N,note\nb,USD 1,200,70":                                   "line 2: 1,200 may be",
+		"name,price,N,note\nb,USD1,200,70":                                    "line 2: 1,200 may be",
+		"name,region,N,note\nb,FRA1,850,70":                                   "",
 	} {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
@@ -170,7 +173,7 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 		{splitBalance, Totals{TotalFlag: 1000}, "give --total-balance"},
 		{splitBalance, Totals{BalanceFlag: 2500}, "adds up to 2,"},
 		{splitBalance, Totals{BalanceFlag: 2}, ""},
-		{"name,price,weight,note\na,USD 1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,USD1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,R1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
