@@ -61,6 +61,18 @@ With the heaviest quarter silent, every claim was final after 4.8 and 6.2 s, and
 
 The new tests cost about 35 s for two planted networks, and 10 to 20 s for the tournament, on those cores.
 
+## The interpreter
+
+With runners, the bonded samples are most of the work that is left. The interpreter called a function for each instruction. It now runs 39 common ones in a loop that calls nothing, and leaves the rest, and every trap, to the old path. Milliseconds a unit, the least of 180 or more runs on busy cores:
+
+| | matmul, cost 2 | cost 18 | sort, cost 5 | n-body floats, not tuned to |
+| --- | --- | --- | --- | --- |
+| before | 2.76 | 22.4 | 3.38 | 3.36 |
+| **the loop** | **2.21** | **16.1** | **2.78** | **3.46** |
+| the loop, with no bounds checks on slots | 1.96 | 14.4 | 2.51 | 3.36 |
+
+The checks stay, since they are part of the sandbox and cost a tenth. I had hoped for three times the speed. That would take fewer instructions, by fusing pairs, which was not tried.
+
 ## Not done
 
 **Distrust is not stored.** A restart holds a new trial, which a rare bug may pass.
@@ -72,3 +84,6 @@ The new tests cost about 35 s for two planted networks, and 10 to 20 s for the t
 - A limit on late openings gains a factor of three, and lets a cartel use up the places of honest hosts that are late.
 
 What is left is more checking power: keepers' runners, which may stand for other machines, and a faster second engine, since the bonded samples of 400,000 claims alone take 35 cores 570 s.
+
+The faster interpreter is not in the product. Bonds rest on the interpreter, and its long differential run did not finish, so it waits as [a patch](../experiments/interpreter).
+[The whole scenario](version-5-measured.md) was timed without it.
