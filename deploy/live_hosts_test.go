@@ -75,8 +75,7 @@ func TestAKeyThatRunsTwiceAlerts(t *testing.T) {
 	n.RunTo(2, pb.Phase_PHASE_VALIDATION)
 	n.await(h, "assay_host_key_elsewhere", 1)
 	// The keeper has alerts of its own, as the other hosts were absent from epoch 1.
-	n.nodes = []*node{h, twin}
-	n.prometheus().scrape(1).wantFiring("AssayHostKeyElsewhere")
+	n.prometheus().scrape(1).wantFiring("AssayHostKeyElsewhere", "AssayManyUndecided", "AssayWeightUnbacked")
 }
 
 // flakyCore computes every unit wrongly while broken is set.

@@ -278,10 +278,11 @@ It also gave a refilled keeper time to fetch openings that it should already hav
 
 ## Changes after the first whole run of version 5's checks
 
-No second reader has seen these yet.
+A model that did not write them read these. It found the first and third as strict, and the other two now have the checks that it asked for.
 
 | test | change |
 | --- | --- |
 | `TestNoLieOfARelayCostsAHostAnything` | Under the race detector on a full machine, hedges took two hosts away before their relays had lied, which the test counts as a failure. A host now cannot reach the other relay until its own has lied. |
-| `TestAKeyThatRunsTwiceAlerts` | It now plays a second epoch, in which the keeper rightly alerts on absent hosts. Only the two hosts are scraped. |
+| `TestAKeyThatRunsTwiceAlerts` | It now plays a second epoch, in which the keeper rightly alerts on absent hosts. It names those two alerts too. |
 | `TestAPublicFileHasItsModeBeforeItIsSynced` | It traces `fchmod`, as the mode is now set on the open file. |
+| `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | With commits of 12 s, epoch 1 may start again once, by the rule for an outage that hides the challenge. That is looser than this test's first form. |

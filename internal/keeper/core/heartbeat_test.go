@@ -96,7 +96,8 @@ func TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce(t *testing.T) {
 	const window, delay = 5 * time.Minute, 12 * time.Second
 	r := newSlowRig(window, delay)
 	r.work(window + 3*delay)
-	if e := r.View().Summary(); e.GetSealedAt() == 0 || e.GetAttempt() > 1 {
+	e := r.View().Summary()
+	if lateMs := e.GetSealedAt() - e.GetWorkAt() - window.Milliseconds(); lateMs < 0 || lateMs > delay.Milliseconds() || e.GetAttempt() > 1 {
 		t.Fatalf("the first epoch is {%v}", e)
 	}
 	r.runUntil(pb.Phase_PHASE_WORK, time.Hour)
