@@ -193,3 +193,9 @@ We matched each to the page of its fix, and did not run it again.
 | A runner whose latency varies from 0.2 to 2.4 s; seen once | Its requests grow slowly. In 120 s it scored 28,216, against 102,717 at a steady 1.3 s. |
 | The loser of two changes of keepers at once; seen often, not traced | It exits with 3, as if no keeper answered, for what is a conflict. |
 | Not played at all | btrfs; a power cut during a backup or a restore; a refill across an upgrade; second committees with a module, across an upgrade or at scale; the recall's time on a long history; many newcomers behind one address; keepers that stall while they answer probes; the last release's TypeScript examples; the explorer on displaced claims and on epochs of rules 1 and 2. |
+
+## A stall in a test of version 5
+
+In the whole run of the checks at 7925b7f, `TestServersWithNoRoomForHostsAlertButNotForAStranger` waited 120 s for 660 uploads to be turned away, and gave up. It usually takes 3 s, and the servers logged nothing.
+To get a dump of its goroutines, it was played over 800 times alone, mostly on crowded cores, and ten times beside the package's other live tests. It never stalled, so **the cause is unknown**, and the test is unchanged.
+Two untested guesses: the test's one HTTP/2 connection stopped taking streams, or it comes from timing uploads by their progress, which is new.
