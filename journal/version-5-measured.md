@@ -9,4 +9,6 @@ That is [one engine for a vote](one-engine.md). The whole run takes 10 s longer,
 Timed alone, [signed batches and second checks](rules-5.md) had suggested 0.33 ms a host. The medians differ by 0.9 ms, and the rest has not been profiled.
 The first suspects are the signatures on appends, which are made under the replica's lock, and that both holders of a proof check it.
 
-Not measured on a quiet machine: native runners, `checks.toml`, the bad day and a relay's restart.
+**With native runners it is 23 times sooner, which misses the goal of 30.** Version 4, with no runners, took 75.3, 69.0 and 74.0 s in those turns. The openings alone take 1.2 s of the 3.2.
+
+Not measured on a quiet machine: `checks.toml`, the bad day and a relay's restart.
