@@ -17,7 +17,11 @@ The same total settles bare digits that may be one number. The reader no longer 
 **Cost.** Ordinary sheets with a small number before a figure of three digits, such as `b,12,500`, now need a total or semicolons. So do most lists of thousands of keyless hosts with
 uneven weights, by [an earlier estimate](bug-20d-subtotal-becomes-a-host.md).
 
-**What no rule sees.** `b,RM1,200,70` has the shape of `b,GH200,850,72`, and is read by the standard, where it used to be refused.
+**A row that is longer than another.** `b,RM1,200,70` has the shape of `b,GH200,850,72`, which must be read, and at first we took that for the end of the matter. It credited 200 for 70, where 6be6c20 refused it.
+But the file around the row often tells. A program saves every row with the same number of cells, and a comma in a number makes its row longer than the others. So in such a row any digits are doubted, whatever stands before them.
+We also weighed the library's list of local symbols such as `RM` and `R`, and left it: `R1` is a common name for a rack.
+
+**What no rule sees.** If no row is shorter, as in a file of one row, `b,RM1,200,70` is read by the standard. The report of the bug allows that, since the bytes are those of a sound file.
 The first fix read `USD 1,200` so too. After a second reader objected, codes of ISO 4217 count as a currency's sign does, by a library's list.
  A subtotal that equals two hosts' own figure passes,
 if every other subtotal does too. So does a sheet of amounts whose first group has one row. A total that is given catches all three.

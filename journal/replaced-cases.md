@@ -243,7 +243,7 @@ A model that wrote none of the changes read the entries above that had no reader
 for a later one's. Both are now sent twice. The schedule passes, and `TestNoFlippedBitChangesTheRoundOfARead` fails without the check. No wrong clock had a part: the narrowed fault could have found it too, with another seed.
 
 **One loss stays.** Six rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` were deleted with [bug 62](bug-62-control-totals.md), and not listed. All six fail today: `b,RM1,200,70` is read as 200, where 6be6c20 refused it.
-They cannot come back as they were, since `b,GH200,850,72` has the same shape and must be read. A test now shows that a control total catches each. The old rows on subtotals are all still refused.
+They cannot come back as they were, since `b,GH200,850,72` has the same shape and must be read. A test now shows that a control total catches each, and that they are refused without one beside a shorter row. The old rows on subtotals are all still refused.
 
 **Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes and modules play more seeds until every situation has come up, and check each.
 The fault check adds relays while the operator's key stands still, as it already changed keepers. The hosts of the keepers' tests claim again if an outage restarts the work, and a long poll may end for an outage.

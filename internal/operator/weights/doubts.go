@@ -20,10 +20,20 @@ func afterCurrencyCode(text string) string {
 	return text
 }
 
-// checkUnsplit doubts the first figure at or after bare digits that may be one number, which its comma has split. text is the row as it is in the file.
-func (s *sheet) checkUnsplit(cells []string, text string, hasKey bool) error {
+// fromLastDigits returns the digits with which a text ends.
+func fromLastDigits(text string) string {
+	return text[len(strings.TrimRight(text, "0123456789")):]
+}
+
+// checkUnsplit doubts the first figure at or after digits that may be one number, which its comma has split. text is the row as it is in the file.
+// The digits must be bare, unless the row is overlong: it has more cells than another, which no program would have saved.
+func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool) error {
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
-		match := grouped.FindStringSubmatch(afterCurrencyCode(strings.Join(cells[i:], ",")))
+		rest := "," + strings.Join(cells[i+1:], ",")
+		match := grouped.FindStringSubmatch(afterCurrencyCode(cells[i] + rest))
+		if match == nil && overlong {
+			match = grouped.FindStringSubmatch(fromLastDigits(cells[i]) + rest)
+		}
 		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
 			continue
 		}

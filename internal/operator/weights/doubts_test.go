@@ -62,6 +62,12 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"N,name\n2,500":                                                       "",
 		"name,price,N,note\nb,USD 1,200,70":                                   "line 2: 1,200 may be",
 		"name,price,N,note\nb,USD1,200,70":                                    "line 2: 1,200 may be",
+		"name,price,N,note\na,RM900,50\nb,RM1,200,70":                         "line 3: 1,200 may be",
+		"name,price,N,note\nb,R1,200,70\na,R900,50":                           "line 2: 1,200 may be",
+		"name,price,N,note\na,90,50\nb,approx.1,200,70":                       "line 3: 1,200 may be",
+		"name,price,N,note\na,90,50\nb,2 x 1,200,70":                          "line 3: 1,200 may be",
+		"name,region,N,note\na,nyc3,50,\n,\nb,fra1,850,70":                    "",
+		"name,region,N,note\na,nyc3,50,x\nb,fra1,850":                         "",
 		"name,region,N,note\nb,FRA1,850,70":                                   "",
 	} {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
@@ -173,7 +179,6 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 		{splitBalance, Totals{TotalFlag: 1000}, "give --total-balance"},
 		{splitBalance, Totals{BalanceFlag: 2500}, "adds up to 2,"},
 		{splitBalance, Totals{BalanceFlag: 2}, ""},
-		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,USD1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
 		{"name,price,weight,note\na,R1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -55,6 +56,7 @@ func scan(r io.Reader, l layout, c *control, add func(record, int) error) (Ignor
 type sheet struct {
 	reader    *csv.Reader
 	width     int            // of the header
+	narrowest int            // the fewest cells in a row
 	positions map[string]int // of the columns that are read
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
@@ -83,12 +85,27 @@ func openSheet(r io.Reader, l layout, c *control) (*sheet, error) {
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
+			s.narrowest = fewestCells(newReader(rest, separator))
 			s.findKeysUnderHost(header, rest)
 			return s, nil
 		}
 	}
 	first, _, _ := strings.Cut(text, "\n")
 	return nil, fmt.Errorf("line 1 is %.60q: %s is UTF-8 CSV that starts with the header %s", first, l.kind, l.example)
+}
+
+// fewestCells returns the width of the narrowest row that is not blank. It stops at an error, which the row's own turn reports.
+func fewestCells(reader *csv.Reader) int {
+	fewest := math.MaxInt
+	for {
+		cells, err := reader.Read()
+		if err != nil {
+			return fewest
+		}
+		if len(trim(cells)) > 0 {
+			fewest = min(fewest, len(cells))
+		}
+	}
 }
 
 // findKeysUnderHost reads the column `host` as the keys, if it has no other use and starts with one. The product's own files are so.
@@ -132,6 +149,7 @@ func (s *sheet) next() (record, int, error) {
 		if i, found := s.positions["name"]; found && i < len(cells) {
 			untrimmed = cells[i]
 		}
+		overlong := len(cells) > s.narrowest
 		cells = trim(cells)
 		if len(cells) == 0 {
 			continue
@@ -149,7 +167,7 @@ func (s *sheet) next() (record, int, error) {
 			return ""
 		}
 		if s.reader.Comma == ',' {
-			if err := s.checkUnsplit(cells, s.text[from:s.reader.InputOffset()], cell("key") != ""); err != nil {
+			if err := s.checkUnsplit(cells, s.text[from:s.reader.InputOffset()], cell("key") != "", overlong); err != nil {
 				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
 			}
 		}
