@@ -151,6 +151,7 @@ func (r *race) advance() hedge.Step {
 	s.Reached(now, now.Add(attemptLimit))
 	for _, n := range r.open {
 		if n.running && s.Reached(now, r.terms.GiveUpAt(n.Try)) {
+			n.endpoint.avoid()
 			n.cancel(errLate)
 		}
 	}

@@ -68,6 +68,18 @@ func TestSilentKeeperIsPassedOverWhileOthersRefuse(t *testing.T) {
 	})
 }
 
+func TestKeeperThatHoldsACallToItsLimitIsPassedOverToo(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{Patience: time.Millisecond})
+		preferred[0].onClaim = dropCall
+		preferred[1].cutOff.Store(true)
+		if err := claim(t, c); !Retryable(err) || !c.route.order[0].avoided() {
+			t.Errorf("the keeper keeps its turn, after: %v", err)
+		}
+	})
+}
+
 func TestPausesStayShortAndEndWithAMove(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
