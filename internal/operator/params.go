@@ -42,9 +42,7 @@ func (o Operator) changeParams(ctx context.Context, edit Edit, named []protorefl
 			return nil, err
 		}
 		order := &pb.Order{Params: params, Module: module, ReplacesParams: protocol.ParamsHash(from), AtOnce: atOnce}
-		if first.GetEpoch().GetVersion() >= protocol.Version4 {
-			order.SetsParams = settingsSet(from, params, named)
-		}
+		order.SetsParams = settingsSet(from, params, named)
 		// Every try has the first one's date, so the record voids it if a later order has set the same.
 		_, refusal := o.give(ctx, first, order)
 		if refusal != nil && (pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT || order.GetSetsParams() == 0 || try == paramsTries) {
