@@ -35,13 +35,23 @@ func signs(version uint32, key, hash, signature []byte) bool {
 
 // CheckKey refuses a key for which no signature is valid.
 func CheckKey(key []byte) error {
-	encoded, err := curve.NewCompressedEdwardsYFromBytes(key)
-	if err == nil && encoded.IsCanonicalVartime() {
-		if point, err := curve.NewEdwardsPoint().SetCompressedY(encoded); err == nil && !point.IsSmallOrder() {
-			return nil
-		}
+	if usablePoint(key) == nil {
+		return malformed("%.40x is not a usable Ed25519 public key; check it for a typing mistake", key)
 	}
-	return malformed("%.40x is not a usable Ed25519 public key; check it for a typing mistake", key)
+	return nil
+}
+
+// usablePoint returns nil unless a key is the one encoding of a point that is not of small order.
+func usablePoint(key []byte) *curve.EdwardsPoint {
+	encoded, err := curve.NewCompressedEdwardsYFromBytes(key)
+	if err != nil || !encoded.IsCanonicalVartime() {
+		return nil
+	}
+	point, err := curve.NewEdwardsPoint().SetCompressedY(encoded)
+	if err != nil || point.IsSmallOrder() {
+		return nil
+	}
+	return point
 }
 
 // Signed is a hash, with a signature and the key that is said to have made it.
@@ -49,7 +59,7 @@ type Signed struct{ Key, Hash, Signature []byte }
 
 // CheckSignatures returns what CheckSignature does for each message, in about half the time if there are many.
 func CheckSignatures(messages []Signed) []error {
-	const leastBatch = 4
+	const leastBatch = 2
 	errs := make([]error, len(messages))
 	if len(messages) >= leastBatch {
 		batch := cofactored.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()

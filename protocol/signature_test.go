@@ -30,6 +30,9 @@ func TestSignaturesFollowTheVectorsUnderBothRules(t *testing.T) {
 			CheckSignature(c.Key, c.Message, c.Signature) == nil,
 			CheckStoredSignature(Version1, c.Key, c.Message, c.Signature) == nil,
 		}
+		if valid := CheckKeeperSignature(c.Key, c.Message, c.Signature) == nil; valid != c.Valid {
+			t.Errorf("%s: valid as a keeper's is %v", c.Name, valid)
+		}
 		if want := [3]bool{c.Usable, c.Valid, c.ValidUnderRules1}; got != want {
 			t.Errorf("%s: usable, valid and valid under rules 1 are %v, want %v", c.Name, got, want)
 		}

@@ -224,7 +224,7 @@ func (s Signer) Receipt(keeper uint64, r *pb.Receipt) *pb.Receipt {
 
 // CheckReceipt refuses a receipt that none of the keepers signed.
 func CheckReceipt(network []byte, keepers []*pb.Keeper, r *pb.Receipt) error {
-	return CheckSignature(FindKeeper(keepers, r.GetKeeper()).GetKey(), ReceiptHash(network, r), r.GetSignature())
+	return CheckKeeperSignature(FindKeeper(keepers, r.GetKeeper()).GetKey(), ReceiptHash(network, r), r.GetSignature())
 }
 
 func list[T ~int32 | ~uint32 | ~uint64](f canon.Frame, items []T) canon.Frame {

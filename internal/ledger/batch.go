@@ -67,7 +67,7 @@ func (g *signers) checkSignature(keeper uint64, hash, signature []byte) error {
 	if listed == nil {
 		return wrongKey("epoch %d has no keeper %d", g.epoch, keeper)
 	}
-	if err := protocol.CheckSignature(listed.GetKey(), hash, signature); err != nil {
+	if err := protocol.CheckKeeperSignature(listed.GetKey(), hash, signature); err != nil {
 		return fmt.Errorf("keeper %d did not sign it: %w", keeper, err)
 	}
 	return nil

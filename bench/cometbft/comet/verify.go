@@ -70,5 +70,5 @@ func (v *verifier) verify(t tx) error {
 	if keeper == nil {
 		return fmt.Errorf("the network has no keeper %d", t.keeper())
 	}
-	return protocol.CheckSignature(keeper.GetKey(), t.hash(v.id), t.signature())
+	return protocol.CheckKeeperSignature(keeper.GetKey(), t.hash(v.id), t.signature())
 }
