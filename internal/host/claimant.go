@@ -113,7 +113,7 @@ func (c *claimant) goal(v *view) uint64 {
 		return 0
 	}
 	limit := c.plan.Target
-	if c.moduleIsHopeless() {
+	if c.outputs.failures.hopeless() {
 		limit = min(limit, c.outputs.failures.Claimable)
 	}
 	// Without funds it still tries the least: the refusal tells the operator what is missing.

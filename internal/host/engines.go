@@ -15,10 +15,21 @@ const adviceTwoEngines = "The bond is safe, but checks take some 20 times as lon
 func (t *term) tryEngine() {
 	p, err := t.host.loadPuzzle(t.ctx, t.params())
 	if err == nil {
+		go t.rememberMisses(p.(trust.Module))
 		err = trust.Try(t.ctx, p)
 	}
 	if err != nil && t.ctx.Err() == nil {
 		t.log.Warn("the fastest engine is not trusted alone", "why", err, "advice", adviceTwoEngines)
+	}
+}
+
+// rememberMisses keeps what the host learns of its engines over a restart. It may hang with the disk.
+func (t *term) rememberMisses(m trust.Module) {
+	if t.host.misses.Dir == nil {
+		return
+	}
+	if err := trust.Remember(t.ctx, m, &t.host.runner, &t.host.misses); err != nil {
+		t.log.Warn("cannot keep the units that an engine got wrong", "why", err, "advice", adviceDisk)
 	}
 }
 

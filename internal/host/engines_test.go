@@ -2,13 +2,15 @@ package host
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -45,9 +47,14 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const wrong = 64
 		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore, 0}, Module: unseenModule()}))
-		var buggy atomic.Value
-		played := &playedRunner{wrongSample: func(job puzzle.Job, i uint64) bool { return buggy.Load() == puzzle.Unit{Job: job, Index: i} }}
-		r.start(0, honest, played.install)
+		var buggy sync.Map
+		played := &playedRunner{wrongSample: func(job puzzle.Job, i uint64) bool {
+			_, found := buggy.Load(puzzle.Unit{Job: job, Index: i})
+			return found
+		}}
+		dir := memdisk.New()
+		withDir := func(c *Config) { c.Dir = dir }
+		h := r.start(0, honest, played.install, withDir)
 		bait := r.net.Hosts[1]
 		for _, fifths := range []uint64{4, 5} {
 			r.until(claimed)
@@ -55,7 +62,7 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 			e := r.until(sealed)
 			r.write(func() {
 				job := puzzle.NewJob(bait.Network, e.GetNumber(), e.GetChallenge(), bait.Public())
-				buggy.Store(puzzle.Unit{Job: job, Index: puzzle.Pick(e.GetSeal().GetId(), bait.Public(), bait.Tree.Score())[wrong]})
+				buggy.Store(puzzle.Unit{Job: job, Index: puzzle.Pick(e.GetSeal().GetId(), bait.Public(), bait.Tree.Score())[wrong]}, true)
 				opening := bait.OpeningCommand()
 				opening.GetOpening().Outputs[wrong*puzzle.ShortSize+1] ^= 1
 				r.net.Unsigned = true
@@ -70,5 +77,10 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 				t.Errorf("it should be paid %d fifths, and keep its bond and weight: %v", fifths, p)
 			}
 		}
+		h.stop()
+		h = r.start(0, honest, played.install, withDir)
+		r.until(claimed)
+		synctest.Wait()
+		h.log.want(t, trust.ErrOutvoted.Error())
 	})
 }

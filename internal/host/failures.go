@@ -44,6 +44,12 @@ func (f *failures) count(outputs []byte) {
 	f.noteWorth()
 }
 
+// countSound takes in units that cannot have failed.
+func (f *failures) countSound(units uint64) {
+	f.Seen += units
+	f.noteWorth()
+}
+
 func (f *failures) noteWorth() {
 	if worth := f.worth(); worth > f.BestWorth {
 		f.Claimable, f.BestWorth = f.Seen, worth
@@ -74,16 +80,8 @@ func chanceToOpen(share float64) float64 {
 // hopeless reports whether more work is unlikely to raise the claimable score.
 func (f *failures) hopeless() bool { return f.Failed > f.Seen/unitsPerFailure+hopelessFailures }
 
-// moduleIsHopeless is false for a built-in puzzle, which has no failed units whatever its outputs are.
-func (c *claimant) moduleIsHopeless() bool {
-	return puzzle.IsModule(c.params().GetPuzzle()) && c.outputs.failures.hopeless()
-}
-
 // claimable returns how many of the units done are worth claiming. It warns once if the module has failed on any.
 func (c *claimant) claimable() uint64 {
-	if !puzzle.IsModule(c.params().GetPuzzle()) {
-		return c.outputs.units()
-	}
 	f := &c.outputs.failures
 	if f.Failed > 0 && !c.warnedOfFailures {
 		c.warnedOfFailures = true

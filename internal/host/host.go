@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/storage/misses"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -50,6 +51,7 @@ type Host struct {
 	runnerWrongOn atomic.Value
 	// runner says whether votes may come from the runner.
 	runner trust.Runner
+	misses misses.File
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 
@@ -76,6 +78,7 @@ func New(config Config) *Host {
 		pool: config.Pool, log: h.log,
 		warning: "cannot keep a receipt", advice: "The votes count all the same. " + adviceDisk,
 	}
+	h.misses.Dir = config.Dir
 	h.view.Store(&view{superseded: make(chan struct{})})
 	return h
 }

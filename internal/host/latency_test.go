@@ -1,9 +1,11 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -45,7 +47,7 @@ type latencyFunc func(random *rand.Rand, request, units int) time.Duration
 
 func (*timedProgram) Close() {}
 
-func (p *timedProgram) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte) error {
+func (p *timedProgram) WorkAloud(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte, _ func()) error {
 	units := len(outputs) / puzzle.OutputSize
 	for at := 0; at < len(outputs); at += puzzle.OutputSize {
 		outputs[at] = 1
@@ -119,7 +121,7 @@ type copiedProgram struct {
 
 func (*copiedProgram) Close() {}
 
-func (p *copiedProgram) Work(ctx context.Context, _ puzzle.Job, first uint64, outputs []byte) error {
+func (p *copiedProgram) WorkAloud(ctx context.Context, _ puzzle.Job, first uint64, outputs []byte, _ func()) error {
 	for at := 0; at < len(outputs); at += puzzle.OutputSize {
 		outputs[at] = 1
 	}
@@ -183,4 +185,38 @@ func wantShareOfWork(t *testing.T, s *session, length, perUnit time.Duration, le
 	if share < least || s.ctx.Err() != nil {
 		t.Errorf("work took %.2f of %v, and the session's error is %v", share, time.Since(start), context.Cause(s.ctx))
 	}
+}
+
+// writingProgram writes as it goes, ten units of a millisecond at a time, until it hangs.
+type writingProgram struct {
+	program
+	hangsAt time.Time
+}
+
+func (p writingProgram) WorkAloud(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte, heard func()) error {
+	for part := range slices.Chunk(outputs, 10*puzzle.OutputSize) {
+		if time.Now().After(p.hangsAt) {
+			<-ctx.Done()
+		}
+		if err := sleep(ctx, time.Duration(len(part)/puzzle.OutputSize)*time.Millisecond); err != nil {
+			return err
+		}
+		copy(part, bytes.Repeat([]byte{1}, len(part)))
+		heard()
+	}
+	return nil
+}
+
+func TestARunnerThatWritesAsItGoesIsFoundHungSoonAfterItsLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hangsAt := time.Now().Add(time.Minute)
+		s := newSession(t.Context(), writingProgram{hangsAt: hangsAt}, 1)
+		w := &work{pool: NewPool(1), puzzle: millisecondUnits{}, session: s, phase: 10 * time.Minute}
+		for units := 0; s.ctx.Err() == nil; {
+			units += len(w.step(s.ctx, uint64(units), puzzle.MaxScore, time.Second)) / puzzle.OutputSize
+		}
+		if waited := time.Since(hangsAt); waited < runnerLatency || waited > runnerLatency+100*time.Millisecond {
+			t.Errorf("it was given up %v after it hung: %v", waited, context.Cause(s.ctx))
+		}
+	})
 }

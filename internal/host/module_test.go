@@ -142,3 +142,12 @@ func TestAHostWorksOnNoModuleUnderKeepersOfAnEarlierRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestZerosOfABuiltInPuzzleAreNoFailures(t *testing.T) {
+	const units = 1000
+	o := outputs{tree: puzzle.Compact.NewBuilder(puzzle.Salt{}, defaultTreeWidth)}
+	o.add(make([]byte, units*puzzle.OutputSize))
+	if o.hashed().Units() != units || o.failures.Claimable != units || o.failures.hopeless() {
+		t.Errorf("the counts are %+v", o.failures)
+	}
+}

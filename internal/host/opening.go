@@ -105,7 +105,7 @@ func (c *claimant) awaitSeal() *view {
 func (c *claimant) explainNoClaim(sealed *view) {
 	switch {
 	case sealed.standing.GetScore() > 0:
-	case c.moduleIsHopeless() && c.score.Load() == 0:
+	case c.outputs.failures.hopeless() && c.score.Load() == 0:
 		c.log.Error("no claim is made, as the module fails on too many units", "advice", adviceModule)
 	case c.score.Load() > 0:
 		c.log.Warn("the claim got no place, as the epoch has too many",
@@ -124,7 +124,7 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 	err := c.recompute(c.ctx, tree, picks[:]...)
 	if errors.Is(err, errOtherOutputs) {
 		c.counters.Faults.Add(1)
-		c.blameRunner()
+		c.blameRunner(picks[0]) // an error that does not repeat has no unit to show it, so any will do
 	}
 	if err != nil {
 		return nil, err

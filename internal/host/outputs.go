@@ -13,6 +13,8 @@ const defaultTreeWidth = 1 << 21
 
 // outputs is what a host keeps of the work on one job.
 type outputs struct {
+	// canFail is set for a module. A built-in puzzle has no failed units, whatever its outputs are.
+	canFail  bool
 	failures failures
 	// hashing is the use of tree in the background, which lets the next step of work begin at once.
 	hashing sync.WaitGroup
@@ -23,14 +25,18 @@ type outputs struct {
 func (t *term) newOutputs() *outputs {
 	config := &t.host.config
 	salt := puzzle.NewSalt(config.Network, t.epoch.GetNumber(), t.host.signer.Public())
-	return &outputs{tree: protocol.Layout(t.epoch).NewBuilder(salt, config.treeWidth)}
+	return &outputs{canFail: puzzle.IsModule(t.params().GetPuzzle()), tree: protocol.Layout(t.epoch).NewBuilder(salt, config.treeWidth)}
 }
 
 func (o *outputs) units() uint64 { return o.failures.Seen }
 
 // add takes the outputs of the next units, which the caller must not change until its next call has returned.
 func (o *outputs) add(next []byte) {
-	o.failures.count(next)
+	if o.canFail {
+		o.failures.count(next)
+	} else {
+		o.failures.countSound(uint64(len(next) / puzzle.OutputSize))
+	}
 	o.hashing.Wait()
 	o.hashing.Go(func() { o.tree.Append(next) })
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
@@ -45,13 +46,13 @@ func (c *claimant) startRunner(ctx context.Context) {
 	}
 }
 
-// blameRunner stops the use of a runner that may have computed a wrong sample of the claim.
-func (c *claimant) blameRunner() {
+// blameRunner stops the use of a runner that may have got a unit of the claim wrong.
+func (c *claimant) blameRunner(index uint64) {
 	if c.supervisor == nil || c.supervisor.session.Load() == nil {
 		return
 	}
 	c.host.runnerWrongOn.Store(c.params().GetPuzzle())
-	c.host.runner.Outvote(c.work.puzzle)
+	c.host.runner.Outvote(c.work.puzzle, puzzle.Unit{Job: c.work.job, Index: index})
 	c.log.Error("the runner is no longer used, as a sample of its work is wrong", "advice", adviceWrongRunner)
 }
 

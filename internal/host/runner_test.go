@@ -36,7 +36,7 @@ func (p *playedRunner) install(c *Config) {
 
 func (p *playedRunner) Close() { p.closes.Add(1) }
 
-func (p *playedRunner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+func (p *playedRunner) WorkAloud(ctx context.Context, job puzzle.Job, first uint64, outputs []byte, _ func()) error {
 	p.units.Add(int64(len(outputs) / puzzle.OutputSize))
 	if err := puzzle.Work(ctx, *p.right.Load(), job, first, outputs); err != nil || p.spoil == nil {
 		return err

@@ -14,7 +14,10 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-var errWrongSample = errors.New("a sampled output is wrong")
+// wrongSample names the first unit of a batch that is not as opened. A module's batch is that one unit.
+type wrongSample struct{ index uint64 }
+
+func (wrongSample) Error() string { return "a sampled output is wrong" }
 
 // ownSamples is the samples of the host's own opening, and what it takes to compute them.
 type ownSamples struct {
@@ -52,8 +55,8 @@ func (c *claimant) checkOwn(ctx context.Context, sealed *pb.Epoch, picks *puzzle
 	}
 	err = share(0)
 	err = cmp.Or(group.Wait(), err)
-	if errors.Is(err, errWrongSample) {
-		c.blameRunner()
+	if wrong, isWrong := errors.AsType[wrongSample](err); isWrong {
+		c.blameRunner(wrong.index)
 	}
 	return err
 }
@@ -77,7 +80,7 @@ func (c *claimant) checkOwnRange(ctx context.Context, s ownSamples, from, to int
 			return err
 		}
 		if !right {
-			return errWrongSample
+			return wrongSample{s.picks[first]}
 		}
 	}
 	return nil

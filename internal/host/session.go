@@ -12,13 +12,14 @@ import (
 
 const (
 	// A runner has runnerLatency for a request, and runnerSlowdown times as long as that should take.
+	// The same goes for each pause within its answer.
 	runnerLatency  = 3 * time.Second
 	runnerSlowdown = 3
 )
 
 // program is a runner that has passed its tests. *runner.Runner implements it.
 type program interface {
-	Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error
+	WorkAloud(ctx context.Context, job puzzle.Job, first uint64, outputs []byte, heard func()) error
 	Units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error)
 	Close()
 }
@@ -70,15 +71,28 @@ func (s *session) work(ctx context.Context, right puzzle.Puzzle, job puzzle.Job,
 
 func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
 	units := uint64(len(outputs)) / puzzle.OutputSize
-	patience := runnerLatency + runnerSlowdown*min(s.timings.timeFor(units), longestRequest)
+	patience, pausePatience := patienceFor(s.timings.timeFor(units)), patienceFor(s.timings.pauseFor(units))
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("it took over %v", patience.Round(time.Millisecond)))
 	defer cancel()
-	start := time.Now()
-	err := s.program.Work(ctx, job, first, outputs)
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	hung := time.AfterFunc(pausePatience, func() { giveUp(fmt.Errorf("it took over %v to write anything", pausePatience.Round(time.Millisecond))) })
+	defer hung.Stop()
+	answer, start := timing{units: units}, time.Now()
+	heard := func() {
+		hung.Reset(pausePatience)
+		answer.extendTo(time.Since(start))
+	}
+	err := s.program.WorkAloud(ctx, job, first, outputs, heard)
 	if err == nil && len(outputs) > 0 {
-		s.timings.add(timing{units: units, took: time.Since(start)}, s.copies)
+		answer.extendTo(time.Since(start))
+		s.timings.add(answer, s.copies)
 	}
 	return err
+}
+
+func patienceFor(expected time.Duration) time.Duration {
+	return runnerLatency + runnerSlowdown*min(expected, longestRequest)
 }
 
 // checkZeros runs the first and the last unit again that an answer says have failed. A host may

@@ -15,7 +15,7 @@ import (
 var storedJob = puzzle.Job{1}
 
 func narrowOutputs(first []byte) *outputs {
-	o := &outputs{tree: puzzle.Compact.NewBuilder(puzzle.Salt{}, narrowWidth)}
+	o := &outputs{canFail: true, tree: puzzle.Compact.NewBuilder(puzzle.Salt{}, narrowWidth)}
 	o.add(first)
 	o.hashed()
 	return o

@@ -15,6 +15,14 @@ const largestGrowth = 16
 type timing struct {
 	units uint64
 	took  time.Duration
+	// pause is the longest time in which none of the answer came. For a runner that writes it all at the end, that is took.
+	pause time.Duration
+}
+
+// extendTo notes that more of the answer has come, at some time after the request.
+func (r *timing) extendTo(took time.Duration) {
+	r.pause = max(r.pause, took-r.took)
+	r.took = took
 }
 
 func (r timing) pace() float64 { return float64(r.units) / max(r.took, 1).Seconds() }
@@ -55,4 +63,15 @@ func (t *timings) unitsIn(length time.Duration) uint64 {
 func (t *timings) timeFor(units uint64) time.Duration {
 	known := t.slowest()
 	return time.Duration(float64(known.took) * float64(units) / float64(max(known.units, 1)))
+}
+
+// pauseFor returns how long any pause in the answer to a request should take at most, or 0 before any answer.
+func (t *timings) pauseFor(units uint64) (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, known := range t.latest {
+		growth := max(float64(units)/float64(known.units), 1)
+		longest = max(longest, time.Duration(growth*float64(known.pause)))
+	}
+	return longest
 }

@@ -21,7 +21,7 @@ func (millisecondUnits) Compute(ctx context.Context, units []puzzle.Unit, _ []pu
 // deviceUnits is like a GPU: a request takes 10 ms, and a microsecond for each unit.
 type deviceUnits struct{ program }
 
-func (deviceUnits) Work(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte) error {
+func (deviceUnits) WorkAloud(ctx context.Context, _ puzzle.Job, _ uint64, outputs []byte, _ func()) error {
 	return sleep(ctx, 10*time.Millisecond+time.Duration(len(outputs)/puzzle.OutputSize)*time.Microsecond)
 }
 

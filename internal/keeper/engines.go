@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/misses"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle/load"
@@ -18,11 +19,12 @@ import (
 
 // tryEngines gets the fastest engine ready as soon as each epoch opens, so that no sample waits for its trial.
 func (k *Keeper) tryEngines(ctx context.Context) error {
+	missed := &misses.File{Dir: k.config.Data}
 	for ctx.Err() == nil {
 		view := k.core.View()
 		epoch, end := context.WithCancel(ctx)
 		var running sync.WaitGroup
-		running.Go(func() { k.runEngines(epoch, view) })
+		running.Go(func() { k.runEngines(epoch, view, missed) })
 		k.awaitOtherEpoch(ctx, view.Summary())
 		end()
 		running.Wait()
@@ -42,13 +44,20 @@ func (k *Keeper) awaitOtherEpoch(ctx context.Context, than *pb.Epoch) {
 }
 
 // runEngines holds the trials for an epoch's module, and then keeps any runner going until ctx ends.
-func (k *Keeper) runEngines(ctx context.Context, view *ledger.View) {
+func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, missed trust.Store) {
 	params := view.Summary().GetParams()
 	p, _ := load.Puzzle(ctx, params, load.From(view.Module(params.GetPuzzle()))) // watchModule reports a failure
 	module, isModule := p.(trust.Module)
 	if !isModule {
 		return
 	}
+	var remembering sync.WaitGroup
+	defer remembering.Wait()
+	remembering.Go(func() {
+		if err := trust.Remember(ctx, module, &k.runner, missed); err != nil {
+			k.log.Warn("cannot keep the units that an engine got wrong", "reason", err)
+		}
+	})
 	if err := trust.Try(ctx, module); err != nil && ctx.Err() == nil {
 		k.log.Warn("the fastest engine is not trusted alone, so samples take some 20 times as long without a --runner", "reason", err)
 	}

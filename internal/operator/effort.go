@@ -6,16 +6,14 @@ import (
 	"math"
 	"time"
 
+	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 )
 
-const (
-	// effortSample is how long a puzzle is timed for, and effortLimit when one that has finished no unit is given up.
-	effortSample = 100 * time.Millisecond
-	effortLimit  = 10 * time.Second
-)
+// effortLimit is when a puzzle that has finished no unit is given up.
+const effortLimit = 10 * time.Second
 
 // efforts has the seconds that one of each puzzle's cost takes on this machine. It lacks those that were not timed.
 type efforts map[string]float64
@@ -27,15 +25,14 @@ func timeEfforts(ctx context.Context, source load.Source, settings ...*pb.Params
 		if timed[p.GetPuzzle()] > 0 {
 			continue
 		}
-		if seconds, err := timeUnit(ctx, source, p); err == nil {
+		if seconds, err := secondsAUnit(ctx, source, p); err == nil {
 			timed[p.GetPuzzle()] = seconds / float64(p.GetCost())
 		}
 	}
 	return timed
 }
 
-// timeUnit returns the least of several times, as other programs can only add to them.
-func timeUnit(ctx context.Context, source load.Source, p *pb.Params) (seconds float64, _ error) {
+func secondsAUnit(ctx context.Context, source load.Source, p *pb.Params) (seconds float64, _ error) {
 	work, err := load.Puzzle(ctx, p, source)
 	if err != nil {
 		return 0, err
@@ -47,18 +44,11 @@ func timeUnit(ctx context.Context, source load.Source, p *pb.Params) (seconds fl
 		count = puzzle.Lanes
 	}
 	units, outputs := make([]puzzle.Unit, count), make([]puzzle.Output, count)
-	seconds = math.Inf(1)
-	for began := time.Now(); math.IsInf(seconds, 1) || time.Since(began) < effortSample; {
-		start := time.Now()
-		if err := puzzle.Compute(ctx, work, units, outputs); err != nil {
-			return 0, err
-		}
-		if puzzle.IsModule(p.GetPuzzle()) && puzzle.Failed(outputs[0][:]) {
-			return 0, errors.New("the unit failed")
-		}
-		seconds = min(seconds, time.Since(start).Seconds()/float64(count))
+	took, err := puzzlecheck.LeastTime(func() error { return puzzle.Compute(ctx, work, units, outputs) })
+	if err == nil && puzzle.IsModule(p.GetPuzzle()) && puzzle.Failed(outputs[0][:]) {
+		err = errors.New("the unit failed")
 	}
-	return seconds, nil
+	return took.Seconds() / float64(count), err
 }
 
 // rewardRate returns what q pays for the work in one of p's cost. It is NaN if their puzzles cannot be compared.

@@ -30,7 +30,9 @@ type process struct {
 	cmd      *exec.Cmd
 	requests io.Writer
 	answers  *bufio.Reader
-	stderr   tail
+	// heard, if set, is called whenever the program has written some of the answer under way.
+	heard  func()
+	stderr tail
 	// kill ends any read or write at once, and the program if it can: one that is stuck in the kernel outlives that.
 	kill func()
 	// gone is closed once a killed program has exited, or has been waited for long enough. exit says how it ended.
@@ -72,13 +74,27 @@ func startProcess(command []string) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.requests, p.answers = requests, bufio.NewReader(answers)
+	p.requests, p.answers = requests, bufio.NewReader(hearing{answers, p})
 	p.kill = sync.OnceFunc(func() {
 		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) // it may have ended already
 		_, _ = requests.Close(), answers.Close()
 		go p.reap()
 	})
 	return p, p.cmd.Start()
+}
+
+// hearing is a program's output, which tells of each read that brings something.
+type hearing struct {
+	output io.Reader
+	of     *process
+}
+
+func (h hearing) Read(into []byte) (int, error) {
+	size, err := h.output.Read(into)
+	if size > 0 && h.of.heard != nil {
+		h.of.heard()
+	}
+	return size, err
 }
 
 func (p *process) reap() {

@@ -89,12 +89,21 @@ func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32)
 // Work fills outputs as [puzzle.Work] does, with at most [MaxCount] units. Only ctx
 // bounds the wait. After an error the outputs are void, and the runner is of no more use.
 func (r *Runner) Work(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
+	return r.WorkAloud(ctx, job, first, outputs, nil)
+}
+
+// WorkAloud is [Runner.Work] that calls heard, on the caller's goroutine, whenever a part of the answer comes.
+func (r *Runner) WorkAloud(ctx context.Context, job puzzle.Job, first uint64, outputs []byte, heard func()) error {
 	if len(outputs) < puzzle.OutputSize {
 		return nil
 	}
 	select {
 	case p := <-r.idle:
-		defer func() { r.idle <- p }()
+		p.heard = heard
+		defer func() {
+			p.heard = nil
+			r.idle <- p
+		}()
 		return p.ask(ctx, outputs, request{job, r.cost, first, uint64(len(outputs) / puzzle.OutputSize)})
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -129,6 +129,20 @@ func TestARunnerThatHangsEndsWithItsContext(t *testing.T) {
 	}
 }
 
+func TestTheCallerHearsOfEachPartOfALongAnswer(t *testing.T) {
+	r, err := start(t.Context(), "sh", "-c", `"$0" right`, os.Args[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	const units = 1000
+	parts := 0
+	err = r.WorkAloud(t.Context(), puzzle.Job{}, 0, make([]byte, units*puzzle.OutputSize), func() { parts++ })
+	if err != nil || parts < 2 {
+		t.Errorf("it heard %d parts (%v)", parts, err)
+	}
+}
+
 func TestServeRefusesABadRequest(t *testing.T) {
 	job := strings.Repeat("0a", len(puzzle.Job{}))
 	for _, line := range []string{"\n", "0a 1 0 1", job + " 1 0", job + " 0 0 1", job + " 1 -1 1", job + " 1 0 9999999999", job + " 1 0 1 1"} {

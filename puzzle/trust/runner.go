@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,11 +28,25 @@ type Ask func(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output)
 // Runner is what a machine knows of its runner, over all the times that it starts the program.
 // The zero value trusts it with nothing. It is safe for concurrent use.
 type Runner struct {
-	// outvotedOn has modules' hashes as its keys.
-	outvotedOn sync.Map
+	// records has a *record for each module's hash.
+	records sync.Map
 	// passed and slowIn are the last trials that it ended in each way.
 	passed, slowIn atomic.Pointer[Trial]
 	admitted       atomic.Pointer[program]
+}
+
+// record is what a runner has got wrong of one module, and what any engine did before the process began.
+type record struct {
+	miss    Miss
+	earlier atomic.Pointer[[]puzzle.Unit]
+}
+
+func (r *Runner) recordOn(m Module) *record {
+	known, found := r.records.Load(m.Hash())
+	if !found {
+		known, _ = r.records.LoadOrStore(m.Hash(), new(record))
+	}
+	return known.(*record)
 }
 
 // program is one start of a runner. It answers for the module and cost of a trial, until its context ends.
@@ -58,6 +71,10 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 	}
 	r.passed.Store(t)
 	r.admitted.Store(&program{ctx, ask, t})
+	r.retry(ctx, m)
+	if r.Outvoted(m) {
+		return ErrOutvoted
+	}
 	return nil
 }
 
@@ -83,11 +100,13 @@ func (r *Runner) try(ctx context.Context, m Module, ask Ask) error {
 		}
 		best = min(best, took/time.Duration(size))
 		spent += took
-		if !slices.Equal(answers, t.outputs[done:][:size]) {
-			r.Outvote(m)
-			return ErrOutvoted
+		for _, answer := range answers {
+			if answer != t.outputs[done] {
+				r.Outvote(m, t.units[done])
+				return ErrOutvoted
+			}
+			done++
 		}
-		done += size
 	}
 	if best >= toBeat {
 		r.slowIn.Store(t)
@@ -110,17 +129,14 @@ func timeModule(ctx context.Context, m Module, units []puzzle.Unit) (time.Durati
 }
 
 // Outvote notes that the runner has got a unit of a puzzle wrong.
-func (r *Runner) Outvote(p puzzle.Puzzle) {
+func (r *Runner) Outvote(p puzzle.Puzzle, unit puzzle.Unit) {
 	if m, isModule := p.(Module); isModule {
-		r.outvotedOn.Store(m.Hash(), true)
+		r.recordOn(m).miss.Note(unit)
 	}
 }
 
 // Outvoted reports whether the runner has got a unit of a module wrong, at any cost.
-func (r *Runner) Outvoted(m Module) bool {
-	_, outvoted := r.outvotedOn.Load(m.Hash())
-	return outvoted
-}
+func (r *Runner) Outvoted(m Module) bool { return r.recordOn(m).miss.Happened() }
 
 // Runs reports whether the runner, which may be nil, now runs a puzzle's samples.
 func (r *Runner) Runs(p puzzle.Puzzle) bool { return r.programFor(p) != nil }

@@ -38,7 +38,7 @@ func Compute(ctx context.Context, p puzzle.Puzzle, runner *Runner, samples []Sam
 			return err
 		}
 		if answers != nil && answers[i] != outputs[i] {
-			runner.Outvote(p)
+			runner.Outvote(p, s.Unit)
 			return Compute(ctx, p, nil, samples, outputs)
 		}
 	}

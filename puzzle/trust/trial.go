@@ -2,7 +2,8 @@
 //
 // A sample on which a bond rests always runs in two. Any other runs in the machine's
 // fastest engine, which may be a runner, once that has passed a trial: it must give the output
-// of two engines on [TrialUnits] random units. An engine that is outvoted never runs alone again.
+// of two engines on [TrialUnits] random units. An engine that is outvoted does not run alone
+// again, even after a restart, unless it then gets that unit right.
 // docs/benchmarks.md has the odds, and journal/one-engine.md the reasons.
 package trust
 
@@ -31,6 +32,8 @@ type Module interface {
 	Hash() [32]byte
 	// Fastest returns the puzzle in its fastest engine and no other, or nil once that has been outvoted.
 	Fastest() puzzle.Batcher
+	// Miss returns where the fastest engine was outvoted, at any cost.
+	Miss() *Miss
 	// Trial returns this process's trial of the module at this cost.
 	Trial() *Trial
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/tetratelabs/wazero"
 
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
@@ -45,8 +46,8 @@ type Module struct {
 	engines    []engine
 	uncompiled error
 
-	// outvoted is set once two engines have contradicted the fastest.
-	outvoted atomic.Bool
+	// miss is set once two engines have contradicted the fastest.
+	miss trust.Miss
 	// trials has a *trust.Trial for each cost.
 	trials sync.Map
 

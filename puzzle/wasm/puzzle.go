@@ -35,7 +35,7 @@ func (p atCost) Confirmed() puzzle.Batcher {
 }
 
 func (p atCost) Fastest() puzzle.Batcher {
-	if p.module.outvoted.Load() {
+	if p.module.miss.Happened() {
 		return nil
 	}
 	p.way = fastestOnly
@@ -49,6 +49,8 @@ func (p atCost) Trial() *trust.Trial {
 	}
 	return trial.(*trust.Trial)
 }
+
+func (p atCost) Miss() *trust.Miss { return &p.module.miss }
 
 func (p atCost) Hash() [32]byte { return p.module.hash }
 

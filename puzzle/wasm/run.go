@@ -112,7 +112,7 @@ func (m *Module) ask(ctx context.Context, engines []engine, unit puzzle.Unit, co
 			result.Outvoted = others[0].engine
 		}
 		if result.Outvoted == m.engines[0].name {
-			m.outvoted.Store(true)
+			m.miss.Note(unit)
 		}
 		m.note(unit.Index, cost, result)
 		return result, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -149,5 +150,40 @@ func TestARunnerThatFailsLeavesItsSamplesToTheModule(t *testing.T) {
 	p.hasBug, p.err = always, errors.New("it crashed")
 	if confirmed := m.wantRight(t, 1, runner, nil); confirmed != 2 || runner.Outvoted(m.at(1)) {
 		t.Errorf("%d samples were confirmed, or the crash counts as a wrong output", confirmed)
+	}
+}
+
+// shelf is a store for one module.
+type shelf []puzzle.Unit
+
+func (s *shelf) Load([32]byte) ([]puzzle.Unit, error) { return slices.Clone(*s), nil }
+
+func (s *shelf) Add(_ [32]byte, unit puzzle.Unit) error {
+	*s = append(*s, unit)
+	return nil
+}
+
+func TestAfterARestartOnlyAMendedEngineIsTrusted(t *testing.T) {
+	missed := run(load(wasmtest.Mix()), 1, 1).Output
+	rare := func(right puzzle.Output) bool { return right == missed }
+	// start plays one process, and returns whether it trusts the compiler and the runner before it checks a claim.
+	start := func(stored *shelf, inCompiler, inRunner func(puzzle.Output) bool) (trusted [2]bool) {
+		synctest.Test(t, func(t *testing.T) {
+			m, runner := newMachine(inCompiler), new(trust.Runner)
+			go func() { must(0, trust.Remember(t.Context(), m.at(1), runner, stored)) }()
+			synctest.Wait()
+			p := &program{right: load(wasmtest.Mix()).Puzzle(1), hasBug: inRunner, takes: -time.Second}
+			trusted = [2]bool{trust.Try(t.Context(), m.at(1)) == nil, runner.Admit(t.Context(), m.at(1), p.ask) == nil}
+			m.wantRight(t, 1, runner, nil)
+		})
+		return trusted
+	}
+	var ofCompiler, ofRunner shelf
+	got := [][2]bool{
+		start(&ofCompiler, rare, never), start(&ofCompiler, rare, never), start(&ofCompiler, never, never),
+		start(&ofRunner, never, rare), start(&ofRunner, never, rare), start(&ofRunner, never, never),
+	}
+	if want := [][2]bool{{true, true}, {false, true}, {true, true}, {true, true}, {true, false}, {true, true}}; !slices.Equal(got, want) {
+		t.Errorf("the compiler and the runner are trusted as %v, want %v", got, want)
 	}
 }

@@ -53,21 +53,27 @@ func (r *Report) measure(ctx context.Context, module *wasm.Module, cost uint32) 
 // tryFunc runs one unit, in one engine or in two.
 type tryFunc func(ctx context.Context, job puzzle.Job, index uint64, cost uint32) (wasm.Result, error)
 
-// timeUnit returns the least of several times, as other programs can only add to them.
 func timeUnit(ctx context.Context, try tryFunc, cost uint32) (Timing, error) {
-	const runs, enough = 20, 100 * time.Millisecond
-	timing := Timing{Cost: cost, Seconds: math.Inf(1)}
-	began := time.Now()
-	for run := 0; run < runs && time.Since(began) < enough; run++ {
+	var result wasm.Result
+	took, err := LeastTime(func() (err error) {
+		result, err = try(ctx, trialJob, 0, cost)
+		return err
+	})
+	return Timing{Cost: cost, Seconds: took.Seconds(), Steps: result.Steps, Memory: result.Memory}, err
+}
+
+// LeastTime returns the least of several times that run takes, as other programs can only add to them.
+func LeastTime(run func() error) (time.Duration, error) {
+	const mostRuns, enough = 100, 100 * time.Millisecond
+	least, began := time.Duration(math.MaxInt64), time.Now()
+	for runs := 0; runs == 0 || runs < mostRuns && time.Since(began) < enough; runs++ {
 		start := time.Now()
-		result, err := try(ctx, trialJob, 0, cost)
-		if err != nil {
-			return Timing{}, err
+		if err := run(); err != nil {
+			return 0, err
 		}
-		timing.Seconds = min(timing.Seconds, time.Since(start).Seconds())
-		timing.Steps, timing.Memory = result.Steps, result.Memory
+		least = min(least, time.Since(start))
 	}
-	return timing, nil
+	return least, nil
 }
 
 // chooseCost returns the timing of about the highest cost whose unit takes at most

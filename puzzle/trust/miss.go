@@ -1,0 +1,78 @@
+package trust
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// Miss is the first unit of a module on which an engine was outvoted. The zero value has none.
+type Miss struct {
+	unit  atomic.Pointer[puzzle.Unit]
+	noted wake.Signal
+}
+
+// Note records a unit, unless there is one already.
+func (m *Miss) Note(unit puzzle.Unit) {
+	if m.unit.CompareAndSwap(nil, &unit) {
+		m.noted.Fire()
+	}
+}
+
+// Happened reports whether the engine has been outvoted.
+func (m *Miss) Happened() bool { return m.unit.Load() != nil }
+
+// Store keeps, over restarts, the units that a machine's engines have got wrong. A module is named by its hash.
+type Store interface {
+	Load(module [32]byte) ([]puzzle.Unit, error)
+	Add(module [32]byte, unit puzzle.Unit) error
+}
+
+// Remember gives the fastest engine and the runner the stored units again, and then stores any that they miss until ctx ends.
+// So a bug that is too rare for the trial stays found after a restart, and an engine that has been mended needs no pardon.
+// Nothing else waits for it, so a store that hangs holds up no sample.
+func Remember(ctx context.Context, m Module, runner *Runner, store Store) error {
+	stored, err := store.Load(m.Hash())
+	if err != nil {
+		return err
+	}
+	runner.recordOn(m).earlier.Store(new(slices.Clone(stored)))
+	runner.retry(ctx, m)
+	ofEngine, ofRunner := m.Miss(), &runner.recordOn(m).miss
+	for ended := false; ; {
+		engineMissed, runnerMissed := ofEngine.noted.Wait(), ofRunner.noted.Wait()
+		for _, miss := range []*Miss{ofEngine, ofRunner} {
+			unit := miss.unit.Load()
+			if unit == nil || slices.Contains(stored, *unit) {
+				continue
+			}
+			if err := store.Add(m.Hash(), *unit); err != nil {
+				return err
+			}
+			stored = append(stored, *unit)
+		}
+		if ended {
+			return nil
+		}
+		select {
+		case <-engineMissed:
+		case <-runnerMissed:
+		case <-ctx.Done():
+			ended = true
+		}
+	}
+}
+
+// retry confirms the units that earlier processes stored. That outvotes whatever still gets one wrong.
+func (r *Runner) retry(ctx context.Context, m Module) {
+	earlier := r.recordOn(m).earlier.Load()
+	if earlier == nil {
+		return
+	}
+	for _, unit := range *earlier {
+		_ = Compute(ctx, m, r, []Sample{{Unit: unit, Confirm: true}}, make([]puzzle.Output, 1)) // a unit with no result outvotes nothing
+	}
+}
