@@ -42,12 +42,17 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.Flags().BoolVar(&config.EqualPriority, "equal-priority", false, "do not run hosts at nice 10")
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
+	badDays := cmd.Flags().Bool("bad-days", false, "play schedules in which only keepers and relays fail, and judge honest hosts' pay too")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config.Generate = scenario.Generate
+		if *badDays {
+			config.Generate = scenario.GenerateBadDay
+		}
 		if !*printOnly {
 			return playSoak(cmd, config, *asJSON)
 		}
-		text, err := scenario.Generate(config.FirstSeed).Format()
+		text, err := config.Generate(config.FirstSeed).Format()
 		if err == nil {
 			_, err = cmd.OutOrStdout().Write(text)
 		}

@@ -42,6 +42,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/halt"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -87,6 +88,8 @@ type Config struct {
 	Runner runner.Config
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
 	Dial map[uint64]string
+	// Connect opens the TCP connections to other keepers; a net.Dialer does if it is nil.
+	Connect dial.Func
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time
 	Logger *slog.Logger

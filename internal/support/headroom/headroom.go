@@ -63,12 +63,20 @@ func liveBytes() int64 {
 
 // AfterCollections calls note now and after each collection, until ctx ends, with the bytes of heap and stacks in use.
 func AfterCollections(ctx context.Context, note func(live int64)) {
-	if ctx.Err() != nil {
+	// Cleanups run outside any bubble of testing/synctest, so they must not touch the context's channel.
+	ended := new(atomic.Bool)
+	ended.Store(ctx.Err() != nil)
+	context.AfterFunc(ctx, func() { ended.Store(true) })
+	afterCollections(ended, note)
+}
+
+func afterCollections(ended *atomic.Bool, note func(live int64)) {
+	if ended.Load() {
 		return
 	}
 	note(liveBytes())
 	// An object with a pointer is never packed together with others that live on.
-	runtime.AddCleanup(new(*byte), func(ctx context.Context) { AfterCollections(ctx, note) }, ctx)
+	runtime.AddCleanup(new(*byte), func(ended *atomic.Bool) { afterCollections(ended, note) }, ended)
 }
 
 // percent returns the garbage allowed, as a percentage of what is live.

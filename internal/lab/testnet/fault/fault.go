@@ -2,12 +2,14 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/process"
 	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
@@ -15,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Member is a keeper, a relay or a host process, as faults see it.
@@ -41,6 +44,22 @@ type Player struct {
 	Monitor  *monitor.Monitor
 	// Say reports a fault as it begins and ends.
 	Say func(format string, args ...any)
+}
+
+// Record is Play, and also writes the faults to a history in dir.
+func (p *Player) Record(ctx context.Context, dir string, network *pb.Network) error {
+	record, err := history.Create(dir, &history.Start{
+		Process: "faults", Network: network, Epochs: p.Scenario.Epochs, Hosts: uint32(p.Scenario.Populate().Len()),
+	})
+	if err != nil {
+		return err
+	}
+	recording := *p
+	recording.Say = func(format string, args ...any) {
+		record.Write(history.NewFault(record.Now(), fmt.Sprintf(format, args...)))
+		p.Say(format, args...)
+	}
+	return cmp.Or(recording.Play(ctx), record.Close())
 }
 
 // Play returns once every fault has begun and each that has an end is undone.

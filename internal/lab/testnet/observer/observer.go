@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/support/dial"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -21,6 +22,8 @@ import (
 type Config struct {
 	Scenario *scenario.Scenario
 	Client   *client.Client
+	// Dial opens the connections that the client does not; a net.Dialer does if it is nil.
+	Dial dial.Func
 	// History is the folder to write to.
 	History string
 	// Until, if set, keeps the observer reading until it is closed, so that
@@ -51,7 +54,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
 	o := &observer{Config: c, record: record, targets: newTargets(c.Scenario, population), parts: &history.Parts{Write: record.Write}}
-	o.web = newWeb(c.Client.Network())
+	o.web = newWeb(c.Client.Network(), c.Dial)
 	defer o.web.close()
 
 	ctx, cancel := context.WithCancel(ctx)

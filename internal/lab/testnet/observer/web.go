@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/support/dial"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -26,10 +27,10 @@ type site struct {
 	client  *http.Client
 }
 
-func newWeb(network *pb.Network) *web {
+func newWeb(network *pb.Network, connect dial.Func) *web {
 	w := &web{keepers: map[uint64]site{}}
 	for _, k := range network.GetKeepers() {
-		transport := &http.Transport{TLSClientConfig: pki.KeeperConfig(k.GetId(), k.GetKey()), ForceAttemptHTTP2: true}
+		transport := &http.Transport{TLSClientConfig: pki.KeeperConfig(k.GetId(), k.GetKey()), ForceAttemptHTTP2: true, DialContext: connect}
 		w.keepers[k.GetId()] = site{k.GetAddress(), &http.Client{Transport: transport}}
 	}
 	return w

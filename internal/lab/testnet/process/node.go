@@ -7,31 +7,47 @@ import (
 	"sync"
 )
 
+// Program is one run of a node: a [Process], or its twin in virtual time.
+type Program interface {
+	Ready(context.Context) error
+	Wait(context.Context) error
+	Pause() error
+	Resume() error
+	Kill()
+	Stop(context.Context)
+	Usage() Usage
+}
+
 // Node is a program that should keep running, across the kills and pauses that
 // faults deal it. Faults may overlap: it runs only while none of them lasts.
 type Node struct {
 	Name    string
-	spec    Spec
+	launch  func() (Program, error)
 	crashed func(error)
 
 	mu      sync.Mutex
-	process *Process // nil while it is down
+	process Program // nil while it is down
 	kills   int
 	pauses  int
 	rests   int // the pauses that Starve makes between two turns
 	usage   Usage
 }
 
-// StartNode starts a node. If it ever ends unasked, crashed is told why.
+// StartNode starts a node as a process. If it ever ends unasked, crashed is told why.
 func StartNode(name string, spec Spec, crashed func(error)) (*Node, error) {
-	n := &Node{Name: name, spec: spec, crashed: crashed}
+	return LaunchNode(name, func() (Program, error) { return Start(spec) }, crashed)
+}
+
+// LaunchNode is StartNode for any program.
+func LaunchNode(name string, launch func() (Program, error), crashed func(error)) (*Node, error) {
+	n := &Node{Name: name, launch: launch, crashed: crashed}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n, n.start()
 }
 
 func (n *Node) start() error {
-	p, err := Start(n.spec)
+	p, err := n.launch()
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -67,15 +83,15 @@ func (n *Node) Running() bool {
 }
 
 // Kill crashes the node, and keeps it down until a matching Restart.
-func (n *Node) Kill() { n.end((*Process).Kill) }
+func (n *Node) Kill() { n.end(Program.Kill) }
 
 // Stop ends the node for good, by force once ctx ends, and returns the highest
 // peak of memory and the total CPU time of all its starts.
 func (n *Node) Stop(ctx context.Context) Usage {
-	return n.end(func(p *Process) { p.Stop(ctx) })
+	return n.end(func(p Program) { p.Stop(ctx) })
 }
 
-func (n *Node) end(how func(*Process)) Usage {
+func (n *Node) end(how func(Program)) Usage {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.kills++

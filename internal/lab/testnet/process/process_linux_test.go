@@ -152,7 +152,7 @@ func TestNodeRunsOnlyWhileNoFaultLasts(t *testing.T) {
 		}
 		got := "down"
 		if n.process != nil {
-			got = map[bool]string{true: "paused", false: "running"}[stat(n.process.cmd.Process.Pid).State == "T"]
+			got = map[bool]string{true: "paused", false: "running"}[stat(n.process.(*Process).cmd.Process.Pid).State == "T"]
 		}
 		if got != step.want || n.Running() != (got == "running") {
 			t.Fatalf("after step %d it is %s, not %s", i, got, step.want)
@@ -164,7 +164,7 @@ func TestAStarvedNodeTakesTurnsAndCountsAsRunning(t *testing.T) {
 	n, err := StartNode("n", child(t, "idle"), func(err error) { t.Error(err) })
 	check(t, err)
 	defer n.Kill()
-	stopped := func() bool { return stat(n.process.cmd.Process.Pid).State == "T" }
+	stopped := func() bool { return stat(n.process.(*Process).cmd.Process.Pid).State == "T" }
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- n.Starve(ctx, 0.5) }()

@@ -115,12 +115,12 @@ func (l *Link) Serve(ctx context.Context, listener net.Listener, target string) 
 			}
 			return err
 		}
-		go l.carry(ctx, near, target)
+		go l.Carry(ctx, near, func() (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", target) })
 	}
 }
 
-// carry ends both halves as soon as either has ended and its data has arrived.
-func (l *Link) carry(ctx context.Context, near net.Conn, target string) {
+// Carry joins a connection to the one that connect makes. It ends both as soon as either has ended and its data has arrived.
+func (l *Link) Carry(ctx context.Context, near net.Conn, connect func() (net.Conn, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
@@ -135,7 +135,7 @@ func (l *Link) carry(ctx context.Context, near net.Conn, target string) {
 	if !l.await(dialing, time.Now().Add(l.transit()+l.transit()), firstDialRetry) {
 		return
 	}
-	far, err := new(net.Dialer).DialContext(ctx, "tcp", target)
+	far, err := connect()
 	if err != nil {
 		return
 	}

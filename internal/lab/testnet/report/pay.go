@@ -21,6 +21,8 @@ type Pay struct {
 	HonestPayLost float64 `json:"honest_pay_lost"`
 	// HonestPayLostWorst is that share for the host and epoch with the highest.
 	HonestPayLostWorst float64 `json:"honest_pay_lost_worst"`
+	// HonestPayLostBy splits what they did not get by its cause.
+	HonestPayLostBy Causes `json:"honest_pay_lost_by"`
 	// lost is the amount behind HonestPayLost.
 	lost int64
 }
@@ -30,6 +32,7 @@ func (p *Pay) add(epoch Pay) {
 	p.HonestPay += epoch.HonestPay
 	p.HonestCalmPay += epoch.HonestCalmPay
 	p.lost += epoch.lost
+	p.HonestPayLostBy.add(epoch.HonestPayLostBy)
 	p.HonestPayLost = shareOf(p.lost, p.HonestCalmPay)
 	p.HonestPayLostWorst = max(p.HonestPayLostWorst, epoch.HonestPayLostWorst)
 }
@@ -51,18 +54,22 @@ func covers(role *history.Role, epoch uint64) bool {
 
 // pay goes by the roles and not by the record, which leaves out a host that has lost both its claim and its weight.
 func (s settled) pay() Pay {
-	payouts := make(map[string]*pb.Payout, len(s.hosts))
+	records := make(map[string]*pb.HostRecord, len(s.hosts))
 	for _, h := range s.hosts {
-		payouts[string(h.GetKey())] = h.GetPayout()
+		records[string(h.GetKey())] = h
 	}
-	quickest := s.quickestClaims()
+	posts := map[uint32][]*history.Event{}
+	for _, e := range s.events.Claims {
+		posts[e.GetHost()] = append(posts[e.GetHost()], e)
+	}
 	var total Pay
 	for index, role := range s.run.Roles {
 		if !covers(role, s.events.Number) {
 			continue
 		}
-		payout := payouts[string(role.GetKey())]
-		calm := s.calmReward(role, s.calmPace(role, quickest[index]), payout) - int64(s.summary.GetParams().GetFee())
+		record := records[string(role.GetKey())]
+		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestOf(posts[index]))
+		calm := s.calmReward(role, calmPace, payout) - int64(s.summary.GetParams().GetFee())
 		reward, costs := int64(payout.GetReward()), int64(payout.GetFee()+payout.GetBurnt())
 		// What an outage pays a silent host for duties that it never meant to do must hide no other host's loss.
 		deserved := min(reward, s.calmReward(role, payout.GetPace(), payout))
@@ -70,6 +77,7 @@ func (s settled) pay() Pay {
 		total.HonestPay += reward - costs
 		total.HonestCalmPay += calm
 		total.lost += lost
+		total.HonestPayLostBy.add(s.causes(role, record, posts[index], calmPace, lost))
 		total.HonestPayLostWorst = max(total.HonestPayLostWorst, shareOf(lost, calm))
 	}
 	total.lost = max(total.lost, 0)
@@ -86,14 +94,19 @@ func (s settled) calmReward(role *history.Role, pace uint64, payout *pb.Payout) 
 			weight = payout.GetWeight()
 		}
 	}
-	slotsDone, slotsOwed := uint64(1), uint64(1)
+	slotsDone, slotsOwed := s.calmDuties(role, payout)
+	return int64(protocol.Reward(s.summary.GetParams().GetRewardPerUnit(), pace, weight, slotsDone, slotsOwed))
+}
+
+// calmDuties returns the share of its slots that a host means to do.
+func (s settled) calmDuties(role *history.Role, payout *pb.Payout) (done, owed uint64) {
 	switch role.BehaviourIn(s.events.Number) {
 	case scenario.Silent:
-		slotsDone = 0
+		return 0, 1
 	case scenario.Rogue: // it holds a vote back
-		slotsDone, slotsOwed = payout.GetSlotsDone(), payout.GetSlotsOwed()
+		return payout.GetSlotsDone(), payout.GetSlotsOwed()
 	}
-	return int64(protocol.Reward(s.summary.GetParams().GetRewardPerUnit(), pace, weight, slotsDone, slotsOwed))
+	return 1, 1
 }
 
 // calmPace returns what a host scores in a calm epoch. With steady work that leaves out the time in
@@ -103,12 +116,7 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 	if steady == nil {
 		return score
 	}
-	toServer := time.Duration(steady.GetHostDelayUs()) * time.Microsecond
-	toKeeper := time.Duration(steady.GetKeeperDelayUs()) * time.Microsecond
-	// A post goes to the leader, to a majority and back, and to the follower again.
-	post := 2*toServer + 4*toKeeper + calmHandling
-	// The leader stamps the challenge, which then makes the rest of that trip.
-	hearing := post/2 + toKeeper
+	post, hearing := calmTimes(steady)
 	// The host times its closing post by its quickest one. If even that was slower, a fault or an overload is the cause.
 	if quickest > 0 {
 		post = min(post, quickest)
@@ -118,16 +126,25 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 	return protocol.MulDiv(score, uint64(worked), uint64(work))
 }
 
+// calmTimes returns how long a post takes on a calm day, and how long the challenge takes to reach a host.
+func calmTimes(steady *history.SteadyWork) (post, hearing time.Duration) {
+	toServer := time.Duration(steady.GetHostDelayUs()) * time.Microsecond
+	toKeeper := time.Duration(steady.GetKeeperDelayUs()) * time.Microsecond
+	// A post goes to the leader, to a majority and back, and to the follower again.
+	post = 2*toServer + 4*toKeeper + calmHandling
+	// The leader stamps the challenge, which then makes the rest of that trip.
+	return post, post/2 + toKeeper
+}
+
 // calmHandling is the most that keepers and relays which are not busy add to a post.
 const calmHandling = 50 * time.Millisecond
 
-// quickestClaims returns the least time in which a claim of each host was acknowledged.
-func (s settled) quickestClaims() map[uint32]time.Duration {
-	quickest := map[uint32]time.Duration{}
-	for _, e := range s.events.Claims {
+// quickestOf returns the least time in which one of some posts was acknowledged, or 0.
+func quickestOf(posts []*history.Event) (quickest time.Duration) {
+	for _, e := range posts {
 		took := time.Duration(e.GetTookUs()) * time.Microsecond
-		if least, found := quickest[e.GetHost()]; e.OK() && (!found || took < least) {
-			quickest[e.GetHost()] = took
+		if e.OK() && (quickest == 0 || took < quickest) {
+			quickest = took
 		}
 	}
 	return quickest

@@ -54,16 +54,17 @@ func TestAPlantedLossIsReportedInFull(t *testing.T) {
 	for name, c := range map[string]struct {
 		plant func(all []*pb.Payout)
 		lost  float64
+		by    Causes
 	}{
-		"none":           {func([]*pb.Payout) {}, 0},
-		"a lost raise":   {func(all []*pb.Payout) { all[victim].Pace = 750 }, 2500},
-		"late votes":     {func(all []*pb.Payout) { all[victim].SlotsDone = 5 }, 1000},
-		"earlier weight": {func(all []*pb.Payout) { all[victim].Weight = 800 }, 400},
-		"no claim":       {func(all []*pb.Payout) { all[victim].Pace, all[victim].Fee = 0, 0 }, voterPay},
-		"no opening":     {func(all []*pb.Payout) { all[victim].Pace, all[victim].Fee = 0, 1000 }, voterPay + 1000},
-		"a burnt bond":   {func(all []*pb.Payout) { all[victim].Burnt = 3000 }, 3000},
+		"none":           {func([]*pb.Payout) {}, 0, Causes{}},
+		"a lost raise":   {func(all []*pb.Payout) { all[victim].Pace = 750 }, 2500, Causes{Margin: 2500}},
+		"late votes":     {func(all []*pb.Payout) { all[victim].SlotsDone = 5 }, 1000, Causes{Votes: 1000}},
+		"earlier weight": {func(all []*pb.Payout) { all[victim].Weight = 800 }, 400, Causes{Weight: 400}},
+		"no claim":       {func(all []*pb.Payout) { all[victim].Pace, all[victim].Fee = 0, 0 }, voterPay, Causes{Claim: voterPay}},
+		"no opening":     {func(all []*pb.Payout) { all[victim].Pace, all[victim].Fee = 0, 1000 }, voterPay + 1000, Causes{Claim: voterPay + 1000}},
+		"a burnt bond":   {func(all []*pb.Payout) { all[victim].Burnt = 3000 }, 3000, Causes{Claim: 3000}},
 		"a lost raise, while the silent host is excused": {
-			func(all []*pb.Payout) { all[victim].Pace, all[historytest.Silent].SlotsOwed = 900, 0 }, 1000,
+			func(all []*pb.Payout) { all[victim].Pace, all[historytest.Silent].SlotsOwed = 900, 0 }, 1000, Causes{Margin: 1000},
 		},
 	} {
 		h, payouts := calmHistory(t)
@@ -73,6 +74,7 @@ func TestAPlantedLossIsReportedInFull(t *testing.T) {
 		near(t, name+", the epoch before", r.Epochs[0].HonestPayLost, 0)
 		near(t, name, r.Epochs[1].HonestPayLost, c.lost/calmPay)
 		near(t, name+", the worst host", r.Epochs[1].HonestPayLostWorst, min(c.lost/voterPay, 1))
+		same(t, name+", by cause", r.HonestPayLostBy, c.by)
 		near(t, name+", over the run", r.HonestPayLost, c.lost/calmPay/2)
 	}
 }
@@ -104,6 +106,24 @@ func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
 			claim.TookUs = postMs * usPerMs
 		}
 		same(t, "calm pay", New(h).Epochs[1].HonestCalmPay, calmPay-10*(calmScore-score))
+	}
+}
+
+func TestASteadyHostsLossIsSplitByWhenItBeganAndWhichPostCounted(t *testing.T) {
+	// With no delays a calm host hears after 25 ms and leaves 175 ms, so it scores 980. This one hears 500 ms late, and posts 2 s early.
+	const sealed, sentAtMs = 747, 7995
+	for raised, want := range map[uint64]Causes{sealed: {Challenge: 500, Margin: 1830}, 930: {Challenge: 500, LostRaise: 1830}} {
+		h, payouts := calmHistory(t)
+		h.Roles[victim].Steady, payouts[victim].Pace = new(history.SteadyWork), sealed
+		setRewards(payouts)
+		summary, hosts := h.Epochs[1].Settled()
+		hosts[victim].Claim.Score = sealed
+		post := func(score uint64, afterMs int64) *history.Event {
+			claimed := &history.Event_Claimed{Claimed: &history.Claimed{Score: score}}
+			return &history.Event{Host: victim, AtUs: (summary.GetWorkAt() + afterMs) * usPerMs, TookUs: 50 * usPerMs, Kind: claimed}
+		}
+		h.Epochs[1].Claims = []*history.Event{post(sealed, sentAtMs), post(raised, 9825)}
+		same(t, "causes", New(h).Epochs[1].HonestPayLostBy, want)
 	}
 }
 

@@ -28,6 +28,9 @@ func Print(w io.Writer, r *Report) {
 			fmt.Fprintf(w, "  next table     accepted hosts hold %.1f%% of the weight before, %.1f%% after\n", 100*share.Before, 100*share.After)
 		}
 		fmt.Fprintf(w, "  honest pay     %.3f%% lost, and %.3f%% by the host that lost most\n", 100*e.HonestPayLost, 100*e.HonestPayLostWorst)
+		if e.HonestPayLostWorst > 0 {
+			fmt.Fprintf(w, "  by cause       %s\n", e.HonestPayLostBy.Describe(e.HonestCalmPay))
+		}
 		fmt.Fprintf(w, "  seal to final  %s\n", e.HonestFinalS.seconds())
 		fmt.Fprintf(w, "  to the verdict %s\n", e.HonestVerdictS.seconds())
 		fmt.Fprintf(w, "  keepers        ran %.1f%% of the samples, and used %.2f ms of CPU a host\n", 100*e.KeeperSampleShare, e.KeeperCPUMSPerHost)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/fault"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/process"
@@ -181,7 +180,7 @@ func (r *runner) play(ctx context.Context) error {
 	if r.Begun != nil {
 		r.Begun()
 	}
-	if err := r.orderChanges(ctx); err != nil {
+	if err := r.OrderChanges(ctx, r.client, r.monitor, r.sayOrdered); err != nil {
 		return err
 	}
 	if err := observer.Wait(ctx); err != nil {
@@ -190,41 +189,19 @@ func (r *runner) play(ctx context.Context) error {
 	return r.export(ctx)
 }
 
-// playFaults plays the scenario's faults, and adds them to the history.
 func (r *runner) playFaults(ctx context.Context, population *scenario.Population) error {
-	record, err := history.Create(r.Folder.History(), &history.Start{
-		Process: "faults", Network: r.Network, Epochs: r.Scenario.Epochs, Hosts: uint32(population.Len()),
-	})
-	if err != nil {
-		return err
-	}
 	player := fault.Player{
 		Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
-		Crowds: r.hosts[population.Targets():], Monitor: r.monitor,
-		Say: func(format string, args ...any) {
-			record.Write(history.NewFault(record.Now(), fmt.Sprintf(format, args...)))
-			r.say(format, args...)
-		},
+		Crowds: r.hosts[population.Targets():], Monitor: r.monitor, Say: r.say,
 	}
-	return cmp.Or(player.Play(ctx), record.Close())
+	return player.Record(ctx, r.Folder.History(), r.Network)
 }
 
-// orderChanges orders each change as soon as the epoch before it is open.
-func (r *runner) orderChanges(ctx context.Context) error {
-	for _, c := range r.Scenario.Changes {
-		due := func(view monitor.View) bool { return view.Open.GetNumber() >= c.Epoch-1 }
-		if err := r.monitor.Await(ctx, due); err != nil {
-			return err
-		}
-		if err := r.Change(ctx, r.client, c.Epoch); err != nil {
-			return err
-		}
-		if c.Kind != "" {
-			r.say("ordered the puzzle %s from epoch %d", c.Kind, c.Epoch)
-		}
-		r.say("ordered a cost of %d from epoch %d", c.Cost, c.Epoch)
+func (r *runner) sayOrdered(c scenario.Change) {
+	if c.Kind != "" {
+		r.say("ordered the puzzle %s from epoch %d", c.Kind, c.Epoch)
 	}
-	return nil
+	r.say("ordered a cost of %d from epoch %d", c.Cost, c.Epoch)
 }
 
 func (r *runner) startNetwork(ctx context.Context, population *scenario.Population) error {

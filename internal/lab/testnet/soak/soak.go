@@ -25,7 +25,9 @@ type Config struct {
 	Binary    string
 	FirstSeed int64
 	Runs      int
-	Parallel  int
+	// Generate makes the schedule of a seed; scenario.Generate does if it is nil.
+	Generate func(seed int64) *scenario.Scenario
+	Parallel int
 	// OpenFiles is how many files the schedules share. The default is this process's limit.
 	OpenFiles int
 	// Load is how many threads for each core are kept busy beside the runs.
@@ -51,6 +53,9 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return err
 	}
+	if config.Generate == nil {
+		config.Generate = scenario.Generate
+	}
 	stopLoad, err := overload(ctx, config)
 	if err != nil {
 		return err
@@ -75,7 +80,7 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 }
 
 func playOne(ctx context.Context, config Config, budget files, seed int64) (Result, error) {
-	s := scenario.Generate(seed)
+	s := config.Generate(seed)
 	result := Result{Seed: seed, Faults: len(s.Faults)}
 	started, ended, err := budget.reserve(ctx, s)
 	if err != nil {
@@ -93,7 +98,7 @@ func playOne(ctx context.Context, config Config, budget files, seed int64) (Resu
 		// Hosts close their spare connections well within a work phase.
 		Begun: func() { time.AfterFunc(s.Timing.Work.Duration, started) },
 	})
-	result.Failure = judge(s, figures, err)
+	result.Failure = Judge(s, figures, err)
 	result.PromisesKept = err == nil && len(figures.Violations) == 0
 	if result.Failure == "" || ctx.Err() != nil {
 		os.RemoveAll(dir)
@@ -107,8 +112,8 @@ func playOne(ctx context.Context, config Config, budget files, seed int64) (Resu
 	return result, err
 }
 
-// judge returns the first thing that is wrong with a run, or nothing.
-func judge(s *scenario.Scenario, r *report.Report, err error) string {
+// Judge returns the first thing that is wrong with a run, or nothing.
+func Judge(s *scenario.Scenario, r *report.Report, err error) string {
 	switch {
 	case err != nil:
 		return err.Error()
@@ -125,6 +130,25 @@ func judge(s *scenario.Scenario, r *report.Report, err error) string {
 		if e.HonestHostsWithoutClaim > 0 && !slices.ContainsFunc(s.Faults, hitsHosts) {
 			return fmt.Sprintf("epoch %d: %d honest hosts have no claim in the seal", e.Epoch, e.HonestHostsWithoutClaim)
 		}
+	}
+	if s.SteadyWork {
+		return judgePay(r)
+	}
+	return ""
+}
+
+// Honest hosts may lose under these shares of a run's pay, and of one host's in an epoch.
+const mostLost, mostLostByOne = 0.001, 0.05
+
+func judgePay(r *report.Report) string {
+	for _, e := range r.Epochs {
+		if e.Attempts > 1 {
+			return fmt.Sprintf("epoch %d: the work started again", e.Epoch)
+		}
+	}
+	if r.HonestPayLost >= mostLost || r.HonestPayLostWorst > mostLostByOne {
+		return fmt.Sprintf("honest hosts lost %.3f%% of their pay, and one %.1f%% of an epoch's: %s",
+			100*r.HonestPayLost, 100*r.HonestPayLostWorst, r.HonestPayLostBy.Describe(r.HonestCalmPay))
 	}
 	return ""
 }

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
@@ -139,6 +140,21 @@ func (st *Stage) Release(ctx context.Context, c *client.Client) error {
 // Prolong lets epochs go on after the scenario's last.
 func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
 	return st.order(ctx, c, &pb.Order{Id: "prolong", Epoch: st.Scenario.Epochs, HoldEpoch: new(uint64(0))})
+}
+
+// OrderChanges orders each change as soon as the epoch before it is open.
+func (st *Stage) OrderChanges(ctx context.Context, c *client.Client, status *monitor.Monitor, ordered func(scenario.Change)) error {
+	for _, change := range st.Scenario.Changes {
+		due := func(view monitor.View) bool { return view.Open.GetNumber() >= change.Epoch-1 }
+		if err := status.Await(ctx, due); err != nil {
+			return err
+		}
+		if err := st.Change(ctx, c, change.Epoch); err != nil {
+			return err
+		}
+		ordered(change)
+	}
+	return nil
 }
 
 // Change orders the parameters that the scenario gives an epoch. The epoch before it must be open.

@@ -42,7 +42,7 @@ func (r *recorder) effort(epoch uint64) *history.Event {
 }
 
 // connected counts a connection, and from then on its bytes.
-func (r *recorder) connected(conn *net.TCPConn) net.Conn {
+func (r *recorder) connected(conn net.Conn) net.Conn {
 	r.Write(&history.Event{AtUs: r.Now(), Kind: &history.Event_Connected{Connected: new(history.Connected)}})
 	return countedConn{conn, r.Writer}
 }

@@ -26,6 +26,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -55,6 +56,8 @@ type Config struct {
 	Cores int
 	// Routes maps a keeper's address to the one to dial in its place.
 	Routes map[string]string
+	// Dial opens the connections; a net.Dialer does if it is nil.
+	Dial dial.Func
 	// StallDir, if set, is the folder whose files stall the hosts' disks and their following of the record.
 	StallDir string
 	// Ready, if set, is called once every host has been set up.
@@ -86,6 +89,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if c.Dial == nil {
+		c.Dial = new(net.Dialer).DialContext
 	}
 	s := &swarm{
 		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
@@ -162,7 +168,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	if len(members) == 0 {
 		return nil
 	}
-	connections, err := s.connect(func(conn *net.TCPConn) net.Conn { return conn })
+	connections, err := s.connect(func(conn net.Conn) net.Conn { return conn })
 	if err != nil {
 		return err
 	}
@@ -201,18 +207,18 @@ func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) beha
 }
 
 // connect returns a client that follows the routes, and passes each connection that it makes through accepted.
-func (s *swarm) connect(accepted func(*net.TCPConn) net.Conn) (*client.Client, error) {
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+func (s *swarm) connect(accepted func(net.Conn) net.Conn) (*client.Client, error) {
+	routed := func(ctx context.Context, network, address string) (net.Conn, error) {
 		target := cmp.Or(s.Routes[address], address)
 		if resolved, found := s.resolved.Load(address); found {
 			target = resolved.(string)
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, network, target)
+		conn, err := s.Dial(ctx, network, target)
 		if err != nil {
 			return nil, err
 		}
 		s.resolved.Store(address, conn.RemoteAddr().String())
-		return accepted(conn.(*net.TCPConn)), nil
+		return accepted(conn), nil
 	}
-	return client.New(s.Network, client.Options{Dial: dial})
+	return client.New(s.Network, client.Options{Dial: routed})
 }
