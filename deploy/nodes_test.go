@@ -116,7 +116,8 @@ func (n *network) addRelay() *node {
 	change := operator.RelayChange{Add: []string{address}, Authority: n.Authority, Layout: n.Layout}
 	file.Relays = get(n.AsOperator().ChangeRelays(n.t.Context(), change))
 	n.relays = file.GetRelays()
-	r := get(relay.Open(relay.Config{Network: file, Keys: n.Layout.Relay(1), Memory: serve.MinMemory, Logger: n.logger()}))
+	// The limit covers the whole process, and so the heap of every test that runs beside this one.
+	r := get(relay.Open(relay.Config{Network: file, Keys: n.Layout.Relay(1), Memory: 4 * serve.MinMemory, Logger: n.logger()}))
 	added := n.add(secureNode("assay-relay", address, n.Authority.CertPEM), func(ctx context.Context) error { return r.Run(ctx, listener) })
 	n.Until("the relay is ready", func() bool {
 		status, _ := added.fetch("/readyz")

@@ -197,5 +197,14 @@ We matched each to the page of its fix, and did not run it again.
 ## A stall in a test of version 5
 
 In the whole run of the checks at 7925b7f, `TestServersWithNoRoomForHostsAlertButNotForAStranger` waited 120 s for 660 uploads to be turned away, and gave up. It usually takes 3 s, and the servers logged nothing.
-To get a dump of its goroutines, it was played over 800 times alone, mostly on crowded cores, and ten times beside the package's other live tests. It never stalled, so **the cause is unknown**, and the test is unchanged.
-Two untested guesses: the test's one HTTP/2 connection stopped taking streams, or it comes from timing uploads by their progress, which is new.
+To get a dump of its goroutines, it was played over 800 times alone, mostly on crowded cores, and ten times beside the package's other live tests. It never stalled.
+Both guesses were wrong: that its one HTTP/2 connection stopped taking streams, or that timing uploads by their progress did it. Its uploads send no byte, so no deadline is ever renewed.
+
+**The uploads were turned away, but so was the scrape that counts them.** The test's relay has a limit of 1 GiB, which covers the whole process. Its shared pool is a quarter of what the live heap leaves of 717 MiB.
+One admitted order holds 64 MiB. Once the pool is under 168 MiB, that alone is more than the address's share, and the scrape from the same address gets no room. So it needs 47 MiB of other tests' heap, which a lone run never has.
+With 200 MiB of ballast in the process, the first run stalled.
+
+This was the server's fault too: the docs said that one connection leaves room for others at its address, but a call is admitted whatever its size, so one large call did not.
+An address could always end up with its share and one large call, if that came last. Now the order does not matter: towards another connection, the largest call counts only as large as the new one (`excessOver`).
+The unchanged test then passed three times with the ballast. `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress` fails without the fix.
+A pool that the order fills almost whole would still refuse the scrape, at about 450 MiB of others' heap, so the tests' relays now have 4 GiB.

@@ -38,6 +38,8 @@ type address struct {
 	// users counts its connections and holds.
 	users int
 	held  [pools]int64
+	// largest is its hold with the most in Shared, or nil if that is not known.
+	largest *Hold
 }
 
 // Connect returns the client of a new connection, which the caller must Close. hangUp must break the connection.

@@ -144,7 +144,7 @@ func (h *Hold) take(pool Pool, bytes int64) bool {
 	free := m.size[pool] - m.used[pool]
 	charged := c.address.held[pool]
 	if pool == Shared {
-		charged += c.held[pool]
+		charged += c.held[pool] - c.address.excessOver(h, bytes)
 	}
 	switch {
 	case bytes > free,
@@ -159,7 +159,19 @@ func (h *Hold) take(pool Pool, bytes int64) bool {
 		c.address.users++
 	}
 	h.add(pool, bytes)
+	if largest := c.address.largest; h.held[Shared] > 0 && (largest == nil || h.held[Shared] > largest.held[Shared]) {
+		c.address.largest = h
+	}
 	return true
+}
+
+// excessOver returns by how much another connection's largest call in Shared exceeds some bytes that a hold wants.
+// An address's last call may take it past its share. If the largest counts as the last, it shuts out no smaller one by coming first.
+func (a *address) excessOver(h *Hold, bytes int64) int64 {
+	if a.largest == nil || a.largest.client == h.client {
+		return 0
+	}
+	return max(a.largest.held[Shared]-bytes, 0)
 }
 
 func (h *Hold) add(pool Pool, bytes int64) {
@@ -180,6 +192,9 @@ func (h *Hold) Release() {
 	}
 	for pool := range pools {
 		h.add(pool, -h.held[pool])
+	}
+	if h.client.address.largest == h {
+		h.client.address.largest = nil
 	}
 	m.holds.Remove(h.place)
 	h.place = nil

@@ -42,6 +42,28 @@ func TestGreedyAddressesLeaveRoomForOthersAndNoneIsEvicted(t *testing.T) {
 	}
 }
 
+func TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress(t *testing.T) {
+	const shared, large, scrape = capacity / 4, capacity / 8, 1 << 20
+	m := NewMemory(capacity)
+	uploader := m.Connect("a", nil)
+	if !uploader.NewHold().Grow(large) {
+		t.Fatal("an empty pool refused a call of half its size")
+	}
+	if uploader.NewHold().Grow(scrape) || m.Connect("a", nil).NewHold().Grow(large*3/4) {
+		t.Error("an address that is over its share got more for the same connection, or a second large call")
+	}
+	if !m.Connect("a", nil).NewHold().Grow(scrape) {
+		t.Error("another connection of the address got no room")
+	}
+	for range 100 {
+		fill(m.Connect("a", nil))
+	}
+	// That is what it could take if the large call came last.
+	if held := m.used[Shared]; held > large+shared*38/100 {
+		t.Errorf("one address holds %d of %d bytes", held, shared)
+	}
+}
+
 func TestNoNumberOfStrangersTakesAKnownKeysRoom(t *testing.T) {
 	m := NewMemory(capacity)
 	first, second := m.Connect("a", nil), m.Connect("a", nil)
