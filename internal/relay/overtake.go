@@ -15,7 +15,7 @@ import (
 const (
 	// A batch is overtaken once it has had no answer for a delay, and a majority
 	// of keepers have each answered a later one of its kind in a part in hedge.SlowFactor of its time.
-	// That delay is as long as a client's, up to longestDelay.
+	// That delay grows with the epoch's claims, up to longestDelay.
 	longestDelay = time.Second
 	// slowFor is how long its keeper then gets no batch that another can take.
 	slowFor      = 5 * time.Second
@@ -78,8 +78,18 @@ func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool 
 	return delay >= r.delay() && faster > len(keepers)/2
 }
 
+// delay is longer from the seal on, when openings make keepers busy, and are dear to send again.
 func (r *Relay) delay() time.Duration {
-	return min(hedge.LeastDelay+time.Duration(len(r.state.Load().table)/keySize)*hedge.QuietAHost, longestDelay)
+	return min(hedge.LeastDelay+time.Duration(r.state.Load().epoch.GetSeal().GetClaims())*hedge.QuietAHost, longestDelay)
+}
+
+// passOverDeposed passes over the leader of an earlier term than one in which a keeper is ready. It may be cut off, and hold its calls.
+func (r *Relay) passOverDeposed(term uint64) {
+	for _, u := range *r.keepers.Load() {
+		if u.term.Load() < term && u.leads.Load() {
+			r.passOverIfAlone(u, time.Time{})
+		}
+	}
 }
 
 // compareLog passes over a keeper that has not applied what a majority had a delay ago, as it answers a post only then.

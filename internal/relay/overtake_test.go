@@ -68,6 +68,7 @@ type probedKeeper struct {
 	delay           atomic.Int64
 	applied         uint64
 	unready, behind atomic.Bool
+	leader          atomic.Uint64
 }
 
 func (k *probedKeeper) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
@@ -77,7 +78,42 @@ func (k *probedKeeper) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 		applied -= 750
 	}
 	k.applied = max(k.applied, applied)
-	return &pb.GetStatusResponse{Ready: !k.unready.Load(), Applied: k.applied}, ctx.Err()
+	return &pb.GetStatusResponse{Ready: !k.unready.Load(), Applied: k.applied, Leader: k.leader.Load(), Term: k.leader.Load()}, ctx.Err()
+}
+
+// probeFive has a relay probe five keepers, of which the first leads, and returns between two rounds.
+func probeFive(t *testing.T) ([]*uplink, []probedKeeper) {
+	r, uplinks, keepers := new(Relay), make([]*uplink, 5), make([]probedKeeper, 5)
+	r.state.Store(new(state))
+	for i := range uplinks {
+		keepers[i].leader.Store(1)
+		uplinks[i] = &uplink{id: uint64(i + 1), life: t.Context(), record: &keepers[i]}
+		uplinks[i].endCalls(nil)
+	}
+	r.keepers.Store(&uplinks)
+	for _, u := range uplinks {
+		go func() {
+			for wake.Sleep(t.Context(), probeEvery, nil) {
+				r.compareProbe(t.Context(), u)
+			}
+		}()
+	}
+	time.Sleep(time.Second + probeEvery*3/4)
+	return uplinks, keepers
+}
+
+func TestALeaderLosesItsCallsOnceOthersServeUnderAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		uplinks, keepers := probeFive(t)
+		leaders, followers := uplinks[0].calls.Load(), uplinks[4].calls.Load()
+		for i := 1; i < 4; i++ {
+			keepers[i].leader.Store(2)
+		}
+		time.Sleep(probeEvery)
+		if leaders.Err() == nil || followers.Err() != nil {
+			t.Errorf("the old leader's calls end with %v, and those of a follower that has yet to hear with %v", leaders.Err(), followers.Err())
+		}
+	})
 }
 
 func TestAKeeperThatAloneStopsServingSoonLosesItsCalls(t *testing.T) {
@@ -93,21 +129,7 @@ func TestAKeeperThatAloneStopsServingSoonLosesItsCalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r, uplinks, keepers := new(Relay), make([]*uplink, 5), make([]probedKeeper, 5)
-				r.state.Store(new(state))
-				for i := range uplinks {
-					uplinks[i] = &uplink{life: t.Context(), record: &keepers[i]}
-					uplinks[i].endCalls(nil)
-				}
-				r.keepers.Store(&uplinks)
-				for _, u := range uplinks {
-					go func() {
-						for wake.Sleep(t.Context(), probeEvery, nil) {
-							r.compareProbe(t.Context(), u)
-						}
-					}()
-				}
-				time.Sleep(time.Second + probeEvery*3/4)
+				uplinks, keepers := probeFive(t)
 				calls := uplinks[0].calls.Load()
 				for i := range test.faulty {
 					test.fault(&keepers[i])

@@ -65,6 +65,9 @@ type uplink struct {
 	applied atomic.Uint64
 	goal    uint64
 	goalAt  time.Time
+	// term is that of its last status as a ready keeper, and leads is set if it was the leader then.
+	term  atomic.Uint64
+	leads atomic.Bool
 	// roster is the one in its last status.
 	roster atomic.Pointer[pb.Roster]
 	// heard counts its messages.
@@ -129,6 +132,7 @@ func (r *Relay) newHTTPClient(keeper *pb.Keeper) *http.Client {
 		if wasFailing := failing.Swap(err != nil); err != nil && !wasFailing && !errors.Is(err, context.Canceled) {
 			r.log.Warn("cannot reach a keeper", "keeper", keeper.GetId(), "reason", err)
 		}
+		dial.RepeatSoon(conn)
 		return conn, err
 	}
 	return &http.Client{Transport: &http.Transport{
@@ -166,6 +170,7 @@ func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 	case u.condition() == ready:
 		u.probed.Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
 		r.compareLog(u, sentAt)
+		r.passOverDeposed(u.term.Load())
 	case u.condition() == unready && last != nil:
 		r.passOverIfAlone(u, last.sentAt.Add(r.delay()))
 	}
@@ -180,6 +185,10 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	if err == nil {
 		u.roster.Store(status.GetRoster())
 		u.applied.Store(status.GetApplied())
+	}
+	if client.Serves(status) {
+		u.leads.Store(status.GetLeader() == u.id)
+		u.term.Store(status.GetTerm())
 	}
 	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 	switch {

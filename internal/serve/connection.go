@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
@@ -26,6 +27,8 @@ type connection struct {
 	// open ends when the connection is closed.
 	open   context.Context
 	closed context.CancelFunc
+	// isRelays is done once a relay's token has come on it.
+	isRelays sync.Once
 	// onRead, if set, is told of the bytes of each read.
 	onRead func(bytes int)
 }

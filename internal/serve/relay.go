@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -32,6 +33,7 @@ func RelayLimits() map[string]*Limits {
 func RecognizeRelay(ctx context.Context) {
 	if c := callOf(ctx); c != nil {
 		c.connection.client.RecognizeRelay()
+		c.connection.isRelays.Do(func() { dial.RepeatSoon(c.connection.Conn) })
 	}
 }
 

@@ -226,6 +226,7 @@ func (t *Transport) dial(ctx context.Context, m *member, protocol string) (*tls.
 }
 
 func (t *Transport) secure(ctx context.Context, m *member, conn net.Conn, protocol string) (*tls.Conn, error) {
+	dial.RepeatSoon(conn)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	config := t.config.Identity.PeerClientConfig(m.id, t.config.KeyOf(m.id))

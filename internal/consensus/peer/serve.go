@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/listen"
 )
 
@@ -74,6 +75,8 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	}
 	defer t.workers.Done()
 	listen.Exempt(conn)
+	socket, _ := listen.Origin(conn)
+	dial.RepeatSoon(socket)
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { abort(conn) })

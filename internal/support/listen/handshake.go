@@ -6,14 +6,25 @@ import (
 	"crypto/tls"
 	"errors"
 	"runtime"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// handshakeRecord is the first byte of a TLS record that holds a ServerHello.
-const handshakeRecord = 22
+const (
+	// handshakeRecord is the first byte of a TLS record that holds a ServerHello.
+	handshakeRecord = 22
+	// firstNotice is when a client first hears that its greeting is in the queue. The time doubles for each further notice.
+	firstNotice = 100 * time.Millisecond
+	// ownProtocols begins the names of the protocols that only Assay's programs offer.
+	ownProtocols = "assay-"
+)
 
 var (
+	// notice is a TLS record with the warning user_canceled, which Go's client skips before a ServerHello.
+	notice = []byte{21, 3, 3, 0, 2, 1, 90}
 	// retryMark is in a ServerHello that only asks for a second greeting (RFC 8446, section 4.1.3).
 	retryMark = sha256.Sum256([]byte("HelloRetryRequest"))
 
@@ -47,7 +58,8 @@ func queueHandshakes(config *tls.Config, timeout time.Duration) *tls.Config {
 		c := unwrap(hello.Conn)
 		// A handshake that is begun has the other half of its time to finish.
 		c.handshake.turns, c.handshake.deadline = turns, time.Now().Add(timeout/2)
-		if err := c.awaitTurn(); err != nil {
+		own := slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return strings.HasPrefix(name, ownProtocols) })
+		if err := c.awaitTurn(own); err != nil {
 			return nil, err
 		}
 		if config.GetConfigForClient == nil {
@@ -68,7 +80,7 @@ func (c *connection) Read(p []byte) (int, error) {
 	if err != nil {
 		return n, err
 	}
-	if err := c.awaitTurn(); err != nil {
+	if err := c.awaitTurn(false); err != nil {
 		return 0, err
 	}
 	return n, nil
@@ -88,14 +100,18 @@ func (c *connection) Write(p []byte) (int, error) {
 	if err != nil || !hadTurn || c.handshake.turns == nil {
 		return n, err
 	}
-	return n, c.awaitTurn()
+	return n, c.awaitTurn(false)
 }
 
 // awaitTurn waits in the address's own line first, so that one address cannot fill the port's.
-func (c *connection) awaitTurn() error {
+// With notices, the client can tell the queue from a server that hangs, and dials no other.
+func (c *connection) awaitTurn(notices bool) error {
 	turns := c.handshake.turns
 	late := time.NewTimer(time.Until(c.handshake.deadline))
 	defer late.Stop()
+	if notices {
+		defer c.sendNotices()()
+	}
 	select {
 	case c.address.handshakes <- struct{}{}:
 	case <-late.C:
@@ -113,6 +129,29 @@ func (c *connection) awaitTurn() error {
 		return errGone
 	}
 	return nil
+}
+
+// sendNotices writes ever rarer notices. None follows the return of stop.
+func (c *connection) sendNotices() (stop func()) {
+	var mu sync.Mutex
+	var timer *time.Timer
+	start := time.Now()
+	mu.Lock()
+	defer mu.Unlock()
+	timer = time.AfterFunc(firstNotice, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if timer != nil {
+			_, _ = c.Conn.Write(notice) // the socket is empty, and the handshake notices a client that has gone
+			timer.Reset(time.Since(start))
+		}
+	})
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		timer.Stop()
+		timer = nil
+	}
 }
 
 // endTurn reports whether the connection had a turn.

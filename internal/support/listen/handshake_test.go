@@ -104,3 +104,31 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 		t.Errorf("%d of %d handshakes were computed after their clients had hung up", len(signing), leavers)
 	}
 }
+
+// hearer tells of the first bytes that a client reads.
+type hearer struct {
+	net.Conn
+	heard func()
+}
+
+func (h hearer) Read(p []byte) (int, error) {
+	defer h.heard()
+	return h.Conn.Read(p)
+}
+
+func TestAClientOfAssayHearsOfItsPlaceInTheQueue(t *testing.T) {
+	config := &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.CurveP256}, NextProtos: []string{ownProtocols + "test", "http/1.1"}}
+	signing, finish := make(chan struct{}, handshakeTurns()+1), make(chan struct{})
+	address := serveWatched(t, io.Discard, func() {
+		signing <- struct{}{}
+		<-finish
+	})
+	for range handshakeTurns() {
+		go tls.Client(dial(t, address), config).Handshake() //nolint:errcheck // it only holds a turn
+		<-signing
+	}
+	waiting := hearer{dial(t, address), sync.OnceFunc(func() { close(finish) })}
+	if err := tls.Client(waiting, config).Handshake(); err != nil {
+		t.Error(err)
+	}
+}

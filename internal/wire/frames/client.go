@@ -225,6 +225,9 @@ func (c *Client) longIdle() bool {
 	return len(c.calls) == 0 && time.Since(c.usedAt) >= c.timeouts.Idle
 }
 
+// Ping asks the server for a sign of life. It does not wait.
+func (c *Client) Ping() { c.send(Signal(Ping, 0)) }
+
 // InFlight returns how many calls wait for an answer.
 func (c *Client) InFlight() int {
 	c.mu.Lock()

@@ -1,0 +1,33 @@
+package dial
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// leastRepeat is how long past its round trip TCP waits before it repeats a packet. Linux's own is 200 ms.
+	leastRepeat = 20 * time.Millisecond
+	// optionLeastRepeat is TCP_RTO_MIN_US, which came with Linux 6.15.
+	optionLeastRepeat = 45
+)
+
+// RepeatSoon has TCP repeat a lost packet soon, and at first at an even pace. Both ends must ask for it, or one
+// takes the other's delayed acknowledgements for losses. It is not for hosts, whose thin links repeats would fill.
+func RepeatSoon(conn net.Conn) {
+	socket, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return
+	}
+	// A connection works without either option.
+	_ = raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, optionLeastRepeat, int(leastRepeat.Microseconds()))
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	})
+}
