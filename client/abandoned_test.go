@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -61,11 +62,11 @@ func TestRareShortCallsLeaveARelayWhoseDialRunsOut(t *testing.T) {
 		network, mocks := startRelays(t, 4)
 		c, preferred := newClient(t, network, mocks, Options{})
 		for _, m := range preferred[:3] {
-			m.handshake = 2 * attemptLimit
+			m.handshake = 2 * hedge.Limit
 		}
 		for range 2 {
 			_ = claimWithin(t, c, probeAfter)
-			time.Sleep(2 * attemptLimit)
+			time.Sleep(2 * hedge.Limit)
 		}
 		must[any](t)(nil, claimWithin(t, c, probeAfter))
 	})
@@ -143,7 +144,7 @@ func TestShortCallsLeaveAServerThatGivesOnlyItsStatus(t *testing.T) {
 				c, preferred := newClient(t, network, mocks, Options{})
 				preferred[0].onClaim = dropCall
 				for start := time.Now(); claimWithin(t, c, deadline) != nil; {
-					if time.Since(start) > attemptLimit+deadline {
+					if time.Since(start) > hedge.Limit+deadline {
 						t.Fatal("the client has stayed")
 					}
 				}

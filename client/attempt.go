@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// attemptLimit is how long a server may take over one answer, or over a dial.
-	attemptLimit = hedge.Limit
 	// silenceLimit is how long a probe waits when there is no other endpoint to compare with.
 	silenceLimit = 5 * time.Second
 	// probeAfter is how long an attempt that cannot be hedged may be quiet before a probe is sent in its place.
@@ -44,6 +42,8 @@ type attempt struct {
 	wait time.Duration
 	// hedged is set if another endpoint was asked first.
 	hedged bool
+	// answered is set if it holds its answer back, in the hope of a better one from the first.
+	answered atomic.Bool
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
 	overHTTP    atomic.Bool
 	stopLeaving func() bool
@@ -164,7 +164,7 @@ func (c *Client) noteAbandoned(own lane, waited time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		wake.Sleep(ctx, 2*attemptLimit, closed)
+		wake.Sleep(ctx, 2*hedge.Limit, closed)
 	}()
 	go func() {
 		defer cancel()

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 )
 
 // callUnary is call for a request that is answered at once, and whose answer needs no further step.
@@ -19,7 +20,7 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
 	return callBy(ctx, c, func(e *endpoint) (R, error) {
-		wait := time.Duration(min(max(waitMs, 0), attemptLimit.Milliseconds())) * time.Millisecond // no server holds it for longer
+		wait := time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond // no server holds it for longer
 		if c.asksOnly(e) {
 			return callOnce(ctx, c, e, request, wait, send)
 		}

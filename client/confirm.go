@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -17,8 +18,8 @@ import (
 // So a client takes no keeper's word for the roster: it asks the others too.
 
 const (
-	// The first call waits up to confirmLimit for a majority of the keepers, and then up to confirmGrace for the rest.
-	confirmLimit, confirmGrace = 3 * time.Second, 200 * time.Millisecond
+	// The first call waits up to confirmLimit for a majority of the keepers, and then until the rest are late.
+	confirmLimit = 3 * time.Second
 	// reconfirmEvery is how long, at most, a client in use goes without asking one more keeper.
 	reconfirmEvery = 10 * time.Minute
 )
@@ -79,7 +80,7 @@ func askAll(keepers []*endpoint, done chan<- struct{}) {
 			}
 			missing--
 			if missing == 0 {
-				limit.Reset(confirmGrace)
+				limit.Reset(hedge.LeastDelay)
 			}
 		case <-limit.C:
 			return

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -47,7 +48,7 @@ func TestARemovedKeeperIsNotBelieved(t *testing.T) {
 	for _, size := range []struct {
 		keepers, removed int
 		delay            time.Duration
-	}{{2, 1, time.Second}, {3, 1, time.Second}, {5, 2, time.Second}, {3, 2, confirmGrace / 2}} {
+	}{{2, 1, time.Second}, {3, 1, time.Second}, {5, 2, time.Second}, {3, 2, hedge.LeastDelay / 2}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				network, mocks := startMocks(t, size.keepers)
@@ -97,7 +98,7 @@ func TestAskingAllKeepersCostsOneDialEachAndLittleTime(t *testing.T) {
 		for range 20 {
 			must[any](t)(nil, claim(t, c))
 		}
-		if took := time.Since(start); took > confirmGrace {
+		if took := time.Since(start); took > hedge.LeastDelay {
 			t.Errorf("a paused keeper cost %v of virtual time", took)
 		}
 		time.Sleep(2 * silenceLimit)

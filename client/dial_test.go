@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -66,7 +67,7 @@ func (c *stallingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.readsLeft--
 	if c.readsLeft == 0 {
-		time.Sleep(attemptLimit + time.Second)
+		time.Sleep(hedge.Limit + time.Second)
 	}
 	return n, err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -86,7 +87,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		}
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
 		// Every endpoint gets a try, however short the patience, unless they hang.
-		hangs := time.Since(start) >= attemptLimit/2 && failed.over()
+		hangs := time.Since(start) >= hedge.Limit/2 && failed.over()
 		if atOnce && !hangs && failed.unpaused < len(c.cluster.members.Load().endpoints) {
 			failed.unpaused++
 			continue

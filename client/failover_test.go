@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -217,7 +218,7 @@ func TestKeeperThatAnswersProbesAndNeverTheCallIsLeft(t *testing.T) {
 		c, preferred := newClient(t, network, mocks, Options{})
 		preferred[0].onClaim = answerAfter(10 * time.Minute)
 		start := time.Now()
-		if err := claim(t, c); err != nil || time.Since(start) > attemptLimit {
+		if err := claim(t, c); err != nil || time.Since(start) > hedge.Limit {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})

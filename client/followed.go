@@ -9,8 +9,8 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// catchUpEvery is how long a client that calls the keepers goes without a Watch, which brings their roster and relays.
-const catchUpEvery = 30 * time.Second
+// currentFor is how long the epoch, the roster and the list of relays count as current once they were asked for. Polls are shorter.
+const currentFor = 30 * time.Second
 
 // Followed returns the signed roster and list of relays that the client follows, and a channel that is closed when either changes.
 // A program that stores them, and gives them to [Client.Follow] at its next start, needs no new network file.
@@ -39,8 +39,7 @@ func (c *cluster) addFormerRelays(addresses []string) {
 
 // KeepUp holds a poll open until ctx ends, so that a program which may be idle for long still hears of each roster and list of relays.
 func (c *Client) KeepUp(ctx context.Context) {
-	const wait = 25 * time.Second
-	request := &pb.WatchRequest{WaitMs: wait.Milliseconds(), KnownGeneration: math.MaxUint64}
+	request := &pb.WatchRequest{WaitMs: (currentFor - silenceLimit).Milliseconds(), KnownGeneration: math.MaxUint64}
 	for ctx.Err() == nil {
 		watched, err := c.Watch(ctx, request)
 		request.AfterRevision = watched.GetEpoch().GetRevision()
@@ -70,7 +69,7 @@ func (c *cluster) followAll(followed *pb.Followed) {
 // A relay adds them to every answer, and a keeper only to that of Watch.
 func (c *cluster) catchUp(e *endpoint) {
 	last := c.watchedAt.Load()
-	if e.relay || c.direct || time.Since(*last) < catchUpEvery || !e.connected() || !c.watchedAt.CompareAndSwap(last, new(time.Now())) {
+	if e.relay || c.direct || time.Since(*last) < currentFor || !e.connected() || !c.watchedAt.CompareAndSwap(last, new(time.Now())) {
 		return
 	}
 	e.use()

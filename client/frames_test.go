@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,7 @@ func (m *mock) speaksFrames() bool { return m.framed }
 func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	var open atomic.Int32
 	for r := (&frames.Reader{From: conn}); ; {
 		h, err := r.Next()
 		if err != nil {
@@ -49,9 +51,17 @@ func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods)
 		case err != nil:
 			return
 		case h.Kind == frames.Ping:
-			_, _ = conn.Write(frames.Signal(frames.Alive, 0).Bytes)
-		case h.Kind == frames.Call:
 			go func() {
+				if open.Load() > 0 { // otherwise it only keeps the connection open
+					m.probes.Add(1)
+				}
+				m.stall(t)
+				_, _ = conn.Write(frames.Signal(frames.Alive, 0).Bytes)
+			}()
+		case h.Kind == frames.Call:
+			open.Add(1)
+			go func() {
+				defer open.Add(-1)
 				m.stall(t)
 				_, _ = conn.Write(answerFrame(ctx, methods[h.Path], h, body))
 			}()

@@ -41,6 +41,15 @@ func (l lane) heardAt() time.Time {
 // heardSince reports whether the lane is connected, and has carried a byte since a time.
 func (l lane) heardSince(start time.Time) bool { return l.heardAt().After(start) && l.connected() }
 
+// ping asks for a sign of life, and does not wait. In frames that costs the server next to nothing.
+func (l lane) ping(ctx context.Context) {
+	if framed := l.endpoint.frames(); framed != nil && !l.overHTTP {
+		framed.Ping()
+		return
+	}
+	go l.probe(ctx) //nolint:errcheck // any byte that it brings is the sign
+}
+
 // probe asks for the endpoint's status, which it gives without the log. It returns errNotReady if the status says so.
 func (l lane) probe(ctx context.Context) error {
 	e, caller := l.endpoint, callPlainly

@@ -15,11 +15,12 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/frames"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 )
 
 const (
 	// A connection that has been silent for pingAfter is pinged, and closed after as long again.
-	pingAfter = 15 * time.Second
+	pingAfter = hedge.Limit / 2
 	idleLimit = time.Minute
 	// maxFrame is HTTP/2's smallest. A connection keeps a buffer as large as its largest frame.
 	maxFrame = 16 << 10
@@ -39,9 +40,9 @@ type dialFunc = tcp.Func
 type link struct {
 	target
 	cluster *cluster
-	// heardFrames and heardHTTP are when the last byte arrived on each lane, counted from born.
-	born                   time.Time
-	heardFrames, heardHTTP atomic.Int64
+	// heardFrames and heardHTTP are when the last byte arrived on each lane, and heardSegment when a whole segment did on either. They count from born.
+	born                                 time.Time
+	heardFrames, heardHTTP, heardSegment atomic.Int64
 	// handshakeTook is how long the last handshake took, from when TCP had connected.
 	handshakeTook atomic.Int64
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
@@ -125,6 +126,13 @@ func (l *link) connectedLocked() bool {
 	return l.framed != nil || len(l.connections) > 0
 }
 
+// frames returns the connection of frames, or nil.
+func (l *link) frames() *frames.Client {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.framed
+}
+
 // inDial reports whether a dial is under way.
 func (l *link) inDial() bool {
 	l.mu.Lock()
@@ -186,7 +194,7 @@ func (l *link) await(ctx context.Context, protocols []string, take func() bool) 
 		taken := take()
 		if !taken && l.dialling == nil {
 			// One deadline covers the name server, any proxy and the handshake.
-			limited, cancel := context.WithTimeout(context.Background(), attemptLimit)
+			limited, cancel := context.WithTimeout(context.Background(), hedge.Limit)
 			l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
 			go l.connect(limited, l.dialling, protocols)
 		}
@@ -289,8 +297,12 @@ type meteredConn struct {
 
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	now := int64(time.Since(c.link.born))
 	if n > 0 {
-		c.link.heardAt(c.overHTTP.Load()).Store(int64(time.Since(c.link.born)))
+		c.link.heardAt(c.overHTTP.Load()).Store(now)
+	}
+	if n >= hedge.Segment {
+		c.link.heardSegment.Store(now)
 	}
 	return n, err
 }

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within attemptLimit.
+	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within hedge.Limit.
 	modulePart = 64 << 10
-	// challengeAfter is how long relays may take over a module before another is tried. It doubles with each try.
-	challengeAfter = 5 * time.Second
 	// mostDownloads is how many unfinished modules are kept. A host needs the open epoch's and the next one's.
 	mostDownloads = 4
 )
@@ -123,12 +121,12 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	return nil, errOtherModule
 }
 
-// challengeIfSlow tries another relay once a download has been slow for long, given what its last part took.
+// challengeIfSlow tries another relay once a download has taken the client's patience, and then twice as long for each try.
 // A relay could otherwise claim the largest size, and take nearly all the time allowed over each part.
 func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, took time.Duration) {
 	d.spent, d.slowest = d.spent+took, max(d.slowest, took)
 	source := d.sources[len(d.sources)-1]
-	if !source.relay || d.complete() || d.spent < c.cluster.slowdown()*challengeAfter<<d.challenges {
+	if !source.relay || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
 		return
 	}
 	rivals := c.route.others(source)

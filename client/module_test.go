@@ -139,7 +139,7 @@ func TestARelayCannotStretchAModuleBesideAPromptOne(t *testing.T) {
 					preferred[2].serveModule = servesSlowly(module, time.Second/10)
 					start := time.Now()
 					got, err := c.Module(t.Context(), puzzle.ModuleKind(module))
-					if !bytes.Equal(got, module) || time.Since(start) > max(challengeAfter, each)+2*time.Second {
+					if !bytes.Equal(got, module) || time.Since(start) > max(silenceLimit, each)+2*time.Second {
 						t.Errorf("got %d bytes after %v of virtual time: %v", len(got), time.Since(start), err)
 					}
 				})

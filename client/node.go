@@ -61,6 +61,7 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
 		response, err := e.unary().PostOrder(ctx, r)
 		if response.GetRepeated() && attemptOf(ctx).hedged {
+			attemptOf(ctx).answered.Store(true)
 			sleep(ctx, hedge.LeastDelay) // it may repeat this very call, whose first answer would say so
 		}
 		return response, err
@@ -91,7 +92,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 func (c *Client) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetProgressResponse, error) {
 		if e.relay {
-			return callRelay(ctx, relayCopy.GetProgress, r)
+			return callRelay(ctx, callForUnsigned.GetProgress, r)
 		}
 		return e.unary().GetProgress(ctx, r)
 	})

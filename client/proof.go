@@ -98,14 +98,9 @@ func (c *Client) GetPrefix(ctx context.Context, r *pb.GetPrefixRequest) (*pb.Get
 	})
 }
 
-// maxProofAnswer is several times the largest proof.
-const maxProofAnswer = 64 << 10
-
-var callForProof = plainCaller(maxProofAnswer)
-
 func (c *Client) proofs(e *endpoint) assayv1connect.ProofServiceClient {
 	if e.relay {
 		return envelope.Caller(askKeeper)
 	}
-	return callForProof
+	return callForUnsigned
 }

@@ -51,11 +51,7 @@ func (r *race) run(e *endpoint, wait time.Duration) (proto.Message, error) {
 	if wait == 0 {
 		first.DueAt = first.DueAt.Add(-past.owed)
 	}
-	first.ExpectedAt = first.DueAt
-	if until, expected := c.signed.untilNews(r.request); expected {
-		first.ExpectedAt = a.start.Add(min(max(until, 0), wait))
-	}
-	lookAt := first.ExpectedAt
+	lookAt := first.DueAt
 	if !e.connected() {
 		lookAt = a.start
 	}
@@ -84,7 +80,7 @@ func (r *race) supervise() *entrant {
 	for {
 		moved := r.client.route.changes()
 		s := r.advance()
-		if s.AnyLate && seeking == nil && !time.Now().Before(r.first.owedFrom()) {
+		if s.AnyLate && seeking == nil && !time.Now().Before(r.first.OwedFrom()) {
 			seeking = r.client.cluster.seekIfSilent(r.first.endpoint)
 			defer seeking.Stop()
 		}
@@ -94,14 +90,6 @@ func (r *race) supervise() *entrant {
 			}
 		}
 	}
-}
-
-// owedFrom returns the time from which the server has owed a handshake or an answer.
-func (n *entrant) owedFrom() time.Time {
-	if n.Stage == hedge.Sent {
-		return n.DueAt
-	}
-	return n.BeganAt
 }
 
 func (n *entrant) hasConnection() bool { return n.endpoint.connected() }
@@ -140,7 +128,7 @@ func (r *race) advance() hedge.Step {
 	for _, i := range s.Probe {
 		n := r.open[i]
 		n.ProbedAt = now
-		go n.lane().probe(n.ctx) //nolint:errcheck // any byte that it brings is the sign of life
+		n.lane().ping(n.ctx)
 	}
 	for _, i := range s.Send {
 		r.dispatch(r.open[i])
@@ -148,7 +136,7 @@ func (r *race) advance() hedge.Step {
 	if s.Send != nil || s.AnyLate && r.first.ctx.Err() == nil && r.addEntrant(now, &s) {
 		return r.advance()
 	}
-	s.Reached(now, now.Add(attemptLimit))
+	s.Reached(now, now.Add(hedge.Limit))
 	for _, n := range r.open {
 		if n.running && s.Reached(now, r.terms.GiveUpAt(n.Try)) {
 			n.endpoint.avoid()
@@ -161,6 +149,7 @@ func (r *race) advance() hedge.Step {
 // look brings a try up to date with its connection. The first sends its request as soon as it has one.
 func (n *entrant) look(first bool) {
 	n.HeardAt = n.lane().heardAt()
+	n.Downloading = time.Duration(n.endpoint.heardSegment.Load()) > n.start.Sub(n.endpoint.born)
 	switch {
 	case !first && n.Stage >= hedge.Connected:
 	case first && n.lane().connected():
@@ -182,8 +171,7 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 		if entered || r.client.named != 0 && !e.relay || !s.Reached(now, r.restUntil[e]) {
 			continue
 		}
-		// A second poll costs next to nothing once it has its connection.
-		if e == home || s.Hedge && r.first.wait > 0 && e.connected() {
+		if e == home {
 			r.enter(e, false)
 			return true
 		}
@@ -200,18 +188,9 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 	return false
 }
 
-// enter connects to a further endpoint. A poll waits there until a little after the first is due.
+// enter connects to a further endpoint. A poll that is late waits no longer there, unless its wait is not the client's to choose.
 func (r *race) enter(e *endpoint, paid bool) {
 	var wait time.Duration
-	if left := time.Until(r.first.DueAt); left > 0 && r.first.Stage == hedge.Sent {
-		wait = min(left+r.terms.Delay, r.first.wait)
-		if paid {
-			paid = false
-			r.client.route.refundHedge() // it is meant to lose
-		}
-		e.use() // for the next poll
-		time.AfterFunc(wait+hedge.LongestQuiet+r.terms.Delay, e.release)
-	}
 	if _, fixed := r.request.(*pb.StreamFactsRequest); fixed {
 		wait = r.first.wait
 	}
@@ -230,7 +209,6 @@ func (r *race) enter(e *endpoint, paid bool) {
 func (r *race) dispatch(n *entrant) {
 	n.Stage, n.running, n.start = hedge.Sent, true, time.Now()
 	n.DueAt = n.start.Add(n.wait)
-	n.ExpectedAt = n.DueAt
 	go func() {
 		r.exchange(n)
 		r.events <- n
@@ -323,19 +301,23 @@ func (r *race) conclude(n *entrant) {
 	case Retryable(n.err):
 		return
 	}
-	if took := now.Sub(n.start) - n.wait; took >= 0 {
-		// A relay could train its client to wait ever longer. A long time counts only if others were no quicker.
-		if n.endpoint.relay && len(r.open) == 0 {
-			took = min(took, max(r.terms.Patience, r.terms.Delay)/hedge.SlowFactor)
+	took := now.Sub(n.start) - n.wait
+	// The first server may be losing packets, and hold the next call for longer. So it does not beat a copy that has only just left.
+	for _, rival := range r.open {
+		young := rival.Stage == hedge.Sent && now.Sub(rival.start) < hedge.LeastDelay
+		if answered := rival.answered.Load(); n == first && (young || answered) {
+			n = rival
+			n.paid = n.paid && answered // only an answer earns the token back
 		}
-		c.route.noteAnswerTime(took)
+	}
+	if took >= 0 {
+		c.route.noteAnswerTime(took, n == first && len(r.open) > 0)
+	}
+	if n == first {
+		return
 	}
 	if n.paid {
 		c.route.refundHedge()
-	}
-	// News reaches some server first, which says nothing against a home that still has time.
-	if n == first || now.Before(first.owedFrom()) {
-		return
 	}
 	first.endpoint.avoid()
 	c.route.move(first.endpoint, n.endpoint)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -93,50 +92,6 @@ func TestLostHedgesAreBoundedHoweverManyCallsAreLate(t *testing.T) {
 	})
 }
 
-// watchForChallenge returns a relay's Watch in an epoch that is due some time from now.
-func watchForChallenge(dueAfter time.Duration, challengeAt time.Time, wait time.Duration, hangs bool) func(context.Context) *pb.WatchResponse {
-	start := time.Now()
-	return func(ctx context.Context) *pb.WatchResponse {
-		sleep(ctx, min(wait, time.Until(challengeAt)))
-		epoch := &pb.Epoch{Phase: pb.Phase_PHASE_WAITING, DueAt: dueAfter.Milliseconds()}
-		if !time.Now().Before(challengeAt) {
-			epoch.Phase = pb.Phase_PHASE_WORK
-			if hangs {
-				<-ctx.Done()
-			}
-		}
-		return &pb.WatchResponse{Epoch: epoch, Now: time.Since(start).Milliseconds()}
-	}
-}
-
-func TestASecondWatchBringsTheChallengeThatAHungRelayHolds(t *testing.T) {
-	const dueAfter, wait = time.Minute, 25 * time.Second
-	for _, heldFor := range []time.Duration{0, 3 * time.Second, 65 * time.Second} {
-		t.Run(fmt.Sprint("held for ", heldFor), func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
-				network, mocks := startRelays(t, 3)
-				c, preferred := newClient(t, network, mocks, Options{})
-				challengeAt := time.Now().Add(dueAfter + heldFor)
-				for _, m := range mocks {
-					m.onWatch = watchForChallenge(dueAfter, challengeAt, wait, m == preferred[0])
-				}
-				time.AfterFunc(dueAfter, func() {
-					if dials := total(mocks, dialsOf); dials != 1 {
-						t.Errorf("%d dials before the challenge was due", dials)
-					}
-				})
-				request := &pb.WatchRequest{Host: []byte{1}, WaitMs: wait.Milliseconds()}
-				for phase := pb.Phase_PHASE_WAITING; phase != pb.Phase_PHASE_WORK; {
-					phase = must[*pb.WatchResponse](t)(c.Watch(t.Context(), request)).GetEpoch().GetPhase()
-				}
-				if late := time.Since(challengeAt); late > hedge.LeastDelay || total(mocks, dialsOf) != 2 {
-					t.Errorf("the challenge came %v late, after %d dials", late, total(mocks, dialsOf))
-				}
-			})
-		})
-	}
-}
-
 func TestAnAbandonedPostIsNotSentAgain(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
@@ -148,37 +103,5 @@ func TestAnAbandonedPostIsNotSentAgain(t *testing.T) {
 		if total(mocks, claimsOf) > 0 || c.route.current().id != preferred[1].id {
 			t.Errorf("%d posts arrived, and the client is at keeper %d", total(mocks, claimsOf), c.route.current().id)
 		}
-	})
-}
-
-func TestACrowdHoldsNoSecondWatch(t *testing.T) {
-	for hosts, want := range map[uint32]bool{1250: true, 1251: false} {
-		var s signedState
-		s.noteEpoch(&pb.Epoch{Phase: pb.Phase_PHASE_WAITING}, hosts)
-		if _, expected := s.untilNews(&pb.WatchRequest{Host: []byte{1}}); expected != want {
-			t.Errorf("with %d hosts, a poll is timed from the news: %v", hosts, expected)
-		}
-	}
-}
-
-func TestOnlyACrowdWaitsLongerAfterASlowAnswerOrAMove(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 3)
-		c, _ := newClient(t, network, mocks, Options{})
-		want := func(when string, delay time.Duration) {
-			for hosts, delay := range map[uint32]time.Duration{100: hedge.LeastDelay, 10_000: delay} {
-				c.signed.noteEpoch(new(pb.Epoch), hosts)
-				if got := c.signed.terms(new(pb.PostClaimRequest), c.route.history(c.route.current())).Delay; got != delay {
-					t.Errorf("%s, %d hosts have a delay of %v", when, hosts, got)
-				}
-			}
-		}
-		c.route.noteAnswerTime(0)
-		c.route.noteAnswerTime(2 * time.Second)
-		want("after a slow answer", 15*time.Second)
-		time.Sleep(15 * time.Second)
-		want("later", hedge.LeastDelay)
-		c.route.leave(c.route.current())
-		want("after a move", silenceLimit)
 	})
 }

@@ -15,13 +15,13 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-// These bound what a relay can make a client read. The largest answers are a page of hosts, and the progress of a million claims.
+// These bound what a server can make a client read. The largest answers are a page of hosts, and the progress of a million claims.
 const maxSignedAnswer, maxUnsignedAnswer = 32 << 20, 1 << 20
 
 var (
 	callForSigned = plainCaller(maxSignedAnswer)
-	// relayCopy reads a relay's own copy of the open epoch.
-	relayCopy = plainCaller(maxUnsignedAnswer)
+	// callForUnsigned reads a proof, or a relay's own copy of the open epoch.
+	callForUnsigned = plainCaller(maxUnsignedAnswer)
 )
 
 func sendQuestion(ctx context.Context, request *pb.AskRequest) (*pb.AskResponse, error) {

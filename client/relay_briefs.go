@@ -22,7 +22,7 @@ var errDamagedBriefs = errors.New("its briefs are not those that were asked for"
 func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 	a := attemptOf(ctx)
 	wait := min(a.wait, a.client.signed.patience())
-	unsigned, err := callRelay(ctx, relayCopy.GetBriefs, &pb.GetBriefsRequest{
+	unsigned, err := callRelay(ctx, callForUnsigned.GetBriefs, &pb.GetBriefsRequest{
 		Epoch: r.GetEpoch(), Round: r.GetRound(), Claims: r.GetClaims(), WaitMs: wait.Milliseconds(),
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -50,7 +51,7 @@ func newRelayedExport(c *Client, request *pb.ExportRequest, yield func(*pb.Expor
 func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool, err error) {
 	limited, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	limit := (attemptLimit + 2*x.client.signed.patience()) << min(x.holds, exportDoublings)
+	limit := (hedge.Limit + 2*x.client.signed.patience()) << min(x.holds, exportDoublings)
 	timer, deadline := time.AfterFunc(limit, func() { cancel(errExportHeld) }), time.Now().Add(limit)
 	defer timer.Stop()
 	before, rest := x.yielded, restOf(x.request, x.yielded, x.digest.Sum())

@@ -15,17 +15,8 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const (
-	// A client that no relay has served for seekAfter seeks a later list, at most once in seekEvery and for at most seekLimit.
-	seekAfter, seekEvery, seekLimit = 10 * time.Second, 30 * time.Second, 15 * time.Second
-	// seekStagger is how long one server may take before the next is asked too, and busyStagger how much longer once it has
-	// accepted the dial. When a network is overloaded all its hosts search, and each further dial adds to the load.
-	seekStagger, busyStagger = 500 * time.Millisecond, 4 * time.Second
-	// seekWait is how long, after the search has asked its last server, a call that is about to give up waits for it.
-	seekWait = 2 * time.Second
-)
-
 // seeker is the search for a later list of relays, in case all that the client knows are gone.
+// It is made once no relay has served the client for DefaultPatience, unless the last search is still current.
 type seeker struct {
 	// unservedAt is when a relay first failed after the last answer, or nil.
 	unservedAt atomic.Pointer[time.Time]
@@ -59,7 +50,7 @@ func (c *cluster) noteOutcome(e *endpoint, err error) {
 		}
 	case since == nil:
 		c.seeker.unservedAt.Store(new(time.Now()))
-	case time.Since(*since) >= seekAfter:
+	case time.Since(*since) >= DefaultPatience:
 		c.seek()
 	}
 }
@@ -67,11 +58,11 @@ func (c *cluster) noteOutcome(e *endpoint, err error) {
 // askIfStranger asks for the list where a relay's address has another server, without waiting for a search.
 func (c *cluster) askIfStranger(e *endpoint) {
 	last := e.strangerAskedAt.Load()
-	if !e.hasStranger.Load() || last != nil && time.Since(*last) < seekEvery || !e.strangerAskedAt.CompareAndSwap(last, new(time.Now())) {
+	if !e.hasStranger.Load() || last != nil && time.Since(*last) < currentFor || !e.strangerAskedAt.CompareAndSwap(last, new(time.Now())) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), seekLimit)
+		ctx, cancel := context.WithTimeout(context.Background(), hedge.Limit/2)
 		defer cancel()
 		c.askForRelays(ctx, c.newEndpoint(e.asStranger()))
 	}()
@@ -83,21 +74,21 @@ func (t target) asStranger() target {
 
 // seekIfSilent starts a search if nothing comes from an endpoint that is late, unless it is stopped first.
 func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
-	due := time.Now().Add(seekAfter)
-	return time.AfterFunc(seekAfter, func() { c.judgeSilence(e, due) })
+	due := time.Now().Add(DefaultPatience)
+	return time.AfterFunc(DefaultPatience, func() { c.judgeSilence(e, due) })
 }
 
 // judgeSilence draws no conclusion in a process that runs late, as the answer may lie unread. The call's failure will start a search.
 func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
 	runtime.Gosched() // Go runs timers ahead of the network
-	if time.Since(due) < hedge.LeastDelay && c.mayBeOutdated(e) && e.quietFor() >= seekAfter {
+	if time.Since(due) < hedge.LeastDelay && c.mayBeOutdated(e) && e.quietFor() >= DefaultPatience {
 		c.seek()
 	}
 }
 
 // foundOtherRelays gives a search the time to ask every server, and reports whether the client has left the list of a given relay.
 func (c *cluster) foundOtherRelays(ctx context.Context, tried *pb.RelayList) bool {
-	wake.Sleep(ctx, seekLimit, c.seek())
+	wake.Sleep(ctx, hedge.Limit/2, c.seek())
 	return c.members.Load().relays != tried
 }
 
@@ -106,7 +97,7 @@ func (c *cluster) seek() <-chan struct{} {
 	s := &c.seeker
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.done == nil || time.Since(s.soughtAt) >= seekEvery {
+	if s.done == nil || time.Since(s.soughtAt) >= currentFor {
 		done := make(chan struct{})
 		s.soughtAt, s.done = time.Now(), done
 		s.served.Store(false)
@@ -116,11 +107,11 @@ func (c *cluster) seek() <-chan struct{} {
 }
 
 // search asks one server after another, until a keeper has given the latest list or anybody a later one, or a call is served.
-// It calls release when it ends, or once the last has had seekWait to answer.
+// It calls release when it ends, or once the last has had time to answer.
 func (c *cluster) search(release func()) {
 	defer release()
 	before := c.members.Load()
-	ctx, found := context.WithTimeout(context.Background(), seekLimit)
+	ctx, found := context.WithTimeout(context.Background(), hedge.Limit/2)
 	defer found()
 	var asking sync.WaitGroup
 	for _, t := range before.sourcesOfRelays() {
@@ -134,12 +125,13 @@ func (c *cluster) search(release func()) {
 			}
 			close(failed)
 		})
-		wake.Sleep(ctx, seekStagger, failed)
+		wake.Sleep(ctx, hedge.LeastDelay, failed)
+		// When a network is overloaded all its hosts search, and each further dial adds to the load.
 		if before.relayed() && (e.inHandshake() || e.connected()) {
-			wake.Sleep(ctx, busyStagger, failed)
+			wake.Sleep(ctx, silenceLimit, failed)
 		}
 	}
-	defer time.AfterFunc(seekWait, release).Stop()
+	defer time.AfterFunc(hedge.LongestQuiet, release).Stop()
 	asking.Wait()
 	// Calls that hang at a relay which is no longer listed, or at a keeper's private port, can now go elsewhere.
 	staying := c.members.Load().endpoints

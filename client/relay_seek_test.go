@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -21,7 +22,7 @@ func hungRelays(t *testing.T) (network *pb.Network, keeper *mock, dial dialFunc)
 	const count = 6
 	network, relays := startRelays(t, count)
 	for _, m := range relays {
-		m.handshake = 2 * attemptLimit
+		m.handshake = 2 * hedge.Limit
 	}
 	direct, keepers := startMocks(t, count+1)
 	keeper = keepers[count]
@@ -34,7 +35,7 @@ func TestHungRelaysHoldACallForNoMoreThanItsPatienceAndTwoTries(t *testing.T) {
 		network, _, dial := hungRelays(t)
 		c, start := must[*Client](t)(New(network, Options{Dial: dial})), time.Now()
 		defer c.Close()
-		if err := claim(t, c); !Retryable(err) || time.Since(start) > 2*attemptLimit+DefaultPatience+seekWait {
+		if err := claim(t, c); !Retryable(err) || time.Since(start) > 2*hedge.Limit+DefaultPatience+hedge.LongestQuiet {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})
@@ -54,7 +55,7 @@ func TestAClientOfHungRelaysAsksAKeeperInTimeWhateverItsDeadlines(t *testing.T) 
 					_, _ = c.PostClaim(ctx, new(pb.PostClaimRequest))
 					cancel()
 				}
-				if took := time.Since(start); took < seekAfter || took > seekAfter+3*probeAfter {
+				if took := time.Since(start); took < DefaultPatience || took > DefaultPatience+3*probeAfter {
 					t.Errorf("the keeper had the claim after %v of virtual time", took)
 				}
 			})
@@ -71,7 +72,7 @@ func TestASubscriberOfTheKeepersLearnsOfTheirRosterAndRelays(t *testing.T) {
 			m.roster, m.relays = roster, list
 		}
 		c, _ := newClient(t, network, mocks, Options{})
-		ctx, cancel := context.WithTimeout(t.Context(), 2*catchUpEvery)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*currentFor)
 		defer cancel()
 		for _, err := range c.Facts(ctx, mockFacts) {
 			if ctx.Err() == nil {
@@ -112,7 +113,7 @@ func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
 		if err := claim(t, c); err != nil || c.Relays().GetGeneration() != 9 {
 			t.Errorf("the call ended with the list {%v}: %v", c.Relays(), err)
 		}
-		time.Sleep(attemptLimit)
+		time.Sleep(hedge.Limit)
 	})
 }
 
@@ -180,7 +181,7 @@ func TestAClientFindsTheRelayThatFollowsAnEmptyList(t *testing.T) {
 					defer c.Close()
 					relays[0].relays = operator.Relays(&pb.RelayList{Generation: 3, Relays: []*pb.Relay{relay}})
 					start := time.Now()
-					if err := claim(t, c); err != nil || time.Since(start) > 2*seekAfter {
+					if err := claim(t, c); err != nil || time.Since(start) > 2*DefaultPatience {
 						t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 					}
 				})
@@ -196,7 +197,7 @@ func overloaded(t *testing.T, handshake time.Duration) (*Client, []*mock) {
 	direct, keepers := startMocks(t, 6)
 	keepers = keepers[1:]
 	for _, m := range keepers {
-		m.handshake = attemptLimit
+		m.handshake = hedge.Limit
 	}
 	network.Keepers = append(network.Keepers, direct.GetKeepers()[1:]...)
 	network.Keepers[0].Address = "private.invalid:7400"
@@ -213,12 +214,12 @@ func TestAClientOfAnOverloadedNetworkDialsFewKeepers(t *testing.T) {
 	for late, want := range map[time.Duration]int32{3 * time.Second: 1, 7 * time.Second: 2} {
 		t.Run(late.String(), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
-				c, keepers := overloaded(t, seekAfter+probeAfter+late)
+				c, keepers := overloaded(t, DefaultPatience+probeAfter+late)
 				defer c.Close()
 				if err := claim(t, c); err != nil {
 					t.Fatal(err)
 				}
-				time.Sleep(seekLimit)
+				time.Sleep(hedge.Limit / 2)
 				var dials int32
 				for _, m := range keepers {
 					dials += m.dials.Load()
@@ -236,10 +237,10 @@ func TestAStarvedClientTakesNoSilenceForALostRelay(t *testing.T) {
 		network, keeper, dial := hungRelays(t)
 		c := must[*Client](t)(New(network, Options{Dial: dial}))
 		defer c.Close()
-		time.Sleep(seekAfter)
+		time.Sleep(DefaultPatience)
 		for want, late := range []time.Duration{time.Second, 0} {
 			c.cluster.judgeSilence(c.next(), time.Now().Add(-late))
-			time.Sleep(seekLimit)
+			time.Sleep(hedge.Limit / 2)
 			if dials := int(keeper.dials.Load()); dials != want {
 				t.Errorf("a client that runs %v late dials the keeper %d times", late, dials)
 			}

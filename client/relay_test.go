@@ -142,7 +142,7 @@ func TestTheFirstCallEndsTheWaitForOne(t *testing.T) {
 			t.Error("the call was missed")
 		}
 		w.noteEpoch(&pb.Epoch{Number: 2}, 0)
-		time.Sleep(epochLife + 1)
+		time.Sleep(currentFor + 1)
 		if w.awaitCalls(t.Context(), 2, time.Second) {
 			t.Error("an old reading was trusted")
 		}

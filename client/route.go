@@ -18,8 +18,6 @@ const (
 	// A move costs a handshake, so a client that has just moved puts up with refusals for moveEvery. That outlasts
 	// most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
 	moveEvery = 1200 * time.Millisecond
-	// avoidFor is how long an endpoint that another has beaten is passed over.
-	avoidFor = 10 * time.Second
 	// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
 	// By then the trouble that moved it, and perhaps all other clients, is over.
 	returnAfter = 2 * time.Minute
@@ -49,10 +47,8 @@ type route struct {
 	atHome    context.Context
 	leaveHome context.CancelFunc
 
-	times  hedge.AnswerTimes
+	pace   hedge.Pace
 	hedges hedge.Budget
-	// busyUntil is when the overload that slow answers have shown may be over.
-	busyUntil time.Time
 	// Calls that are late together share the token that was taken for paidFor at paidAt.
 	paidFor *endpoint
 	paidAt  time.Time
@@ -118,18 +114,18 @@ func (r *route) others(e *endpoint) []*endpoint {
 
 func (e *endpoint) avoid() { e.beatenAt.Store(new(time.Now())) }
 
+// avoided reports whether the endpoint was lately beaten. Going back to it may cost a hedge.
 func (e *endpoint) avoided() bool {
 	at := e.beatenAt.Load()
-	return at != nil && time.Since(*at) < avoidFor
+	return at != nil && time.Since(*at) < hedge.LostEvery
 }
 
 // history is what a route knows that bears on the next call to an endpoint.
 type history struct {
-	times hedge.AnswerTimes
+	pace    hedge.Pace
+	servers int
 	// owed is how long the endpoint has kept abandoned calls waiting.
 	owed time.Duration
-	// busy is what is left of an overload.
-	busy time.Duration
 	// moved is set if the client has had no answer since it last moved.
 	moved    bool
 	slowdown time.Duration
@@ -138,20 +134,17 @@ type history struct {
 func (r *route) history(e *endpoint) history {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := history{times: r.times, busy: time.Until(r.busyUntil), moved: r.stay > 0, slowdown: r.cluster.slowdown()}
+	h := history{pace: r.pace, servers: len(r.cluster.members.Load().endpoints), moved: r.stay > 0, slowdown: r.cluster.slowdown()}
 	if r.home == e && !r.probing.Load() {
 		h.owed = r.owed
 	}
 	return h
 }
 
-func (r *route) noteAnswerTime(took time.Duration) {
+func (r *route) noteAnswerTime(took time.Duration, unbeaten bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.times.Note(took)
-	if took > probeAfter {
-		r.busyUntil = time.Now().Add(hedge.Backlog(took))
-	}
+	r.pace.Note(took, unbeaten)
 }
 
 // noteOwed adds the wait of an abandoned call, and reports whether the caller is to race probes. The first since an answer does.
@@ -161,7 +154,7 @@ func (r *route) noteOwed(e *endpoint, waited time.Duration) (probe bool) {
 	if r.home != e {
 		return false
 	}
-	r.owed = min(r.owed+waited, attemptLimit/2)
+	r.owed = min(r.owed+waited, hedge.Limit/2)
 	return r.owed <= waited && r.probing.CompareAndSwap(false, true)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -58,7 +59,7 @@ func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
 func TestSilentKeeperIsPassedOverWhileOthersRefuse(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
-		c, preferred := newClient(t, network, mocks, Options{Patience: avoidFor / 2})
+		c, preferred := newClient(t, network, mocks, Options{Patience: hedge.LostEvery / 2})
 		preferred[0].paused.Store(true)
 		preferred[1].cutOff.Store(true)
 		preferred[2].cutOff.Store(true)

@@ -20,19 +20,18 @@ func (b *Budget) Take(now time.Time) { b.fullAt = latest(now, b.fullAt).Add(Lost
 // GiveBack returns a token.
 func (b *Budget) GiveBack() { b.fullAt = b.fullAt.Add(-LostEvery) }
 
-// AnswerTimes holds how long the last two answers took. The quicker counts, since one may have waited out an outage.
-type AnswerTimes struct {
-	last, usual time.Duration
+// Pace is how long answers take. A slow one counts only if a hedge was no quicker, so no one server can train a client to wait.
+type Pace struct {
+	usual time.Duration
 	// Known is set once there has been an answer.
 	Known bool
 }
 
-// Note takes in how long an answer took.
-func (a *AnswerTimes) Note(took time.Duration) {
-	if !a.Known {
-		a.last = took
+// Note takes in how long an answer took, and whether another server had been tried in vain.
+func (p *Pace) Note(took time.Duration, unbeaten bool) {
+	if unbeaten || !p.Known || took < p.usual {
+		*p = Pace{usual: took, Known: true}
 	}
-	*a = AnswerTimes{last: took, usual: min(a.last, took), Known: true}
 }
 
 // Backlog returns how long an overload is taken to last, given one delay that it has caused.

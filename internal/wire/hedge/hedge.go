@@ -10,12 +10,13 @@ const (
 	LeastDelay = 250 * time.Millisecond
 	// An answer is late after SlowFactor times as long as answers, or a handshake, have just taken.
 	SlowFactor = 3
-	// All hosts post at the same moments, and an opening takes 8-core keepers a fifth of QuietAHost. So a server
-	// may be silent that long for each host, up to LongestQuiet. One that answers probes may take queueAHost for each.
-	QuietAHost, queueAHost = 200 * time.Microsecond, 2 * time.Millisecond
-	LongestQuiet           = 2 * time.Second
-	// segment is the bytes that TCP carries in one round trip at the least.
-	segment = 1 << 10
+	// All hosts post at the same moments. So a server may be silent for quietAHost, for each host that it serves, up to LongestQuiet.
+	quietAHost, LongestQuiet = 50 * time.Microsecond, 2 * time.Second
+	// An opening takes 8-core keepers a fifth of QueueAnOpening. A server that answers probes may keep a call for
+	// queueAHost, for each host of the network, since all feed one log.
+	QueueAnOpening, queueAHost = 200 * time.Microsecond, 2 * time.Millisecond
+	// Segment is the bytes that TCP carries in one round trip at the least.
+	Segment = 1 << 10
 	// Limit is how long a server may be silent before its try has failed. It outlasts a keeper's queue of handshakes.
 	Limit = 30 * time.Second
 )
@@ -39,10 +40,20 @@ type Try struct {
 	BeganAt time.Time
 	// Handshake is how long a connected try took to connect.
 	Handshake time.Duration
-	// The answer is owed from DueAt on. That to a poll may be expected earlier, as news is.
-	ExpectedAt, DueAt time.Time
+	// The answer is owed from DueAt on.
+	DueAt time.Time
 	// HeardAt is when a byte last arrived on its connection, and ProbedAt when a probe last asked for one.
 	HeardAt, ProbedAt time.Time
+	// Downloading is set once whole segments have arrived from its server.
+	Downloading bool
+}
+
+// OwedFrom returns the time from which the server has owed a handshake or an answer.
+func (one Try) OwedFrom() time.Time {
+	if one.Stage == Sent {
+		return one.DueAt
+	}
+	return one.BeganAt
 }
 
 // Terms say how long servers may take over one call.
@@ -61,12 +72,14 @@ type Terms struct {
 	Moved bool
 }
 
-// NewTerms returns the terms for a request of some bytes, in a network of some hosts.
-func NewTerms(times AnswerTimes, hosts uint32, size int, patience time.Duration) Terms {
-	crowd := time.Duration(hosts)
+// Crowd is how many hosts may call at one moment, and over how many servers they spread.
+type Crowd struct{ Hosts, Servers int }
+
+// NewTerms returns the terms for a request of some bytes.
+func NewTerms(pace Pace, crowd Crowd, size int, patience time.Duration) Terms {
 	return Terms{
-		Delay: max(SlowFactor*times.usual, LeastDelay), quiet: min(crowd*QuietAHost, LongestQuiet), queue: crowd * queueAHost,
-		Patience: patience, Segments: size / segment,
+		Delay: max(SlowFactor*pace.usual, LeastDelay), Patience: patience, Segments: size / Segment,
+		quiet: min(time.Duration(crowd.Hosts/crowd.Servers)*quietAHost, LongestQuiet), queue: time.Duration(crowd.Hosts) * queueAHost,
 	}
 }
 
@@ -124,7 +137,7 @@ func (t Terms) Next(now time.Time, tries []Try) Step {
 
 // probeAt returns when to ask a silent server for a sign of life, if the request may still be in a queue.
 func (t Terms) probeAt(one Try, earlier []Try) (_ time.Time, due bool) {
-	quietFrom := latest(one.ExpectedAt, one.HeardAt)
+	quietFrom := latest(one.DueAt, one.HeardAt)
 	mayQueue := one.Stage == Sent && t.queue > LeastDelay && quietFrom.Before(one.DueAt.Add(t.queue))
 	lateAt := t.lateAt(one, earlier)
 	return quietFrom.Add(lateAt.Sub(quietFrom) / 2), mayQueue && lateAt.After(quietFrom) && !one.ProbedAt.After(quietFrom)
@@ -151,15 +164,17 @@ func (t Terms) lateAt(one Try, earlier []Try) time.Time {
 			allowed = min(growth*allowed, max(allowed, Limit))
 		}
 	}
-	if one.Stage != Sent {
-		return one.BeganAt.Add(allowed)
-	}
-	// A server that has shown life for some time may be silent for as long again, so probes become ever rarer.
-	alive := max(one.HeardAt.Sub(one.ExpectedAt), 0)
-	silentAt := one.ExpectedAt.Add(2*alive + allowed)
+	// A server that has shown life for some time may be silent for twice as long, so the gaps between probes double.
+	alive := max(one.HeardAt.Sub(one.OwedFrom()), 0)
+	silentAt := one.OwedFrom().Add(SlowFactor*alive + allowed)
 	// A client that is short of cores sends its probe late, and the server must still have time to answer it.
 	silentAt = latest(silentAt, one.ProbedAt.Add(allowed/2))
-	heldAt := one.DueAt.Add(max(t.Patience, allowed) + time.Duration(t.Segments)*t.Delay)
+	// A few bytes may belong to any call. They count only for one that may be in a queue, or on a full link.
+	held := t.Patience
+	if one.Stage == Sent && t.Segments == 0 && !one.Downloading {
+		held = min(held, t.queue)
+	}
+	heldAt := one.OwedFrom().Add(max(held, allowed) + time.Duration(t.Segments)*t.Delay)
 	return earliest(silentAt, heldAt)
 }
 

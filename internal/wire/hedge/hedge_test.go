@@ -10,7 +10,7 @@ var origin = time.Unix(1e9, 0)
 
 // termsOfAnOpening are those in a network of some hosts, at the default phases.
 func termsOfAnOpening(hosts uint32) Terms {
-	return NewTerms(AnswerTimes{}, hosts, 22<<10, 30*time.Second)
+	return NewTerms(Pace{}, Crowd{Hosts: int(hosts), Servers: 1}, 22<<10, 30*time.Second)
 }
 
 // Whatever has happened, nothing is sent while another copy has time, and the step names the very time at which it changes.
@@ -23,7 +23,7 @@ func TestAStepHoldsUntilItsWakeTime(t *testing.T) {
 		for i := range tries {
 			due := origin.Add(within(8 * time.Second))
 			tries[i] = Try{
-				Stage: Stage(random.IntN(4)), BeganAt: due, DueAt: due, ExpectedAt: due.Add(-within(time.Second)),
+				Stage: Stage(random.IntN(4)), BeganAt: due, DueAt: due,
 				Handshake: within(time.Second), HeardAt: now.Add(-within(8 * time.Second)), ProbedAt: now.Add(-within(8 * time.Second)),
 			}
 		}
@@ -53,8 +53,8 @@ func TestAnUploadThatMakesProgressIsNeitherDoubledNorCut(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		roundTrip := time.Duration(50+random.IntN(4000)) * time.Millisecond
 		terms, now := termsOfAnOpening(60), origin
-		tries := []Try{{Stage: Sent, DueAt: now, ExpectedAt: now}, {Stage: Connected, Handshake: roundTrip}}
-		for packet := range terms.Segments * segment / 1400 {
+		tries := []Try{{Stage: Sent, DueAt: now}, {Stage: Connected, Handshake: roundTrip}}
+		for packet := range terms.Segments * Segment / 1400 {
 			now = now.Add(time.Duration(random.Float64() * 2.9 * float64(roundTrip)))
 			if s := terms.Next(now, tries); s.Send != nil || s.Hedge || !now.Before(terms.GiveUpAt(tries[0])) {
 				t.Fatalf("seed %d: before packet %d, with a round trip of %v: %+v", seed, packet, roundTrip, s)
@@ -67,7 +67,7 @@ func TestAnUploadThatMakesProgressIsNeitherDoubledNorCut(t *testing.T) {
 func TestSignsOfLifeHoldNoOpeningPastAQuarterOfTheWindow(t *testing.T) {
 	for _, hosts := range []uint32{25, 4000, 100_000} {
 		now := origin.Add(150 * time.Second)
-		if s := termsOfAnOpening(hosts).Next(now, []Try{{Stage: Sent, DueAt: origin, ExpectedAt: origin, HeardAt: now}}); !s.Hedge {
+		if s := termsOfAnOpening(hosts).Next(now, []Try{{Stage: Sent, DueAt: origin, HeardAt: now}}); !s.Hedge {
 			t.Errorf("with %d hosts: %+v", hosts, s)
 		}
 	}
@@ -90,7 +90,7 @@ func TestABucketGivesItsSizeAndOneInEachPeriod(t *testing.T) {
 
 func TestAClientThatRunsLateProbesBeforeItHedges(t *testing.T) {
 	now := origin.Add(5 * time.Second)
-	s := termsOfAnOpening(16_000).Next(now, []Try{{Stage: Sent, DueAt: origin, ExpectedAt: origin}})
+	s := termsOfAnOpening(40_000).Next(now, []Try{{Stage: Sent, DueAt: origin}})
 	if s.Hedge || len(s.Probe) != 1 || s.WakeAt.Sub(now) < time.Second {
 		t.Errorf("the step is %+v", s)
 	}
