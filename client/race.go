@@ -40,6 +40,7 @@ type entrant struct {
 	paid, running bool
 	response      proto.Message
 	err           error
+	roundTrip     time.Duration
 }
 
 // run returns the first answer, or else the first endpoint's failure. That endpoint may hold the request for wait.
@@ -198,11 +199,23 @@ func (r *race) enter(e *endpoint, paid bool) {
 	a.hedged = true
 	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
 	r.open = append(r.open, n)
+	isUpload := r.terms.Segments > 0
 	go func() {
-		_, err := e.open(a.ctx)
-		n.err = a.refusalFor(r.ctx, err)
+		n.err = a.refusalFor(r.ctx, n.greet(isUpload))
 		r.events <- n
 	}()
+}
+
+// greet connects, and times a round trip. Only an upload makes one for that, since a small copy costs no more.
+func (n *entrant) greet(isUpload bool) error {
+	if isUpload && n.hasConnection() {
+		defer func() { n.roundTrip = time.Since(n.start) }()
+		_ = n.lane().probe(n.ctx) // any other failure shows when the copy is sent
+		return n.ctx.Err()
+	}
+	_, err := n.endpoint.open(n.ctx)
+	n.roundTrip = min(time.Since(n.start), time.Duration(n.endpoint.handshakeTook.Load()))
+	return err
 }
 
 // dispatch sends the request of an entrant that has connected.
@@ -219,7 +232,7 @@ func (r *race) dispatch(n *entrant) {
 func (r *race) take(n *entrant) (outcome *entrant) {
 	n.running = false
 	if n != r.first && n.Stage != hedge.Sent && n.err == nil {
-		n.Stage, n.Handshake = hedge.Connected, min(time.Since(n.BeganAt), time.Duration(n.endpoint.handshakeTook.Load()))
+		n.Stage, n.Handshake = hedge.Connected, n.roundTrip
 		if r.ctx.Err() == nil {
 			return nil
 		}

@@ -105,3 +105,56 @@ func TestAnAbandonedPostIsNotSentAgain(t *testing.T) {
 		}
 	})
 }
+
+// On a full link every server seems late, whether or not the client has a connection to the next.
+func TestAnUploadOnAFullLinkIsNotCopiedToAnOpenConnection(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		must[*pb.GetStatusResponse](t)(c.At(preferred[1].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		preferred[0].onClaim = answerAfter(5 * time.Second)
+		preferred[1].delay.Store(int64(2 * time.Second))
+		upload := &pb.PostClaimRequest{Claim: &pb.Claim{Signature: make([]byte, 20*hedge.Segment)}}
+		must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), upload))
+		time.Sleep(silenceLimit)
+		if copies := preferred[1].claims.Load(); copies > 0 {
+			t.Errorf("it was copied %d times", copies)
+		}
+	})
+}
+
+// A server that loses packets answers many calls just after they are late, and then one only after seconds.
+func TestALossyServerNeitherTrainsItsClientToWaitNorDrainsItsHedges(t *testing.T) {
+	for name, times := range map[string][]time.Duration{
+		"a little late": {0, 210 * time.Millisecond, 210 * time.Millisecond, 3 * time.Second},
+		"just too late": {0, 260 * time.Millisecond, 0, 260 * time.Millisecond, 0, 260 * time.Millisecond, 0, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				const commit = 30 * time.Millisecond
+				network, mocks := startMocks(t, 3)
+				c, preferred := newClient(t, network, mocks, Options{})
+				settle(t, c)
+				preferred[1].onClaim, preferred[2].onClaim = answerAfter(commit), answerAfter(commit)
+				for _, took := range times {
+					preferred[0].delay.Store(int64(took))
+					if err := claimWithin(t, c, hedge.LeastDelay+2*commit); err != nil {
+						t.Fatalf("when its first choice takes %v: %v", took, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestALargeNetworkLeavesAHungRelayWithinASecond(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 10)
+		c, preferred := newClient(t, network, mocks, Options{})
+		must[any](t)(nil, claim(t, c))
+		c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 100_000)
+		preferred[0].paused.Store(true)
+		must[any](t)(nil, claimWithin(t, c, time.Second))
+	})
+}

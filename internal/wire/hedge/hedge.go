@@ -11,7 +11,8 @@ const (
 	// An answer is late after SlowFactor times as long as answers, or a handshake, have just taken.
 	SlowFactor = 3
 	// All hosts post at the same moments. So a server may be silent for quietAHost, for each host that it serves, up to LongestQuiet.
-	quietAHost, LongestQuiet = 50 * time.Microsecond, 2 * time.Second
+	quietAHost   = 50 * time.Microsecond
+	LongestQuiet = 2 * time.Second
 	// An opening takes 8-core keepers a fifth of QueueAnOpening. A server that answers probes may keep a call for
 	// queueAHost, for each host of the network, since all feed one log.
 	QueueAnOpening, queueAHost = 200 * time.Microsecond, 2 * time.Millisecond
@@ -38,7 +39,7 @@ const (
 type Try struct {
 	Stage   Stage
 	BeganAt time.Time
-	// Handshake is how long a connected try took to connect.
+	// Handshake is how long a connected try took to connect, or to be greeted on a connection that it found open.
 	Handshake time.Duration
 	// The answer is owed from DueAt on.
 	DueAt time.Time
