@@ -3,7 +3,6 @@ package trust
 import (
 	"context"
 	"errors"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,7 @@ import (
 const (
 	// trialBatch is the most units in one request of a runner's trial. A validator asks for about as many.
 	trialBatch = 16
-	// slowPatience is how long a trial goes on with a runner that has not yet beaten the module.
+	// slowPatience is how far a runner may fall behind the module in a trial. That bounds what a slow one loses of its work.
 	slowPatience = time.Second
 )
 
@@ -78,7 +77,7 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 	return nil
 }
 
-// try asks a program for all the trial's units. Each side is judged by its best time, as other programs can only add to one.
+// try asks a program for all the trial's units, in a race with the module.
 func (r *Runner) try(ctx context.Context, m Module, ask Ask) error {
 	t := m.Trial()
 	for !t.complete.Load() {
@@ -86,46 +85,64 @@ func (r *Runner) try(ctx context.Context, m Module, ask Ask) error {
 			return err
 		}
 	}
-	toBeat, err := timeModule(ctx, m, t.units[:trialBatch])
+	module, err := timeModule(ctx, m, t.units[:trialBatch])
 	if err != nil {
 		return err
 	}
-	best, spent := time.Duration(math.MaxInt64), time.Duration(0)
-	for done := 0; done < len(t.units) && (best < toBeat || spent < slowPatience); {
-		size := min(done+1, trialBatch, len(t.units)-done)
-		answers := make([]puzzle.Output, size)
-		took, err := ask(ctx, t.units[done:][:size], answers)
+	var runner laps
+	for runner.units < len(t.units) && !runner.isFarBehind(module) {
+		first := runner.units
+		answers := make([]puzzle.Output, min(first+1, trialBatch, len(t.units)-first))
+		took, err := ask(ctx, t.units[first:][:len(answers)], answers)
 		if err != nil {
 			return err
 		}
-		best = min(best, took/time.Duration(size))
-		spent += took
-		for _, answer := range answers {
-			if answer != t.outputs[done] {
-				r.Outvote(m, t.units[done])
+		for i, answer := range answers {
+			if answer != t.outputs[first+i] {
+				r.Outvote(m, t.units[first+i])
 				return ErrOutvoted
 			}
-			done++
 		}
+		runner.add(took, len(answers))
 	}
-	if best >= toBeat {
+	if runner.isFarBehind(module) || runner.best >= module.best {
 		r.slowIn.Store(t)
 		return ErrSlower
 	}
 	return nil
 }
 
-// timeModule returns the least time that any of some units takes as a sample, with no runner.
-func timeModule(ctx context.Context, m Module, units []puzzle.Unit) (time.Duration, error) {
-	best := time.Duration(math.MaxInt64)
+// laps sums one side's times in a race.
+type laps struct {
+	units int
+	// total is that of all requests, and longest that of one. best is the least for a unit, as other programs can only add to a time.
+	total, longest, best time.Duration
+}
+
+func (l *laps) add(took time.Duration, units int) {
+	if each := took / time.Duration(units); l.units == 0 || each < l.best {
+		l.best = each
+	}
+	l.units += units
+	l.total += took
+	l.longest = max(l.longest, took)
+}
+
+// isFarBehind leaves out the longest request, in which the machine may have paused.
+func (l *laps) isFarBehind(other laps) bool {
+	return l.total-l.longest > slowPatience+other.total*time.Duration(l.units)/time.Duration(other.units)
+}
+
+// timeModule times some units as samples, with no runner.
+func timeModule(ctx context.Context, m Module, units []puzzle.Unit) (times laps, _ error) {
 	for _, unit := range units {
 		start := time.Now()
 		if _, err := computeInModule(ctx, m, Sample{Unit: unit}); err != nil {
-			return 0, err
+			return times, err
 		}
-		best = min(best, time.Since(start))
+		times.add(time.Since(start), 1)
 	}
-	return best, nil
+	return times, nil
 }
 
 // Outvote notes that the runner has got a unit of a puzzle wrong.

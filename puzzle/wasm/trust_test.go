@@ -131,6 +131,30 @@ func TestOnlyARightAndFasterRunnerRunsSamples(t *testing.T) {
 	}
 }
 
+func TestARunnerIsJudgedByItsMeanTimeAndASlowOneIsNotKeptFromItsWork(t *testing.T) {
+	for want, waits := range map[error]func(request int) bool{
+		nil:             func(request int) bool { return request == 5 },
+		trust.ErrSlower: func(request int) bool { return request%10 == 5 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const wait = 2 * time.Second
+			m, requests, spent := newMachine(never), 0, time.Duration(0)
+			err := new(trust.Runner).Admit(t.Context(), m.at(1), func(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+				requests++
+				took := -time.Millisecond // the module takes no virtual time
+				if waits(requests) {
+					took = wait
+				}
+				spent += took
+				return took, puzzle.Compute(ctx, m.at(1), units, outputs)
+			})
+			if !errors.Is(err, want) || spent > 2*wait {
+				t.Errorf("its trial takes %v of its time and gives %v, want %v", spent, err, want)
+			}
+		})
+	}
+}
+
 func TestARunnerIsNoSecondEngine(t *testing.T) {
 	m, runner := newMachine(never), new(trust.Runner)
 	compiler := &program{right: m.at(1), hasBug: never}
