@@ -13,7 +13,7 @@ import (
 const (
 	// trialBatch is the most units in one request of a runner's trial. A validator asks for about as many.
 	trialBatch = 16
-	// slowPatience is how far a runner may fall behind the module in a trial. That bounds what a slow one loses of its work.
+	// slowPatience is how far a runner may fall behind the module, in its trial and after it.
 	slowPatience = time.Second
 )
 
@@ -53,6 +53,32 @@ type program struct {
 	ctx   context.Context
 	ask   Ask
 	trial *Trial
+	// module is how long samples take without the runner.
+	module laps
+
+	mu sync.Mutex
+	// behind is how much longer its answers have lately taken than the module would have, up to slowPatience.
+	behind time.Duration
+}
+
+// askInTime waits for an answer as long as the module would take, and for what is left of slowPatience.
+// So a runner that hangs or turns slow at most doubles a sample's time, and is used in full once it is fast again.
+func (p *program) askInTime(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) error {
+	inModule, start := p.module.timeFor(len(units)), time.Now()
+	p.mu.Lock()
+	patience := inModule + slowPatience - p.behind
+	p.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := p.ask(ctx, units, outputs)
+	lost := time.Since(start)
+	if err == nil {
+		lost -= inModule
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.behind = min(max(p.behind+lost, 0), slowPatience)
+	return err
 }
 
 // Admit has a program run a module's samples until ctx ends, once it has passed the trial. An error says why it will not.
@@ -63,13 +89,21 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 		return ErrOutvoted
 	case r.slowIn.Load() == t && m.Fastest() != nil:
 		return ErrSlower
-	case r.passed.Load() != t:
-		if err := r.try(ctx, m, ask); err != nil {
+	}
+	for !t.complete.Load() {
+		if err := t.extend(ctx, m); err != nil {
 			return err
 		}
 	}
+	module, err := timeModule(ctx, m, t.units[:trialBatch])
+	if err == nil && r.passed.Load() != t {
+		err = r.try(ctx, m, ask, module)
+	}
+	if err != nil {
+		return err
+	}
 	r.passed.Store(t)
-	r.admitted.Store(&program{ctx, ask, t})
+	r.admitted.Store(&program{ctx: ctx, ask: ask, trial: t, module: module})
 	r.retry(ctx, m)
 	if r.Outvoted(m) {
 		return ErrOutvoted
@@ -78,17 +112,8 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 }
 
 // try asks a program for all the trial's units, in a race with the module.
-func (r *Runner) try(ctx context.Context, m Module, ask Ask) error {
+func (r *Runner) try(ctx context.Context, m Module, ask Ask, module laps) error {
 	t := m.Trial()
-	for !t.complete.Load() {
-		if err := t.extend(ctx, m); err != nil {
-			return err
-		}
-	}
-	module, err := timeModule(ctx, m, t.units[:trialBatch])
-	if err != nil {
-		return err
-	}
 	var runner laps
 	for runner.units < len(t.units) && !runner.isFarBehind(module) {
 		first := runner.units
@@ -130,7 +155,11 @@ func (l *laps) add(took time.Duration, units int) {
 
 // isFarBehind leaves out the longest request, in which the machine may have paused.
 func (l *laps) isFarBehind(other laps) bool {
-	return l.total-l.longest > slowPatience+other.total*time.Duration(l.units)/time.Duration(other.units)
+	return l.total-l.longest > slowPatience+other.timeFor(l.units)
+}
+
+func (l *laps) timeFor(units int) time.Duration {
+	return l.total * time.Duration(units) / time.Duration(l.units)
 }
 
 // timeModule times some units as samples, with no runner.
@@ -169,7 +198,7 @@ func (r *Runner) programFor(p puzzle.Puzzle) *program {
 	return nil
 }
 
-// answer returns the runner's outputs for some samples, or nil if it gives none.
+// answer returns the runner's outputs for some samples, or nil if it gives none in time.
 func (r *Runner) answer(ctx context.Context, p puzzle.Puzzle, samples []Sample) []puzzle.Output {
 	now := r.programFor(p)
 	if now == nil {
@@ -179,8 +208,8 @@ func (r *Runner) answer(ctx context.Context, p puzzle.Puzzle, samples []Sample) 
 	for i, s := range samples {
 		units[i] = s.Unit
 	}
-	if _, err := now.ask(ctx, units, outputs); err != nil {
-		return nil // whoever started the program reports that
+	if err := now.askInTime(ctx, units, outputs); err != nil {
+		return nil // whoever started the program reports a failure
 	}
 	return outputs
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm"
@@ -153,6 +154,31 @@ func TestARunnerIsJudgedByItsMeanTimeAndASlowOneIsNotKeptFromItsWork(t *testing.
 			}
 		})
 	}
+}
+
+func TestARunnerThatTurnsSlowHoldsSamplesUpOnceAndIsUsedWhenItRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, runner := newMachine(never), new(trust.Runner)
+		latency, answered := time.Duration(0), 0
+		must(0, runner.Admit(t.Context(), m.at(1), func(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+			if latency > 0 && !wake.Sleep(ctx, latency, nil) {
+				return 0, ctx.Err()
+			}
+			answered++
+			return latency - time.Millisecond, puzzle.Compute(t.Context(), m.at(1), units, outputs)
+		}))
+		latency = 300 * time.Millisecond
+		start := time.Now()
+		for range 20 {
+			m.wantRight(t, 1, runner, unbonded)
+		}
+		waited := time.Since(start)
+		latency, answered = 0, 0
+		m.wantRight(t, 1, runner, unbonded)
+		if waited > time.Second || answered != 1 {
+			t.Errorf("samples waited %v for it, and it then answered %d requests of 1", waited, answered)
+		}
+	})
 }
 
 func TestARunnerIsNoSecondEngine(t *testing.T) {
