@@ -73,6 +73,15 @@ func (r *Runner) retry(ctx context.Context, m Module) {
 		return
 	}
 	for _, unit := range *earlier {
-		_ = Compute(ctx, m, r, []Sample{{Unit: unit, Confirm: true}}, make([]puzzle.Output, 1)) // a unit with no result outvotes nothing
+		right, err := confirm(ctx, m, unit)
+		now := r.programFor(m)
+		if err != nil || now == nil {
+			continue // a unit with no result outvotes nothing
+		}
+		var answer [1]puzzle.Output
+		_, err = now.ask(ctx, []puzzle.Unit{unit}, answer[:])
+		if err == nil && answer[0] != right {
+			r.Outvote(m, unit)
+		}
 	}
 }
