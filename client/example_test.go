@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"slices"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -65,5 +66,39 @@ func ExampleClient_Hosts() {
 			log.Fatal(err)
 		}
 		fmt.Println(host.GetName(), host.GetPayout().GetReward(), host.GetPayout().GetNextWeight())
+	}
+}
+
+// Pay all earnings. Two keepers agree on the list, and four of five have the debit before any money leaves.
+// A real program stores the order first, and after an error posts the same one again.
+func ExampleClient_PostOrder() {
+	ctx := context.Background()
+	c, err := client.Open("network.json", client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	earners, err := c.Accounts(ctx, &pb.ListAccountsRequest{WithEarnings: true})
+	if err != nil {
+		log.Fatal(err)
+	}
+	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		log.Fatal(err)
+	}
+	order := &pb.Order{Id: "payout-12", Epoch: now.GetEpoch().GetNumber(), SeenIndex: now.GetIndex(), Earnings: true, SkipShort: true}
+	for _, a := range earners {
+		if amount := protocol.Payable(a); amount > 0 && len(a.GetOwner()) == 0 {
+			order.Transfers = append(order.Transfers, &pb.Transfer{Host: a.GetKey(), Debit: amount})
+		}
+	}
+	var operator protocol.Signer // with the network's ID and the operator's key
+	answer, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: operator.Order(order)})
+	if err != nil {
+		log.Fatal(err)
+	}
+	for row, t := range order.GetTransfers() {
+		if !slices.Contains(answer.GetShort(), uint32(row)) {
+			fmt.Printf("pay %d to %x\n", t.GetDebit(), t.GetHost())
+		}
 	}
 }

@@ -39,6 +39,7 @@ type mock struct {
 	server      *http.Server
 	certificate tls.Certificate
 	framed      bool
+	books       books
 	*wire
 
 	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool

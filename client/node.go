@@ -56,8 +56,8 @@ func (c *Client) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb
 	return callUnary(ctx, c, r, envelope.Caller.PostGoodbye)
 }
 
-// PostOrder carries out the operator's order.
-func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+// postOrder returns one keeper's answer to an order.
+func (c *Client) postOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
 		response, err := e.unary().PostOrder(ctx, r)
 		if response.GetRepeated() && attemptOf(ctx).hedged {

@@ -72,8 +72,17 @@ func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) ([
 	return all.GetAccounts(), err
 }
 
-// AllAccounts is Accounts with the owner, if the request names one. It starts again if an epoch is settled meanwhile.
-func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (all *pb.ListAccountsResponse, err error) {
+// AllAccounts is Accounts with the owner, if the request names one.
+// A list of earnings has keys, names, owners and payable amounts on which two keepers agree.
+func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	if which.GetWithEarnings() { // guard: agreed-earnings
+		return c.earners(ctx, which)
+	}
+	return c.listAccountsOfOneEpoch(ctx, which)
+}
+
+// listAccountsOfOneEpoch starts again if an epoch is settled meanwhile.
+func (c *Client) listAccountsOfOneEpoch(ctx context.Context, which *pb.ListAccountsRequest) (all *pb.ListAccountsResponse, err error) {
 	for range listingTries {
 		if all, err = c.listAccounts(ctx, which); pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
 			break

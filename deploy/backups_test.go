@@ -265,3 +265,42 @@ func TestAKeeperThatIsPausedWithABackupsLockHoldsUpNoEpochsCopy(t *testing.T) {
 	defer b.Close()
 	get(0, b.Verify(t.Context()))
 }
+
+// boastingBackup, once it is given an ID, says that that backup has the whole log, and writes nothing.
+type boastingBackup struct {
+	backups.Target
+	fed *atomic.Bool
+	id  *atomic.Uint64
+}
+
+func (b boastingBackup) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+	if id := b.id.Load(); id != 0 {
+		return &pb.Backup{Id: id, Index: log.End}, nil
+	}
+	word, err := b.Target.Append(ctx, log)
+	b.fed.CompareAndSwap(false, err == nil)
+	return word, err
+}
+
+func TestOneFaultyKeepersWordOnABackupReleasesNoPayment(t *testing.T) {
+	t.Parallel()
+	d := newBackupDisk(t)
+	var fed [3]atomic.Bool
+	var boastsOf [3]atomic.Uint64
+	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: func(id uint64, config *keeper.Config) {
+		if id <= 3 {
+			d.feedFrom(config)
+			config.Backup = boastingBackup{config.Backup, &fed[id-1], &boastsOf[id-1]}
+		}
+	}})
+	for id := range uint64(3) {
+		c.Until("it has fed the backup", fed[id].Load)
+	}
+	boastsOf[0].Store(awaitBackups(c, 1)[0].GetId())
+	d.fail()
+	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "second"))
+	awaitBackups(c, 1)
+	wantWithheld(t, "its repeat, once the record has the false word,", debit(t, impatient(t, c, c.Network), "second"))
+	d.down.Store(false)
+	get(0, debit(t, c.AsOperator(), "second"))
+}

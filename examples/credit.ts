@@ -12,6 +12,8 @@ import { readKey } from "./key.js";
 
 const USAGE = "usage: credit.js [--network FILE] [--operator-key FILE] --id ID HOST_KEY_IN_HEX AMOUNT";
 const PATIENCE_MS = 60_000;
+/** How many keepers must have the order. For a debit, which a bank then pays, make it four of five. */
+const KEEPERS = 2;
 
 await run(async () => {
   const { values, positionals } = parseArgs({
@@ -33,8 +35,9 @@ await run(async () => {
     const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
     const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });
+    await keepers.confirm(NodeService.method.postOrder, { order }, KEEPERS, signal);
     console.log(repeated ? "already credited" : "credited");
   } catch (error) {
-    throw signal.aborted ? new Error("no keeper has confirmed the credit: run this again with the same ID") : error;
+    throw signal.aborted ? new Error("too few keepers have confirmed the credit: run this again with the same ID") : error;
   }
 });

@@ -68,6 +68,31 @@ export class Keepers extends Followed {
     });
   }
 
+  /** Repeats a call with every keeper, and returns once so many have taken it. One keeper's word may be false. */
+  async confirm<In extends DescMessage, Out extends DescMessage>(
+    method: Method<In, Out>,
+    fields: MessageInitShape<In>,
+    count: number,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const done = new AbortController();
+    const options = { signal: AbortSignal.any([signal, done.signal]) };
+    const callOne = (keeper: Keeper) =>
+      this.failOver(options.signal, (server) =>
+        server.isRelay
+          ? this.ask(server, method, fields, options, [keeper])
+          : this.send(serverOf(keeper), method, fields, options),
+      );
+    let missing = Math.min(count, this.members.length);
+    const outcomes = await Promise.allSettled(
+      this.members.map(async (keeper) => {
+        await callOne(keeper);
+        if (--missing === 0) done.abort();
+      }),
+    );
+    if (missing > 0) throw outcomes.find((outcome) => outcome.status === "rejected")?.reason;
+  }
+
   /** Runs attempt with one server after another, until it returns or is refused for good. */
   async failOver<T>(signal: AbortSignal | undefined, attempt: (server: Server) => Promise<T>): Promise<T> {
     for (let pauseMs = FIRST_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
@@ -92,21 +117,23 @@ export class Keepers extends Followed {
     }
   }
 
-  /** Makes one call through a relay, and takes only an answer that a keeper has signed. */
+  /** Makes one call through a relay, and takes only an answer that a keeper has signed: one of those named, if any are. */
   async ask<In extends DescMessage, Out extends DescMessage>(
     relay: Server,
     method: Method<In, Out>,
     fields: MessageInitShape<In>,
     options: CallOptions<never>,
+    named?: Keeper[],
   ): Promise<MessageShape<Out>> {
     const plain = questionOf<In>(method, create<In>(method.input, fields));
     const sealed = plain.procedure === pathOf(NodeService.method.postOpening);
-    const { members } = this;
+    const members = named ?? this.members;
     const first = randomInt(members.length);
     for (const keeper of [...members.slice(first), ...members.slice(0, first)]) {
       const question = sealed ? await sealTo(keeper, this.networkId, plain) : plain;
+      if (named) question.keeper = keeper.id;
       const reply = await this.putQuestion(relay, question, options);
-      if (sealed && reply.keeperGone) continue;
+      if (question.keeper && reply.keeperGone) continue;
       const answer = answerIn<Out>(this, method.output, question, reply);
       this.seekAt = undefined;
       return answer;

@@ -84,6 +84,16 @@ func FindKeeper(keepers []*pb.Keeper, id uint64) *pb.Keeper {
 // Majority returns how many of n keepers are more than half.
 func Majority(n int) int { return n/2 + 1 }
 
+// DebitKeepers returns how many of n keepers a payout waits for: so many that two such sets share two keepers, and so
+// a sound one. Of three that would be all, and any one could stop payouts, so there it is a majority.
+func DebitKeepers(n int) int {
+	const fewestWithOneToSpare = 4
+	if n < fewestWithOneToSpare {
+		return Majority(n)
+	}
+	return Majority(n + 1)
+}
+
 func malformed(format string, args ...any) error {
 	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
 }

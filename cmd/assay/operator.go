@@ -20,6 +20,8 @@ type operating struct {
 	keyFile, authorityKeyFile string
 	// paymentsKeyFile is set if a debit is to be signed with the payments key.
 	paymentsKeyFile string
+	// debitKeepers is 0, or how many keepers a debit is to wait for.
+	debitKeepers uint8
 }
 
 // operation is what such a command does.
@@ -76,7 +78,7 @@ func (f *operating) notOperator(o operator.Operator) error {
 func (f *operating) runWithAnyKey(act operation) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		// A payout service need not reach the keepers themselves.
-		c, err := f.network.connectWith(client.Options{Direct: f.paymentsKeyFile == ""})
+		c, err := f.network.connectWith(client.Options{Direct: f.paymentsKeyFile == "", DebitKeepers: int(f.debitKeepers)})
 		if err != nil {
 			return err
 		}

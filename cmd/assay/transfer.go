@@ -49,11 +49,15 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 
 A row of a file that its free balance does not cover is left out, and the others are
 carried out. The command then exits with 1, unless --receipt says which rows to pay.
-If the receipt exists, just its rows are debited, unless they have been already.`
+If the receipt exists, just its rows are debited, unless they have been already.
+
+With two keepers of five down, a debit exits with 3 and writes no receipt. --keepers 3
+lets it go on, though a leader that signs two histories could then have it paid twice.`
 		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
 		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
 		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
+		cmd.Flags().Uint8Var(&f.debitKeepers, "keepers", 0, "wait for this `number` of keepers to have the debit (default: four of five, two of three)")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "earnings")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "payments-key")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")

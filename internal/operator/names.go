@@ -117,7 +117,7 @@ func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error 
 	for _, t := range transfers {
 		ask.Hosts = append(ask.Hosts, t.GetName())
 	}
-	answer, err := o.Client.GetAccounts(ctx, ask)
+	answer, err := o.Client.Identify(ctx, ask)
 	if err != nil {
 		return err
 	}

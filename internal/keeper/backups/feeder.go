@@ -46,6 +46,17 @@ type Feeder struct {
 	Logger    *slog.Logger
 
 	streaming, copying outcome
+	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
+	seen   atomic.Pointer[pb.Backup]
+	onSeen wake.Signal
+}
+
+// Lacks reports whether the backup is listed and, as this keeper last saw it, lacks an entry. The
+// record's list is one keeper's word, which may say otherwise. The channel is closed at the next look.
+func (f *Feeder) Lacks(view *ledger.View, index uint64) (_ bool, looked <-chan struct{}) {
+	looked = f.onSeen.Wait()
+	seen := f.seen.Load()
+	return seen != nil && view.Backup(seen.GetId()) != nil && seen.GetIndex() < index, looked
 }
 
 // outcome is how the last tries at one job ended.
@@ -119,6 +130,8 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		word, err := f.Target.Append(ctx, log)
 		f.note(&f.streaming, err)
 		if err == nil {
+			f.seen.Store(&pb.Backup{Id: word.GetId(), Index: word.GetIndex()})
+			f.onSeen.Fire()
 			err = f.report(ctx, word)
 		}
 		if err != nil {

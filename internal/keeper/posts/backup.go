@@ -66,10 +66,15 @@ func (s *Intake) awaitBackups(ctx context.Context) error {
 func (s *Intake) awaitBackedUp(ctx context.Context, index uint64, timeout <-chan time.Time) error {
 	for {
 		applied := s.Latest.OnEntry.Wait()
-		if s.Core.View().BackupLacking(index) == nil {
+		view := s.Core.View()
+		ownLacks, changed := s.OwnBackupLacks(view, index)
+		switch {
+		case view.BackupLacking(index) != nil:
+			changed = applied
+		case !ownLacks: // guard: own-backup
 			return nil
 		}
-		woken, err := s.Health.Await(ctx, applied, timeout)
+		woken, err := s.Health.Await(ctx, changed, timeout)
 		if err != nil {
 			return err
 		}

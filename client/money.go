@@ -1,0 +1,93 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/internal/wire/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// PostOrder carries out the operator's or an owner's order. For one with transfers it returns no one keeper's word:
+// a credit or a refusal takes two keepers, and a debit as many as Options.DebitKeepers says. If too few answer, the error is [Retryable].
+func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	first, firstErr := c.postOrder(ctx, r)
+	transfers := r.GetOrder().GetTransfers()
+	if len(transfers) == 0 || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
+		return first, firstErr
+	}
+	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.
+	repeats := agreement[*pb.PostOrderResponse]{
+		ask:     repeater(r),
+		gist:    func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
+		keepers: secondOpinion,
+	}
+	if slices.ContainsFunc(transfers, func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
+		repeats.keepers = cmp.Or(c.options.DebitKeepers, protocol.DebitKeepers(len(c.Keepers()))) // guard: debit-keepers
+	}
+	agreed, err := repeats.reach(ctx, c)
+	switch {
+	case err == nil:
+		return &pb.PostOrderResponse{Repeated: first.GetRepeated(), Short: agreed.GetShort()}, nil
+	case isFinalRefusal(err):
+		return nil, cmp.Or(firstErr, err)
+	}
+	return nil, err
+}
+
+// repeater returns a function that posts an order. Large ones take turns, or together they could be too slow for the link.
+func repeater(r *pb.PostOrderRequest) func(context.Context, *Client) (*pb.PostOrderResponse, error) {
+	const bytesAtOnce = envelope.MaxRequest / 8
+	room, size := semaphore.NewWeighted(bytesAtOnce), int64(min(proto.Size(r), bytesAtOnce))
+	return func(ctx context.Context, keeper *Client) (*pb.PostOrderResponse, error) {
+		if err := room.Acquire(ctx, size); err != nil {
+			return nil, err
+		}
+		defer room.Release(size)
+		return keeper.postOrder(ctx, r)
+	}
+}
+
+// Identify is GetAccounts for a caller that will send funds to the keys. Two keepers have given the same keys and names.
+func (c *Client) Identify(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	return agreement[*pb.GetAccountsResponse]{
+		ask: func(ctx context.Context, keeper *Client) (*pb.GetAccountsResponse, error) {
+			return keeper.GetAccounts(ctx, r)
+		},
+		gist: func(answer *pb.GetAccountsResponse) string {
+			return gistOf(answer.GetAccounts(), func(*pb.Account) uint64 { return 0 })
+		},
+		keepers: secondOpinion, changes: true,
+	}.reach(ctx, c)
+}
+
+// earners returns a list of the accounts with earnings, in which two keepers have given the same payees and amounts.
+func (c *Client) earners(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	// The network file may list keepers that have gone.
+	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
+		return nil, err
+	}
+	return agreement[*pb.ListAccountsResponse]{
+		ask: func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
+			return keeper.listAccountsOfOneEpoch(ctx, which)
+		},
+		gist:    func(answer *pb.ListAccountsResponse) string { return gistOf(answer.GetAccounts(), protocol.Payable) },
+		keepers: secondOpinion, changes: true,
+	}.reach(ctx, c)
+}
+
+// gistOf hashes who the accounts are, with an amount for each.
+func gistOf(accounts []*pb.Account, amount func(*pb.Account) uint64) string {
+	var gist []byte
+	for _, a := range accounts {
+		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Uint(amount(a)).Sum()
+	}
+	return string(gist)
+}
