@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -39,7 +41,6 @@ func askKeeper(ctx context.Context, procedure string, request, response proto.Me
 	if procedure == api.NodeServicePostOpeningProcedure {
 		return a.askSealed(ctx, question, response)
 	}
-	question.Keeper = a.client.named
 	return a.ask(ctx, question, response)
 }
 
@@ -51,8 +52,9 @@ var (
 // askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
 func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
 	keepers := a.client.Keepers()
+	only := cmp.Or(a.endpoint.keeper(), a.client.named)
 	for _, i := range rand.Perm(len(keepers)) {
-		if !a.endpoint.relay && keepers[i].GetId() != a.endpoint.id {
+		if only != 0 && keepers[i].GetId() != only {
 			continue
 		}
 		sealed, err := envelope.Seal(a.client.cluster.networkID, question, keepers[i])
@@ -60,7 +62,7 @@ func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response
 			continue // the network file gives this keeper no identity
 		}
 		err = a.ask(ctx, sealed, response)
-		if !errors.Is(err, errKeeperGone) {
+		if only != 0 || !errors.Is(err, errKeeperGone) {
 			return err
 		}
 	}
@@ -69,6 +71,7 @@ func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response
 
 func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto.Message) error {
 	c := a.client.cluster
+	question.Keeper = cmp.Or(question.GetKeeper(), a.client.named)
 	request := &pb.AskRequest{Question: question, KnownGeneration: c.knownGeneration(), KnownRelays: a.client.Relays().GetGeneration()}
 	start := time.Now()
 	reply, err := callRelay(ctx, sendQuestion, request)
@@ -84,6 +87,9 @@ func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto
 	}
 	now := a.client.signed.noteTime(reply.GetAttestation().GetNow(), start)
 	err = envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
+	if !Retryable(err) {
+		speakers.Note(ctx, reply.GetAttestation().GetKeeper())
+	}
 	if watched, isWatch := response.(*pb.WatchResponse); isWatch && err == nil {
 		a.checkNewsDelay(watched, now, time.Since(start))
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 )
 
 // plainCaller returns a caller that sends to its context's endpoint, and reads answers of up to limit bytes.
@@ -19,9 +20,14 @@ func plainCaller(limit int) envelope.Caller {
 		case err != nil:
 			return err
 		case framed == nil:
-			return callByConnect(ctx, procedure, request, response, limit)
+			err = callByConnect(ctx, procedure, request, response, limit)
+		default:
+			err = framed.Call(ctx, procedure, request, response, int64(limit))
 		}
-		return framed.Call(ctx, procedure, request, response, int64(limit))
+		if err == nil || !Retryable(refusalOf(err)) {
+			speakers.Note(ctx, endpointOf(ctx).keeper())
+		}
+		return err
 	}
 }
 

@@ -165,7 +165,7 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) error {
 	network, limits := m.client.Network(), m.flags.limits
 	h := host.New(host.Config{
-		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: m.client,
+		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.client, log),
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
 		Dir: m.dir, Pool: m.pool, Runner: m.runner, Log: log,
 	})

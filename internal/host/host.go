@@ -119,11 +119,15 @@ func (h *Host) stop() {
 
 // watch asks the record where the host stands, and acts on the answer.
 func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
-	madeAfter := time.Now()
-	response, err := h.config.API.Watch(ctx, &pb.WatchRequest{
+	askedAt := time.Now()
+	request := &pb.WatchRequest{
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
 		Host: h.signer.Public(), Rules: protocol.Version,
-	})
+	}
+	response, err := h.config.API.Watch(ctx, request)
+	if errors.Is(err, errMisled) {
+		return h.startAgain()
+	}
 	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
 	} else if err == nil {
@@ -145,13 +149,32 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
-	// An answer with no news has been held for the whole wait.
-	if held := madeAfter.Add(millis(waitMs)); response.GetEpoch().GetRevision() <= afterRevision && !held.After(time.Now()) {
-		madeAfter = held
+	if err := h.config.Seals.checkChallenge(h.config.Network, response); err != nil { // guard: verify-challenge
+		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
+	madeAfter := earliestMaking(request, response, askedAt)
 	h.update(func(old *view) *view { return old.next(response, madeAfter) })
 	h.fetchAhead(response.GetNextPuzzle())
 	return ctx.Err()
+}
+
+// earliestMaking returns when a keeper can first have made an answer. One with no news has been held for the whole wait.
+func earliestMaking(r *pb.WatchRequest, answer *pb.WatchResponse, askedAt time.Time) time.Time {
+	held := askedAt.Add(millis(r.GetWaitMs()))
+	if answer.GetEpoch().GetRevision() <= r.GetAfterRevision() && !held.After(time.Now()) {
+		return held
+	}
+	return askedAt
+}
+
+// startAgain ends a term that rests on a false answer. The next takes up what the record has, as a new process would.
+func (h *Host) startAgain() error {
+	h.update(func(old *view) *view {
+		next := old.successor()
+		next.misled = true
+		return next
+	})
+	return h.watch(h.life, 0, 0)
 }
 
 // CheckSigner fails if another key than its own signs for a host.
@@ -196,8 +219,17 @@ func (h *Host) update(change func(old *view) *view) {
 		return
 	}
 	t := h.term.Load()
+	if v.misled {
+		if t != nil {
+			t.end()
+		}
+		return
+	}
+	if old.misled && t != nil && sameWork(t.epoch, v.epoch) {
+		h.resumed.Store(false) // the saved outputs are right
+	}
 	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.
-	if t == nil || !t.covers(v.epoch) || v.epoch.GetPhase() < old.epoch.GetPhase() {
+	if t == nil || old.misled || !t.covers(v.epoch) || v.epoch.GetPhase() < old.epoch.GetPhase() {
 		t = newTerm(h, v, t)
 		h.term.Store(t)
 	}

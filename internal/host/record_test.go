@@ -44,7 +44,7 @@ func tunedRecord(tb testing.TB, tune func(*pb.Params), weights ...uint64) *recor
 
 func serve(tb testing.TB, net *ledgertest.Net) *record {
 	r := &record{tb: tb, net: net, changed: make(chan struct{}), clock: clock{net.Now, time.Now()}}
-	r.seals = &Seals{verify: r.verifySeal}
+	r.seals = &Seals{verify: r.verifySeal, verifySigned: verifyStandIn}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -69,8 +69,12 @@ func (r *record) verifySeal(s *pb.Seal) error {
 		Purpose: pb.Purpose_PURPOSE_SEED, Epoch: s.GetEpoch(), Attempt: s.GetAttempt(),
 		StateHash: protocol.SnapshotHash(network, s),
 	}
-	seed, err := ledgertest.Combine(nil, protocol.BeaconMessage(network, signed), nil)
-	if err == nil && !bytes.Equal(seed, s.GetSeed()) {
+	return verifyStandIn(protocol.BeaconMessage(network, signed), s.GetSeed())
+}
+
+func verifyStandIn(message, signature []byte) error {
+	right, err := ledgertest.Combine(nil, message, nil)
+	if err == nil && !bytes.Equal(right, signature) {
 		return errors.New("the seed is not the keepers'")
 	}
 	return err
@@ -175,6 +179,7 @@ func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.Wa
 			return false
 		}
 		response = &pb.WatchResponse{Epoch: proto.CloneOf(r.net.View().Summary()), Now: r.clock.now(), Standing: r.net.View().Standing(q.GetHost())}
+		response.CheckpointHash = r.net.View().CheckpointHash()
 		response.NextPuzzle = r.net.View().NextParams().GetPuzzle()
 		return true
 	})

@@ -3,19 +3,26 @@ package host
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 
+	"kestrelgrid.example/assay/beacon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
-// Seals verifies the keepers' signature on each seal of a network, and works out its
+// Seals verifies the keepers' signature on each challenge and seal of a network, and works out the seal's
 // rounds' windows. Hosts that share one pay for that once between them.
 type Seals struct {
 	verify func(*pb.Seal) error
+	// verifySigned checks a signature under the keepers' group key.
+	verifySigned func(message, signature []byte) error
 
 	mu sync.Mutex
+	// challenge is the last one that passed, after the message that it signs.
+	challenge []byte
 	// verified is the ID of the last seal that passed.
 	verified []byte
 	// rounds holds those that have been asked for under that seal.
@@ -24,7 +31,33 @@ type Seals struct {
 
 // NewSeals returns a verifier of the network's seals.
 func NewSeals(network *pb.Network) *Seals {
-	return &Seals{verify: func(seal *pb.Seal) error { return protocol.CheckSeal(network, seal) }}
+	return &Seals{
+		verify:       func(seal *pb.Seal) error { return protocol.CheckSeal(network, seal) },
+		verifySigned: func(message, signature []byte) error { return beacon.Verify(network.GetGroupKey(), message, signature) },
+	}
+}
+
+// checkChallenge refuses a challenge that a majority of keepers have not signed for its epoch and attempt.
+// Once there is a seal, that covers it. Earlier keepers do not give what it signs.
+func (s *Seals) checkChallenge(network []byte, answer *pb.WatchResponse) error {
+	e := answer.GetEpoch()
+	if len(e.GetChallenge()) == 0 || e.GetSeal() != nil || protocol.RulesOf(e) < protocol.Version5 {
+		return nil
+	}
+	message := protocol.BeaconMessage(network, &pb.Share{
+		Purpose: pb.Purpose_PURPOSE_CHALLENGE, Epoch: e.GetNumber(), Attempt: e.GetAttempt(), StateHash: answer.GetCheckpointHash(),
+	})
+	signed := slices.Concat(message, e.GetChallenge())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes.Equal(s.challenge, signed) {
+		return nil
+	}
+	if err := s.verifySigned(message, e.GetChallenge()); err != nil {
+		return fmt.Errorf("the challenge is not the keepers': %w", err)
+	}
+	s.challenge = signed
+	return nil
 }
 
 // check refuses an epoch whose settings are out of range, or that the keepers have not sealed as it stands.

@@ -27,6 +27,8 @@ type view struct {
 	clockJumped bool
 	// disputed is set if an answer with an older revision has come since.
 	disputed bool
+	// misled is set if the rest may be false. The next answer then stands, whatever its revision.
+	misled bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
 	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
@@ -37,7 +39,7 @@ type view struct {
 
 // next returns the view that follows from an answer, or nil if that changes nothing.
 func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
-	stale := r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
+	stale := !v.misled && r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
 	if stale && v.disputed {
 		return nil
 	}
@@ -46,7 +48,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
 	if stale {
 		return next
 	}
-	next.epoch, next.standing, next.rulesDiffer = r.GetEpoch(), r.GetStanding(), false
+	next.epoch, next.standing, next.rulesDiffer, next.misled = r.GetEpoch(), r.GetStanding(), false, false
 	next.generation = max(v.generation, r.GetRoster().GetGeneration())
 	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
 	moved := next.clock.now() - v.clock.now()
@@ -65,7 +67,7 @@ func (v *view) successor() *view {
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
 	// No post rests on one surprising reading for longer than it takes to ask again.
-	if v.rulesDiffer || v.clockJumped && !v.disputed {
+	if v.rulesDiffer || v.misled || v.clockJumped && !v.disputed {
 		return 0
 	}
 	e, now := v.epoch, v.clock.now()

@@ -41,6 +41,9 @@ func (v *View) Accounts(hosts []string) []*pb.Account {
 	return accounts
 }
 
+// CheckpointHash returns the hash of the checkpoint that the open epoch started from, which its challenge signs.
+func (v *View) CheckpointHash() []byte { return v.beforeHash }
+
 // Known reports whether a key has had a claim accepted lately.
 func (v *View) Known(key []byte) bool {
 	if checkKey(key) != nil {

@@ -83,6 +83,9 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
 	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: s.RelaysAfter(r.GetKnownRelays())}
 	answer.Hosts = uint32(view.Table().Len())
+	if summary := view.Summary(); len(summary.GetChallenge()) > 0 && summary.GetSeal() == nil {
+		answer.CheckpointHash = view.CheckpointHash()
+	}
 	if roster := view.OrderedRoster(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
 	}

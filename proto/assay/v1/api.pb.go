@@ -230,9 +230,11 @@ type WatchResponse struct {
 	// The next epoch's puzzle, if it is not the open one's, so that a host can fetch its module ahead.
 	NextPuzzle string `protobuf:"bytes,40,opt,name=next_puzzle,json=nextPuzzle,proto3" json:"next_puzzle,omitempty"`
 	// The keys in the weight table. They all post at the same moments, so a client allows for a queue of that many.
-	Hosts         uint32 `protobuf:"varint,41,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hosts uint32 `protobuf:"varint,41,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// In the work phase: the hash of the checkpoint that the epoch started from. The challenge is the keepers' signature over it.
+	CheckpointHash []byte `protobuf:"bytes,42,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -312,6 +314,13 @@ func (x *WatchResponse) GetHosts() uint32 {
 		return x.Hosts
 	}
 	return 0
+}
+
+func (x *WatchResponse) GetCheckpointHash() []byte {
+	if x != nil {
+		return x.CheckpointHash
+	}
+	return nil
 }
 
 type PostClaimRequest struct {
@@ -3152,7 +3161,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x04R\x04pace\"\x86\x02\n" +
+	"\x04pace\x18\b \x01(\x04R\x04pace\"\xaf\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
@@ -3161,7 +3170,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06relays\x18\x05 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1f\n" +
 	"\vnext_puzzle\x18( \x01(\tR\n" +
 	"nextPuzzle\x12\x14\n" +
-	"\x05hosts\x18) \x01(\rR\x05hosts\"9\n" +
+	"\x05hosts\x18) \x01(\rR\x05hosts\x12'\n" +
+	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"9\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x13\n" +
 	"\x11PostClaimResponse\"A\n" +

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"flag"
 	"log"
+	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -69,7 +70,7 @@ func run() error {
 		if err != nil {
 			return err
 		}
-		config.API = actor{c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
+		config.API = actor{host.CrossCheck(ctx, c, slog.Default()), c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
 		config.Plan = func(epoch uint64) host.Plan { return plots.plan(c, role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })

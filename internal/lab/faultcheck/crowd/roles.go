@@ -99,14 +99,15 @@ func (p padded) Unit(job puzzle.Job, i uint64) puzzle.Output {
 
 // actor bends a host's calls to its role.
 type actor struct {
-	*client.Client
+	host.API
+	reader *client.Client
 	role   cast.Role
 	signer protocol.Signer
 }
 
 // Watch hides the host's seat in the epochs in which it does not vote.
 func (a actor) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	response, err := a.Client.Watch(ctx, r)
+	response, err := a.API.Watch(ctx, r)
 	silent := a.role == cast.Silent || a.role == cast.Fickle && response.GetEpoch().GetNumber()%3 == 0
 	if silent && response.GetStanding() != nil {
 		response.Standing.Seat = nil
@@ -124,7 +125,7 @@ func (a actor) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.P
 			return nil, err
 		}
 	}
-	return a.Client.PostOpening(ctx, r)
+	return a.API.PostOpening(ctx, r)
 }
 
 func (a actor) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
@@ -132,17 +133,17 @@ func (a actor) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.Pos
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), latePatience)
 		defer cancel()
 		a.awaitDeadline(ctx, r.GetBallot().GetEpoch())
-		return a.Client.PostBallot(ctx, r)
+		return a.API.PostBallot(ctx, r)
 	}
 	if a.role == cast.Rogue {
 		return a.misvote(ctx, r)
 	}
-	return a.Client.PostBallot(ctx, r)
+	return a.API.PostBallot(ctx, r)
 }
 
 func (a actor) awaitDeadline(ctx context.Context, epoch uint64) {
 	for client.Pause(ctx, latePoll, nil) == nil {
-		answer, err := a.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
+		answer, err := a.reader.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
 		if err == nil && answer.GetEpoch().GetPhase() > pb.Phase_PHASE_VALIDATION {
 			return
 		}
@@ -160,9 +161,9 @@ func (a actor) altered(sent *pb.Ballot, change func(place, tag []byte)) *pb.Ball
 
 // misvote posts a ballot among others whose votes should not count. The record holds the answers.
 func (a actor) misvote(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	post := func(ballot *pb.Ballot) { _, _ = a.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: ballot}) }
+	post := func(ballot *pb.Ballot) { _, _ = a.API.PostBallot(ctx, &pb.PostBallotRequest{Ballot: ballot}) }
 	post(a.altered(r.GetBallot(), func(_, tag []byte) { clear(tag) }))
-	response, err := a.Client.PostBallot(ctx, r)
+	response, err := a.API.PostBallot(ctx, r)
 	post(r.GetBallot())
 	post(a.altered(r.GetBallot(), func(_, tag []byte) { tag[0]++ }))
 	post(a.altered(r.GetBallot(), func(place, _ []byte) { place[placeSize-1] ^= 1 }))

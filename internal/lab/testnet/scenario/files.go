@@ -18,12 +18,19 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 		connections = population.Weighted()
 	}
 	room := max(limit-spareFiles, limit/2, 1)
-	needed := (connections + room - 1) / room
-	advised := max(needed, (connections+comfortable-1)/comfortable)
+	serversFor := func(connections int) int { return (connections-1)/min(room, comfortable) + 1 }
+	advised, direct := serversFor(connections), connections
+	if s.OwnConnections && s.Keepers > 1 {
+		direct *= 2 // a host also calls a second keeper
+	}
 	fitted := *s
-	if s.Relays == 0 && s.Keepers < advised {
+	if s.Relays == 0 && s.Keepers < serversFor(direct) {
 		fitted.Relays = advised + 1 // one may fail
 	}
+	if fitted.Relays == 0 {
+		connections = direct
+	}
+	needed := (connections + room - 1) / room
 	var remedy string
 	switch {
 	case fitted.Relays > 0 && fitted.Relays < needed:

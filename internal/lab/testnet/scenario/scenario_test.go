@@ -106,10 +106,19 @@ func TestAFileSavedOnWindowsIsRead(t *testing.T) {
 	}
 }
 
+func TestKeepersHoldTwoConnectionsOfEachHost(t *testing.T) {
+	for hosts, relays := range map[int]int{25_000: 0, 25_001: 4} {
+		fitted, err := mustParse(t, fmt.Sprint("swarms = 24\n[hosts]\ncount = ", hosts)).FitOpenFiles(20_000)
+		if err != nil || fitted.Relays != relays {
+			t.Errorf("%d hosts get %+v, %v", hosts, fitted, err)
+		}
+	}
+}
+
 func TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		"swarms = 24":                         "with 11 relays",
-		"swarms = 24\nkeepers = 11":           "with 0 relays",
+		"swarms = 24\nkeepers = 11":           "with 11 relays",
 		"swarms = 24\nrelays = 5":             "5 relays cannot hold them: set relays = 11",
 		"swarms = 24\nrelays = 6":             "with 6 relays",
 		"swarms = 2":                          "set swarms = 6",

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/support/headroom"
@@ -56,7 +55,7 @@ func (r *recorder) close() error {
 
 // recordedClient is one host's client, which records the host's posts and their answers.
 type recordedClient struct {
-	*client.Client
+	host.API
 	record *recorder
 	host   uint32
 	seated atomic.Pointer[history.Seated]
@@ -69,7 +68,7 @@ func (c *recordedClient) event(epoch uint64) *history.Event {
 }
 
 func (c *recordedClient) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	response, err := c.Client.Watch(ctx, r)
+	response, err := c.API.Watch(ctx, r)
 	c.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
 	if seal := response.GetEpoch().GetSeal(); seal != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
@@ -86,7 +85,7 @@ func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) 
 	claim := r.GetClaim()
 	e := c.event(claim.GetEpoch())
 	e.Kind = &history.Event_Claimed{Claimed: history.NewClaimed(claim)}
-	response, err := c.Client.PostClaim(ctx, r)
+	response, err := c.API.PostClaim(ctx, r)
 	c.record.Finish(e, err)
 	return response, err
 }
@@ -101,7 +100,7 @@ func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningReque
 	}
 	e := c.event(opening.GetEpoch())
 	e.Kind = &history.Event_Opened{Opened: new(history.Opened)}
-	response, err := c.Client.PostOpening(ctx, r)
+	response, err := c.API.PostOpening(ctx, r)
 	c.record.Finish(e, err)
 	return response, err
 }
@@ -109,7 +108,7 @@ func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningReque
 func (c *recordedClient) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
 	e := c.event(r.GetGoodbye().GetEpoch())
 	e.Kind = &history.Event_Goodbye{Goodbye: new(history.Goodbye)}
-	response, err := c.Client.PostGoodbye(ctx, r)
+	response, err := c.API.PostGoodbye(ctx, r)
 	c.record.Finish(e, err)
 	return response, err
 }
@@ -126,7 +125,7 @@ func (c *recordedClient) PostFlawed(ctx context.Context, b *pb.Ballot, flaw hist
 	c.record.Write(&history.Event{Epoch: b.GetEpoch(), Host: c.host, Kind: &history.Event_Sent{Sent: sent}}, c.record.effort(b.GetEpoch()))
 
 	e := c.event(b.GetEpoch())
-	response, err := c.Client.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
+	response, err := c.API.PostBallot(ctx, &pb.PostBallotRequest{Ballot: b})
 	e.Kind = &history.Event_Answer{Answer: history.NewAnswer(sent.GetId(), response.GetReceipt())}
 	c.record.Finish(e, err)
 	return response, err

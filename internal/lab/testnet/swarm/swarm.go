@@ -128,7 +128,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return err
 			}
 		}
-		player := s.newPlayer(member, connections)
+		player := s.newPlayer(ctx, member, connections)
 		script := s.director.Script(player)
 		config := host.Config{
 			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
@@ -174,7 +174,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	}
 	players := make([]behaviour.Player, len(members))
 	for i, member := range members {
-		players[i] = s.newPlayer(member, connections)
+		players[i] = s.newPlayer(ctx, member, connections)
 	}
 	crowd, err := behaviour.NewCrowd(connections, players)
 	if err != nil {
@@ -185,7 +185,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 }
 
 // newPlayer gives a host its key and its client, and enters it in the history.
-func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) behaviour.Player {
+func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections *client.Client) behaviour.Player {
 	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
 	role := &history.Role{Key: signer.Public(), Name: member.Name}
 	if member.Weight > 0 {
@@ -202,7 +202,11 @@ func (s *swarm) newPlayer(member scenario.Host, connections *client.Client) beha
 	if member.Index < loggedHosts {
 		options.Observe = (&answerLog{record: s.record.Writer, host: uint32(member.Index)}).observe
 	}
-	recorded := &recordedClient{Client: connections.Share(options), record: s.record, host: uint32(member.Index)}
+	own := connections.Share(options)
+	recorded := &recordedClient{API: own, record: s.record, host: uint32(member.Index)}
+	if member.Weight > 0 {
+		recorded.API = host.CrossCheck(ctx, own, s.Log.With("host", member.Name))
+	}
 	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
 

@@ -1,0 +1,177 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// Sound keepers' readings of record time are within clockToleranceMs of each other.
+	clockToleranceMs = 1000
+	// A sound keeper that lacks news for staleMs says that it lags.
+	staleMs = 5000
+)
+
+// Watch fails with errMisled, once, if the host has acted on a false answer.
+func (x *crossChecked) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	for {
+		answer, err := x.poll(ctx, r)
+		if !errors.Is(err, errLookingAgain) {
+			return answer, err
+		}
+	}
+}
+
+func (x *crossChecked) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	x.mu.Lock()
+	misled, without := x.misled, x.newsNotFrom
+	x.misled, x.newsNotFrom = false, nil
+	if x.polls.Err() != nil {
+		x.polls, x.interruptPolls = context.WithCancel(context.Background())
+		r = proto.CloneOf(r)
+		r.AfterRevision, r.WaitMs = 0, 0
+	}
+	polls := x.polls
+	x.mu.Unlock()
+	if misled {
+		return nil, errMisled
+	}
+	polling, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(polls, cancel)()
+	start := time.Now()
+	answer, by, err := askTwiceIfRefused(polling, x, without, func(ctx context.Context, k Keeper) (*pb.WatchResponse, error) { return k.Watch(ctx, r) })
+	switch {
+	case polls.Err() != nil && ctx.Err() == nil:
+		return nil, errLookingAgain
+	case err == nil && len(r.GetHost()) > 0:
+		x.noteNews(r.GetHost(), news{WatchResponse: proto.CloneOf(answer), madeAfter: earliestMaking(r, answer, start), heardAt: time.Now()}, by)
+	}
+	return answer, err
+}
+
+// news is an answer to Watch, with the moments between which it was made.
+type news struct {
+	*pb.WatchResponse
+	madeAfter, heardAt time.Time
+}
+
+func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	was, e, expected := x.news.GetEpoch(), said.GetEpoch(), x.clock.now()
+	x.clock = x.clock.set(said.GetNow(), said.madeAfter)
+	moved := x.clock.now() - expected
+	sealedEarly := e.GetPhase() > pb.Phase_PHASE_WORK && said.GetNow() < e.GetSealAt()
+	surprises := !sameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs || !sameSigner(x.news, said.WatchResponse)
+	x.host, x.news = host, said.WatchResponse
+	earlier := x.lookedUp
+	s := statement{about: "the epoch", by: by, test: func(_ context.Context, other *second) (finding, error) {
+		return x.testNews(said, by, earlier, other), nil
+	}}
+	if !sameWork(was, e) {
+		tested := make(chan struct{})
+		x.workTested, s.tried = tested, sync.OnceFunc(func() { close(tested) })
+	}
+	x.note(s, surprises)
+}
+
+// testNews compares an answer with a second keeper's later one, and with that of the test before, if there was one.
+func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchResponse, other *second) finding {
+	later := other.seen
+	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) {
+		return misleading
+	}
+	if falseTime(said, other) || withholds(said.WatchResponse, later.GetEpoch()) || poorer(said.WatchResponse, earlier) && poorer(said.WatchResponse, later) {
+		return untrue
+	}
+	x.mu.Lock()
+	x.lookedUp = later
+	newest := x.news
+	x.mu.Unlock()
+	// These may have changed a moment ago, so nobody is blamed.
+	has, is := newest.GetEpoch(), later.GetEpoch()
+	missesCall := has.GetNumber() == is.GetNumber() && has.GetCounts().GetCalled() == 0 && is.GetCounts().GetCalled() > 0
+	if newest == said.WatchResponse && (has.GetRevision() < is.GetRevision() || missesCall || poorer(newest, later)) {
+		x.lookAgain(by)
+	}
+	return borneOut
+}
+
+func sameAttempt(a, b *pb.Epoch) bool {
+	return a.GetNumber() == b.GetNumber() && a.GetAttempt() == b.GetAttempt()
+}
+
+// sameWork reports whether a host computes the same outputs under both.
+func sameWork(a, b *pb.Epoch) bool {
+	return sameAttempt(a, b) && bytes.Equal(a.GetChallenge(), b.GetChallenge()) && proto.Equal(a.GetParams(), b.GetParams())
+}
+
+// sameTerms reports whether it also follows the same rules and timetable, up to the seal.
+func sameTerms(a, b *pb.Epoch) bool {
+	return sameWork(a, b) && a.GetRules() == b.GetRules() && a.GetVersion() == b.GetVersion() &&
+		a.GetDueAt() == b.GetDueAt() && a.GetSealAt() == b.GetSealAt()
+}
+
+func sameSigner(a, b *pb.WatchResponse) bool {
+	return bytes.Equal(a.GetStanding().GetAccount().GetSigner(), b.GetStanding().GetAccount().GetSigner())
+}
+
+// falseEpoch reports whether no passing of time leads from one summary to the other.
+func falseEpoch(said, later *pb.Epoch) bool {
+	switch {
+	case said.GetRevision() > later.GetRevision() || said.GetNumber() > later.GetNumber():
+		return true
+	case said.GetRevision() == later.GetRevision():
+		// Deadlines creep forward with no new revision.
+		if !sameTerms(said, later) || (said.GetSeal() == nil) != (later.GetSeal() == nil) || said.GetInheritedVotes() != later.GetInheritedVotes() ||
+			said.GetMidpoint() > later.GetMidpoint() || said.GetDeadline() > later.GetDeadline() {
+			return true
+		}
+	case !sameAttempt(said, later):
+		return said.GetNumber() == later.GetNumber() && said.GetAttempt() > later.GetAttempt()
+	}
+	falseWork := len(said.GetChallenge()) > 0 && (!sameWork(said, later) || said.GetWorkAt() != later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
+	return falseWork || said.GetPhase() > later.GetPhase() || said.GetSeal() != nil && !proto.Equal(said.GetSeal(), later.GetSeal())
+}
+
+// falseStanding is falseEpoch for the host's own place.
+func falseStanding(said, later *pb.WatchResponse) bool {
+	a, b := said.GetStanding(), later.GetStanding()
+	switch {
+	case !sameAttempt(said.GetEpoch(), later.GetEpoch()):
+		return false
+	case !sameSigner(said, later):
+		return len(b.GetAccount().GetOwner()) == 0 // only an owner replaces a key, which drops the claim
+	case said.GetEpoch().GetSeal() != nil:
+		return a.GetScore() != b.GetScore() || !bytes.Equal(a.GetRoot(), b.GetRoot()) || !proto.Equal(a.GetSeat(), b.GetSeat()) || a.GetOpened() && !b.GetOpened()
+	}
+	return later.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK && (a.GetScore() > b.GetScore() || a.GetPace() > a.GetScore())
+}
+
+func falseTime(said news, other *second) bool {
+	passed := other.seen.GetNow() - said.GetNow()
+	return passed > other.heardAt.Sub(said.madeAfter).Milliseconds()+clockToleranceMs || passed < other.askedAt.Sub(said.heardAt).Milliseconds()-clockToleranceMs
+}
+
+// withholds reports whether an answer lacks a challenge or a seed that was old by then.
+func withholds(said *pb.WatchResponse, later *pb.Epoch) bool {
+	e := said.GetEpoch()
+	isOld := func(at int64) bool { return at != 0 && at < said.GetNow()-staleMs }
+	return isOld(later.GetWorkAt()) && e.GetWorkAt() != later.GetWorkAt() || isOld(later.GetSeedAt()) && e.GetSeedAt() != later.GetSeedAt()
+}
+
+// poorer reports whether one answer leaves the host less to stake than another of the same epoch.
+func poorer(said, other *pb.WatchResponse) bool {
+	e := other.GetEpoch()
+	capital := func(r *pb.WatchResponse) uint64 { return protocol.Capital(e.GetParams(), r.GetStanding().GetAccount()) }
+	return e.GetPhase() == pb.Phase_PHASE_WORK && said.GetEpoch().GetNumber() == e.GetNumber() && capital(said) < capital(other)
+}
