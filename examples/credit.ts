@@ -38,6 +38,8 @@ await run(async () => {
     await keepers.confirm(NodeService.method.postOrder, { order }, KEEPERS, signal);
     console.log(repeated ? "already credited" : "credited");
   } catch (error) {
-    throw signal.aborted ? new Error("too few keepers have confirmed the credit: run this again with the same ID") : error;
+    throw signal.aborted
+      ? new Error("too few keepers have confirmed the credit: run this again with the same ID")
+      : error;
   }
 });
