@@ -2,12 +2,12 @@ package keeper
 
 import (
 	"context"
-	"crypto/ed25519"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Replica is the replicated log as a keeper uses it. [replica.Runner] is the
@@ -49,10 +49,9 @@ func (k replicaKeys) hash(statement []byte) []byte {
 }
 
 func (k replicaKeys) Sign(statement []byte) []byte {
-	return ed25519.Sign(k.identity.Signing, k.hash(statement))
+	return k.signer.Sign(k.hash(statement))
 }
 
 func (k replicaKeys) Verify(keeper uint64, statement, signature []byte) bool {
-	key := k.members.KeyOf(keeper)
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, k.hash(statement), signature)
+	return protocol.CheckKeeperSignature(k.members.KeyOf(keeper), k.hash(statement), signature) == nil
 }
