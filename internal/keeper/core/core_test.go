@@ -120,7 +120,7 @@ func (r *record) gather(k keeper) {
 		}
 	}
 	for now := time.Duration(0); get(k.GatherProofs()) > 0; now += time.Second {
-		k.proofs.Step(now, proofs.Keepers{Roster: []uint64{1}})
+		k.proofs.Step(now, proofs.Keepers{Roster: []uint64{1}}, 0)
 		get(0, errors.Join(k.proofs.Read(), k.proofs.Write()))
 	}
 }

@@ -132,6 +132,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p.underWay, p.sentAt = append(p.underWay, b), now.Now
 	p.queued.after(func() {
 		b.dequeued.Store(true)
+		c.outbox.press()
 		p.submitted.after(func() { b.cleared.Store(true) })
 	})
 	if b.cleared.Load() {

@@ -18,12 +18,9 @@ import (
 const (
 	// maxBatchBytes keeps one entry from holding up the next for long.
 	maxBatchBytes = 256 << 10
-	// batchGap is the time between two rounds of batches for each batch in
-	// flight, up to maxBatchGap. The first command after a pause goes at once,
-	// and a log that falls behind gets fewer and fuller entries. So does one
-	// whose votes take long in any case: see checks.Slack.
-	batchGap    = time.Millisecond
-	maxBatchGap = 20 * time.Millisecond
+	// flightGap is the time between two rounds of batches for each batch in flight, up to leastRoundGap.
+	// So a lone command goes at once, and a log that falls behind gets fewer and fuller entries.
+	flightGap = time.Millisecond
 	// A batch is proposed again if neither it nor one ahead of it is applied for this long.
 	patience = time.Second
 	// submitLife is how long a client's command is proposed before it is given up.
@@ -40,6 +37,15 @@ type item struct {
 	witness *pb.Witness
 	// done gets the result of applying it, exactly once.
 	done func(ledger.Result)
+}
+
+// isPressing is false for the commands that come by the thousand.
+func isPressing(command *pb.Command) bool {
+	switch command.GetKind().(type) {
+	case *pb.Command_Claim, *pb.Command_Opening, *pb.Command_Ballot, *pb.Command_Ruling:
+		return false
+	}
+	return true
 }
 
 // flight is a batch that has not been seen in the log yet.
@@ -82,12 +88,15 @@ type leadership struct{ leader, term uint64 }
 type outbox struct {
 	keeper uint64
 	signer protocol.Signer
-	// nonce and lastRound belong to Step.
+	// The next three belong to Step. crowded is set if the last round had several commands.
 	nonce     uint64
 	lastRound time.Duration
+	crowded   bool
 
 	mu      sync.Mutex
 	waiting []item
+	// pressed is set while a pressing command waits.
+	pressed bool
 	flights []*flight
 }
 
@@ -99,6 +108,14 @@ func (o *outbox) addWitnessed(command *pb.Command, witness *pb.Witness, done fun
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waiting = append(o.waiting, item{command, witness, done})
+	o.pressed = o.pressed || isPressing(command)
+}
+
+// press hastens the commands that wait, since a heartbeat now waits behind them.
+func (o *outbox) press() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pressed = len(o.waiting) > 0
 }
 
 func (o *outbox) newBatch() *pb.Batch {
@@ -116,10 +133,10 @@ func (o *outbox) encode(batch *pb.Batch) ([]byte, error) {
 
 // flush proposes what is new, lost or overdue. It returns how long the next
 // call can wait, and the first error. A batch that propose refuses is offered
-// again by the next call. Slack is how long a command may wait for others
-// though none is in flight. Only one call may run at a time.
-func (o *outbox) flush(now Moment, slack time.Duration, propose func([]byte) error) (pause time.Duration, err error) {
-	items, pause := o.take(now.Now, slack)
+// again by the next call. A round of several commands is followed by roundGap,
+// unless a pressing one waits. Only one call may run at a time.
+func (o *outbox) flush(now Moment, roundGap time.Duration, propose func([]byte) error) (pause time.Duration, err error) {
+	items, pause := o.take(now.Now, roundGap)
 	if err := o.pack(items, now.Now); err != nil {
 		return pause, err
 	}
@@ -136,17 +153,21 @@ func (o *outbox) flush(now Moment, slack time.Duration, propose func([]byte) err
 }
 
 // take returns the waiting commands if it is time for a round, and otherwise how long that is off.
-func (o *outbox) take(now, slack time.Duration) (items []item, pause time.Duration) {
+func (o *outbox) take(now, roundGap time.Duration) (items []item, pause time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.waiting) == 0 {
 		return nil, MaxPause
 	}
-	nextRound := o.lastRound + min(max(time.Duration(len(o.flights))*batchGap, slack), maxBatchGap)
-	if now < nextRound {
+	gap := min(time.Duration(len(o.flights))*flightGap, leastRoundGap)
+	if o.crowded && !o.pressed {
+		gap = roundGap
+	}
+	if nextRound := o.lastRound + gap; now < nextRound {
 		return nil, nextRound - now
 	}
-	items, o.waiting, o.lastRound = o.waiting, nil, now
+	items, o.waiting, o.pressed = o.waiting, nil, false
+	o.lastRound, o.crowded = now, len(items) > 1
 	return items, MaxPause
 }
 

@@ -23,7 +23,6 @@ type sender struct {
 	// refusal is what the replica answers.
 	refusal         error
 	commit, applied uint64
-	slack           time.Duration
 }
 
 func newSender(t *testing.T) *sender {
@@ -38,7 +37,7 @@ func (s *sender) submit(command *pb.Command) {
 // accepted, and that a refusal is passed on.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
-	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, s.slack, func(data []byte) error {
+	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, longestRoundGap, func(data []byte) error {
 		if s.refusal != nil {
 			return s.refusal
 		}
@@ -73,23 +72,39 @@ func TestALoneCommandGoesAtOnceAndABurstSharesBatches(t *testing.T) {
 		s.submit(aBallot)
 		s.submit(aLargeBallot)
 	}
-	s.expect(0, batchGap/2, 1)
-	if first := s.expect(2, batchGap, 1)[0].GetCommands(); len(first) != 4 {
+	s.expect(0, flightGap/2, 1)
+	if first := s.expect(2, flightGap, 1)[0].GetCommands(); len(first) != 4 {
 		t.Errorf("the first batch has %d commands", len(first))
 	}
 }
 
-func TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch(t *testing.T) {
+// crowd proposes a round of two ballots, and lands it.
+func (s *sender) crowd(now time.Duration) {
+	s.submit(aBallot)
+	s.submit(aBallot)
+	s.land(s.expect(1, now, 1)[0].GetNonce(), make([]ledger.Result, 2))
+}
+
+func TestPostsWaitForOthersOnlyAfterARoundOfSeveral(t *testing.T) {
 	s := newSender(t)
-	s.slack = time.Hour
+	s.crowd(0)
 	s.submit(aBallot)
-	s.land(s.expect(1, time.Second, 1)[0].GetNonce(), make([]ledger.Result, 1))
+	s.expect(0, longestRoundGap-1, 1)
+	s.land(s.expect(1, longestRoundGap, 1)[0].GetNonce(), make([]ledger.Result, 1))
 	s.submit(aBallot)
-	s.expect(0, time.Second+maxBatchGap/2, 1)
+	s.expect(1, longestRoundGap, 1)
+}
+
+func TestNeitherAShareNorAHeartbeatWaitsOutTheGap(t *testing.T) {
+	s := newSender(t)
+	s.crowd(0)
 	s.submit(aBallot)
-	if second := s.expect(1, time.Second+maxBatchGap, 1)[0].GetCommands(); len(second) != 2 {
-		t.Errorf("the second batch has %d commands", len(second))
-	}
+	s.submit(&pb.Command{Kind: &pb.Command_Share{Share: new(pb.Share)}})
+	s.land(s.expect(1, 1, 1)[0].GetNonce(), make([]ledger.Result, 2))
+	s.submit(aBallot)
+	s.expect(0, 2, 1)
+	s.press()
+	s.expect(1, 2, 1)
 }
 
 func TestBatchIsRepeatedOnlyOnceThoseAheadOfItStopLanding(t *testing.T) {

@@ -37,7 +37,7 @@ func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) 
 }
 
 // stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
-func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
+func (c *Core) stepProofs(now Moment, view *ledger.View, roundGap time.Duration) (pause time.Duration) {
 	keepers := proofs.Keepers{Listings: view.Roster().GetKeepers()}
 	for _, keeper := range view.Roster().GetKeepers() {
 		keepers.Roster = append(keepers.Roster, keeper.GetId())
@@ -49,7 +49,7 @@ func (c *Core) stepProofs(now Moment, view *ledger.View) (pause time.Duration) {
 	if now.Ready() && !c.refill.done.Load() {
 		c.refillAfterStart(now, view)
 	}
-	return c.config.Proofs.Step(now.Now, keepers)
+	return c.config.Proofs.Step(now.Now, keepers, roundGap)
 }
 
 // refill is how far a keeper has come in getting back the proofs that it may have

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -17,6 +16,10 @@ import (
 const (
 	// MaxPause is the longest that Step asks to be left alone.
 	MaxPause = 25 * time.Millisecond
+	// A round of the log costs the keepers as much as twenty posts, in signatures, messages and syncs, and one of proofs a third of that.
+	// So posts wait for others, for one part in gapParts of the time since the seed or to the next deadline. See journal/cost-of-a-round.md.
+	gapParts                       = 16
+	leastRoundGap, longestRoundGap = 20 * time.Millisecond, 80 * time.Millisecond
 	// shareGap paces a share that is still wanted after it was tried.
 	shareGap = 500 * time.Millisecond
 )
@@ -30,23 +33,25 @@ var ErrShareRejected = errors.New("this keeper's share reached the log damaged, 
 // proof store's Wake, and at the latest when pause has passed. An error is no reason
 // to halt: Step tries again later.
 func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Duration, err error) {
-	pause = min(MaxPause, c.stepProofs(now, c.View()))
+	gap := roundGap(now, c.View())
+	pause = min(MaxPause, c.stepProofs(now, c.View(), gap))
 	if now.Ready() {
 		tickPause, tickErr := c.tick(now, c.View(), propose)
 		pause, err = min(pause, tickPause), errors.Join(tickErr, c.queueShare(now))
 		c.queueJoin(now)
 	}
 	pause = min(pause, c.beat(now, c.View()))
-	flushPause, flushErr := c.outbox.flush(now, slack(now, c.View()), propose)
+	flushPause, flushErr := c.outbox.flush(now, gap, propose)
 	return min(pause, flushPause), errors.Join(err, flushErr)
 }
 
-// slack returns how long a command may wait for others. Before the seed it is 0, as claims are posted against a deadline.
-func slack(now Moment, view *ledger.View) time.Duration {
-	if view.Phase() < pb.Phase_PHASE_VALIDATION {
-		return 0
+// roundGap returns the time between two rounds of proofs, and of batches, while many hosts post.
+func roundGap(now Moment, view *ledger.View) time.Duration {
+	unhurriedMs := view.NextDue(now.Record) - now.Record
+	if view.Phase() >= pb.Phase_PHASE_VALIDATION {
+		unhurriedMs = min(unhurriedMs, now.Record-view.Summary().GetSeedAt())
 	}
-	return checks.Slack(time.Duration(now.Record-view.Summary().GetSeedAt()) * time.Millisecond)
+	return min(max(millis(unhurriedMs)/gapParts, leastRoundGap), longestRoundGap)
 }
 
 // sharing is the state of this keeper's share, of which one is under way at a time.

@@ -73,7 +73,7 @@ func startStores(tb testing.TB, size int, bytesASecond rate.Limit) (stores []*St
 			for start := time.Now(); ctx.Err() == nil; {
 				select {
 				case <-woken:
-				case <-time.After(store.Step(time.Since(start), keepers)):
+				case <-time.After(store.Step(time.Since(start), keepers, roundGap)):
 				}
 			}
 		})

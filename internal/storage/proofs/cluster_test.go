@@ -23,6 +23,8 @@ const (
 	epoch = 7
 	// hop is the virtual time that a message, or a sync, takes.
 	hop = time.Millisecond
+	// roundGap is the least that a keeper gives.
+	roundGap = 20 * time.Millisecond
 )
 
 // cluster runs stores in virtual time, on one goroutine.
@@ -115,7 +117,7 @@ func (c *cluster) step(m *machine) {
 		must(0, m.store.Read())
 	}
 	must(0, m.store.Write())
-	m.store.Step(c.now, c.keepers)
+	m.store.Step(c.now, c.keepers, roundGap)
 }
 
 func (c *cluster) wait(d time.Duration) {

@@ -1,7 +1,7 @@
 // Package proofs keeps openings' proofs beside the log, which holds only their digests.
 //
 // A proof is saved on a majority of the roster before its opening is proposed,
-// and those others check the opening and sign for it.
+// and one of those others checks the opening and signs for it.
 // A keeper that may have lost its copies fetches every proof that it lacks. Once
 // an epoch is settled, every keeper does that, and moves the proofs to its archive.
 // journal/proof-placement.md has the reasons.
@@ -101,7 +101,8 @@ func (s *Store) Close() {
 
 // Step sends what is due, and calls back for proofs that are saved. Call it
 // after Wake, and at the latest when pause has passed. Now is monotonic time.
-func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
+// A round of several proofs is followed by roundGap, in which the next ones gather.
+func (s *Store) Step(now time.Duration, keepers Keepers, roundGap time.Duration) (pause time.Duration) {
 	for _, a := range s.answers.take() {
 		if a.kind == kindFound {
 			s.fetcher.answered(a.from, a.nonce)
@@ -114,7 +115,7 @@ func (s *Store) Step(now time.Duration, keepers Keepers) (pause time.Duration) {
 	s.links.probeIdle(now, keepers.Roster)
 	s.stalled.Store(s.links.answering(now, keepers.Roster) < copiesNeeded(keepers.Roster))
 	s.fetcher.step(now, keepers)
-	return s.saver.step(now, keepers.Roster)
+	return s.saver.step(now, keepers.Roster, roundGap)
 }
 
 // Run calls Write and Read whenever they have work, until ctx ends. After an error the keeper must halt.

@@ -48,7 +48,7 @@ func TestASavedProofSurvivesAPowerCutAtAnyMoment(t *testing.T) {
 		// One machine dies in the middle of a write.
 		victim := c.machines[c.rand.IntN(5)]
 		c.begin(victim, 1000)
-		victim.store.Step(c.now+batchGap, c.keepers)
+		victim.store.Step(c.now+roundGap, c.keepers, roundGap)
 		victim.disk.StopAfter(c.rand.IntN(4))
 		_ = victim.store.Write() // it may fail
 		c.cutPower(rand.New(rand.NewPCG(seed, 0)))
@@ -65,9 +65,9 @@ func TestAFailingDiskAcknowledgesNothing(t *testing.T) {
 	c.save(1, m)
 	m.disk.SetFailSync(true)
 	c.begin(m, 1000)
-	m.store.Step(c.now, c.keepers)
+	m.store.Step(c.now, c.keepers, roundGap)
 	err := m.store.Write()
-	m.store.Step(c.now, c.keepers)
+	m.store.Step(c.now, c.keepers, roundGap)
 	if !errors.Is(err, syscall.EIO) || len(c.saved) != 1 {
 		t.Errorf("the write gave %v, and %d proofs count as saved", err, len(c.saved))
 	}
@@ -129,8 +129,8 @@ func TestWithoutAMajorityMemoryIsBoundedAndEverySaveIsRefused(t *testing.T) {
 	if len(c.refusals) < 10 || pb.ReasonOf(c.refusals[0]) != pb.Reason_REASON_OVERLOADED {
 		t.Fatalf("at once it refused %v", c.refusals)
 	}
-	c.machines[0].store.Step(c.now, c.keepers)
-	c.machines[0].store.Step(c.now+saveLife, c.keepers)
+	c.machines[0].store.Step(c.now, c.keepers, roundGap)
+	c.machines[0].store.Step(c.now+saveLife, c.keepers, roundGap)
 	if len(c.refusals) != count || pb.ReasonOf(c.refusals[count-1]) != pb.Reason_REASON_UNAVAILABLE {
 		t.Fatalf("in the end it refused %d of %d", len(c.refusals), count)
 	}
@@ -238,4 +238,25 @@ func FuzzDeliver(f *testing.F) {
 		c.save(1, c.machines[0])
 		c.expectCopies(2, 2)
 	})
+}
+
+func TestAStreamOfProofsSharesRounds(t *testing.T) {
+	c, rounds := newCluster(t, 3), 0
+	send := c.machines[0].store.config.Send
+	c.machines[0].store.config.Send = func(to uint64, data []byte, urgent bool) bool {
+		if len(data) > messageHeadBytes {
+			rounds++
+		}
+		return send(to, data, urgent)
+	}
+	const length = 10 * roundGap
+	for c.now < length {
+		c.begin(c.machines[0], 100)
+		c.begin(c.machines[0], 100)
+		c.wait(hop)
+	}
+	c.finish()
+	if len(c.saved) != 2*int(length/hop) || rounds > 12 {
+		t.Errorf("%d proofs took %d rounds", len(c.saved), rounds)
+	}
 }

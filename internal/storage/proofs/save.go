@@ -98,13 +98,18 @@ func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
 type batch struct {
 	nonce   uint64
 	message []byte
+	// size is what its proofs count against maxUnsavedBytes.
+	size    int
 	done    []func(*pb.Witness, error)
 	expires time.Duration
-	// holders are the keepers that have acknowledged it, and refusers those that would not sign for its openings.
-	holders, refusers []uint64
-	// openings is empty unless it needs a witness, which is the first holder but this keeper.
-	openings []*pb.Opening
-	witness  *pb.Witness
+	// holders are the keepers that have acknowledged it.
+	holders []uint64
+
+	// The rest is empty unless it needs a witness. Those that are asked to be one get witnessMessage in the place of message.
+	openings        []*pb.Opening
+	witnessMessage  []byte
+	asked, refusers []uint64
+	witness         *pb.Witness
 }
 
 // saver gathers proofs into batches, and has a majority store each.
@@ -116,15 +121,17 @@ type saver struct {
 	unsavedBytes atomic.Int64
 
 	// The rest belongs to Step.
-	batches   []*batch
-	nextRound time.Duration
+	batches []*batch
+	// crowded is set if the round at lastRound had several proofs.
+	lastRound time.Duration
+	crowded   bool
 }
 
 func (s *saver) answered(a answer, listings []*pb.Keeper) {
 	for _, b := range s.batches {
 		switch {
 		case b.nonce != a.nonce, slices.Contains(b.refusers, a.from):
-		case len(b.openings) == 0 || a.from == s.self || b.signedFor(s.network, protocol.FindKeeper(listings, a.from), a.signature):
+		case !slices.Contains(b.asked, a.from) || b.signedFor(s.network, protocol.FindKeeper(listings, a.from), a.signature):
 			b.holders = append(b.holders, a.from)
 		default:
 			b.refusers = append(b.refusers, a.from)
@@ -132,16 +139,26 @@ func (s *saver) answered(a answer, listings []*pb.Keeper) {
 	}
 }
 
-func (s *saver) step(now time.Duration, roster []uint64) (pause time.Duration) {
+func (s *saver) step(now time.Duration, roster []uint64, roundGap time.Duration) (pause time.Duration) {
 	s.batches = slices.DeleteFunc(s.batches, func(b *batch) bool { return s.advance(b, now, roster) })
-	if len(s.batches) > 0 && now < s.nextRound {
-		return s.nextRound - now
+	var gap time.Duration
+	switch {
+	case s.crowded:
+		gap = roundGap
+	case len(s.batches) > 0:
+		gap = batchGap
 	}
-	for proofs := s.waiting.take(); len(proofs) > 0; {
+	if nextRound := s.lastRound + gap; now < nextRound {
+		return nextRound - now
+	}
+	proofs := s.waiting.take()
+	if len(proofs) > 0 {
+		s.lastRound, s.crowded = now, len(proofs) > 1
+	}
+	for len(proofs) > 0 {
 		b := s.newBatch(proofs, now)
 		s.place(b, now, roster)
 		s.batches = append(s.batches, b)
-		s.nextRound = now + batchGap
 		proofs = proofs[len(b.done):]
 	}
 	return idlePause
@@ -150,18 +167,21 @@ func (s *saver) step(now time.Duration, roster []uint64) (pause time.Duration) {
 // newBatch takes as many of the first proofs as fit, and are of one epoch and kind.
 func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 	b := &batch{nonce: s.links.newNonce(), expires: now + saveLife}
-	epoch, kind, size := proofs[0].epoch, proofs[0].kind(), 0
+	epoch, kind := proofs[0].epoch, proofs[0].kind()
 	for _, u := range proofs {
-		if u.epoch != epoch || u.kind() != kind || size >= batchBytes {
+		if u.epoch != epoch || u.kind() != kind || b.size >= batchBytes {
 			break
 		}
 		if kind == kindWitness {
 			b.openings = append(b.openings, u.opening)
 		}
 		b.done = append(b.done, u.done)
-		size += u.recordBytes()
+		b.size += u.recordBytes()
 	}
-	b.message = encode(kind, b.nonce, epoch, proofs[:len(b.done)])
+	b.message = encode(kindKeep, b.nonce, epoch, proofs[:len(b.done)])
+	if kind == kindWitness {
+		b.witnessMessage = encode(kindWitness, b.nonce, epoch, proofs[:len(b.done)])
+	}
 	return b
 }
 
@@ -176,7 +196,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 		}
 	}
 	switch {
-	case copies >= copiesNeeded(roster):
+	case copies >= copiesNeeded(roster) && !s.lacksWitness(b, roster):
 		s.end(b, nil)
 	case now >= b.expires:
 		s.end(b, errGivenUp)
@@ -188,7 +208,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 }
 
 func (s *saver) end(b *batch, err error) {
-	s.unsavedBytes.Add(-int64(len(b.message) - messageHeadBytes))
+	s.unsavedBytes.Add(-int64(b.size))
 	for _, done := range b.done {
 		done(b.witness, err)
 	}
@@ -196,13 +216,14 @@ func (s *saver) end(b *batch, err error) {
 
 // place sends a batch to keepers with room, until a majority has it or is about to.
 func (s *saver) place(b *batch, now time.Duration, roster []uint64) {
+	s.seekWitness(b, now, roster)
 	needed := copiesNeeded(roster)
 	candidates := make([]uint64, 0, protocol.MaxKeepers)
 	for _, keeper := range roster {
-		switch l := s.links.to(keeper); {
-		case slices.Contains(b.holders, keeper) || l.position(b.nonce) >= 0:
+		switch {
+		case slices.Contains(b.holders, keeper) || s.owes(keeper, b):
 			needed--
-		case !l.suspect() && l.openBytes < windowBytes && !slices.Contains(b.refusers, keeper):
+		case s.takes(keeper, b):
 			candidates = append(candidates, keeper)
 		}
 	}
@@ -216,6 +237,15 @@ func (s *saver) place(b *batch, now time.Duration, roster []uint64) {
 			needed--
 		}
 	}
+}
+
+// owes reports whether a keeper has been sent a batch, and is expected to answer.
+func (s *saver) owes(keeper uint64, b *batch) bool { return s.links.to(keeper).position(b.nonce) >= 0 }
+
+// takes reports whether a keeper may be sent a batch now.
+func (s *saver) takes(keeper uint64, b *batch) bool {
+	l := s.links.to(keeper)
+	return !l.suspect() && l.openBytes < windowBytes && !s.owes(keeper, b) && !slices.Contains(b.refusers, keeper)
 }
 
 // prefer puts this keeper first, since its copy costs no traffic. Then come those

@@ -3,7 +3,9 @@ package proofs
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,8 +13,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// An opening counts only with the word of a second keeper that has checked it whole. Those that
-// store its proof have all that this takes, so their acknowledgements carry their signatures.
+// An opening counts only with the word of a second keeper that has checked it whole. One of those that
+// store its proof is asked to do that, and its acknowledgement carries its signature.
 
 // SaveOpening is Save for the proof of an opening that is about to be logged. Done also
 // gets another keeper's word for the opening, which is nil if the roster has no other keeper.
@@ -23,6 +25,28 @@ func (s *Store) SaveOpening(logged *pb.Opening, proof []byte, done func(*pb.Witn
 		return
 	}
 	s.save(unsaved{epoch: logged.GetEpoch(), digest: Digest(logged.GetProofDigest()), proof: proof, opening: logged, encodedOpening: encoded, done: done})
+}
+
+// lacksWitness reports whether a batch has openings for which another keeper of the roster has yet to sign.
+func (s *saver) lacksWitness(b *batch, roster []uint64) bool {
+	return len(b.openings) > 0 && b.witness == nil && slices.ContainsFunc(roster, func(keeper uint64) bool { return keeper != s.self })
+}
+
+// seekWitness asks one keeper to sign for a batch's openings, unless one has done so or is about to.
+func (s *saver) seekWitness(b *batch, now time.Duration, roster []uint64) {
+	if !s.lacksWitness(b, roster) || slices.ContainsFunc(b.asked, func(keeper uint64) bool { return s.owes(keeper, b) }) {
+		return
+	}
+	for _, keeper := range slices.SortedFunc(slices.Values(roster), s.prefer) {
+		if keeper == s.self || !s.takes(keeper, b) {
+			continue
+		}
+		sent := s.links.ask(keeper, b.nonce, b.witnessMessage, now)
+		if sent {
+			b.asked = append(b.asked, keeper)
+			return
+		}
+	}
 }
 
 // checkDeliveries checks what other keepers have sent, each on a core of its own.
@@ -82,7 +106,7 @@ func (b *batch) signedFor(network []byte, keeper *pb.Keeper, signature []byte) b
 	witness := protocol.NewWitness(network, keeper.GetId(), b.openings)
 	witness.Signature = signature
 	// Every keeper would skip a log entry with a false witness, and blame its proposer.
-	if protocol.CheckSignature(keeper.GetKey(), protocol.WitnessHash(network, witness), signature) != nil {
+	if protocol.CheckKeeperSignature(keeper.GetKey(), protocol.WitnessHash(network, witness), signature) != nil {
 		return false
 	}
 	b.witness = witness

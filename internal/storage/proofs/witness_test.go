@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -72,5 +73,20 @@ func TestOneFaultyKeeperReplacesNoProof(t *testing.T) {
 		m.store.Deliver(5, junk)
 	}
 	c.wait(10 * hop)
+	c.expectCopies(3, 3)
+}
+
+func TestOnlyOneHolderChecksAnOpening(t *testing.T) {
+	c := newCluster(t, 5)
+	var checks atomic.Int32
+	for _, m := range c.machines {
+		m.store.config.VerifyOpenings = func([]*pb.Opening) error {
+			checks.Add(1)
+			return nil
+		}
+	}
+	if _, witness, err := c.saveOpening("once", "once"); witness == nil || err != nil || checks.Load() != 1 {
+		t.Errorf("after %d checks the save gives {%v}, %v", checks.Load(), witness, err)
+	}
 	c.expectCopies(3, 3)
 }
