@@ -391,6 +391,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 76 | [An export began again after each cut, and one with a full socket held up the next](bug-76-exports-resume.md) |
 | 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |
 | 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
+| 78 | [`status --wait` failed twice after a fault; not reproduced](bug-78-status-wait.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
