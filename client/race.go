@@ -166,7 +166,9 @@ func (n *entrant) look(first bool) {
 func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 	route := r.client.route
 	home := route.current()
-	for _, e := range append([]*endpoint{home}, route.others(home)...) {
+	others := route.others(home)
+	warm := slices.DeleteFunc(slices.Clone(others), func(e *endpoint) bool { return e.avoided() || !e.connected() })
+	for _, e := range slices.Concat([]*endpoint{home}, warm, others) {
 		entered := slices.ContainsFunc(r.open, func(n *entrant) bool { return n.endpoint == e })
 		// If the last relay has gone, only the keeper that a call names may answer it.
 		if entered || r.client.named != 0 && !e.relay || !s.Reached(now, r.restUntil[e]) {
@@ -199,16 +201,15 @@ func (r *race) enter(e *endpoint, paid bool) {
 	a.hedged = true
 	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
 	r.open = append(r.open, n)
-	isUpload := r.terms.Segments > 0
 	go func() {
-		n.err = a.refusalFor(r.ctx, n.greet(isUpload))
+		n.err = a.refusalFor(r.ctx, n.greet())
 		r.events <- n
 	}()
 }
 
-// greet connects, and times a round trip. Only an upload makes one for that, since a small copy costs no more.
-func (n *entrant) greet(isUpload bool) error {
-	if isUpload && n.hasConnection() {
+// greet times a round trip: a handshake, or else a probe. So no copy goes to a server that hangs, or over a link that is full.
+func (n *entrant) greet() error {
+	if n.hasConnection() {
 		defer func() { n.roundTrip = time.Since(n.start) }()
 		_ = n.lane().probe(n.ctx) // any other failure shows when the copy is sent
 		return n.ctx.Err()

@@ -158,3 +158,21 @@ func TestALargeNetworkLeavesAHungRelayWithinASecond(t *testing.T) {
 		must[any](t)(nil, claimWithin(t, c, time.Second))
 	})
 }
+
+func TestAHedgeTriesOpenConnectionsFirstAndWaitsForNoneThatHangs(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		for _, m := range preferred[3:] {
+			must[*pb.GetStatusResponse](t)(c.At(m.id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		}
+		preferred[0].paused.Store(true)
+		preferred[3].paused.Store(true)
+		dials := total(mocks, dialsOf)
+		must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+		if dials = total(mocks, dialsOf) - dials; dials > 0 {
+			t.Errorf("it made %d dials", dials)
+		}
+	})
+}

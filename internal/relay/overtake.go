@@ -110,11 +110,18 @@ func (r *Relay) compareLog(u *uplink, askedAt time.Time) {
 	u.goal, u.goalAt = applied[(len(applied)-1)/2], time.Now()
 }
 
-// passOverIfAlone ends a keeper's calls, so that others get them, if a majority has said since a time that it is ready.
+// passOverIfAlone passes a keeper over if a majority has said since a time that it is ready.
 func (r *Relay) passOverIfAlone(u *uplink, since time.Time) {
+	r.passOverIfMost(u, func(other *uplink) bool { return other.fit() && sentAfter(other.probed.Load(), since) })
+}
+
+func sentAfter(probe *timing, at time.Time) bool { return probe != nil && probe.sentAt.After(at) }
+
+// passOverIfMost ends a keeper's calls, so that others get them, if a majority does better. Slow keepers do not count, so they stay a minority.
+func (r *Relay) passOverIfMost(u *uplink, doesBetter func(*uplink) bool) {
 	keepers, serving := *r.keepers.Load(), 0
 	for _, other := range keepers {
-		if probed := other.probed.Load(); other != u && other.fit() && probed != nil && probed.sentAt.After(since) {
+		if other != u && !other.slow() && doesBetter(other) {
 			serving++
 		}
 	}
@@ -133,7 +140,7 @@ func (u *uplink) slow() bool {
 	return at != nil && time.Since(*at) < slowFor
 }
 
-func (u *uplink) fit() bool { return u.condition() == ready && !u.slow() }
+func (u *uplink) fit() bool { return u.rank() == ready }
 
 // passedOver reports whether a keeper is slow, and another can take its work.
-func (r *Relay) passedOver(u *uplink) bool { return u.slow() && r.leastBusy().fit() }
+func (r *Relay) passedOver(u *uplink) bool { return u.slow() && r.leastBusy().rank() < outpaced }

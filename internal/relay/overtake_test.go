@@ -82,7 +82,7 @@ func (k *probedKeeper) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*
 }
 
 // probeFive has a relay probe five keepers, of which the first leads, and returns between two rounds.
-func probeFive(t *testing.T) ([]*uplink, []probedKeeper) {
+func probeFive(t *testing.T) (*Relay, []*uplink, []probedKeeper) {
 	r, uplinks, keepers := new(Relay), make([]*uplink, 5), make([]probedKeeper, 5)
 	r.state.Store(new(state))
 	for i := range uplinks {
@@ -99,12 +99,12 @@ func probeFive(t *testing.T) ([]*uplink, []probedKeeper) {
 		}()
 	}
 	time.Sleep(time.Second + probeEvery*3/4)
-	return uplinks, keepers
+	return r, uplinks, keepers
 }
 
 func TestALeaderLosesItsCallsOnceOthersServeUnderAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		uplinks, keepers := probeFive(t)
+		_, uplinks, keepers := probeFive(t)
 		leaders, followers := uplinks[0].calls.Load(), uplinks[4].calls.Load()
 		for i := 1; i < 4; i++ {
 			keepers[i].leader.Store(2)
@@ -112,6 +112,25 @@ func TestALeaderLosesItsCallsOnceOthersServeUnderAnother(t *testing.T) {
 		time.Sleep(probeEvery)
 		if leaders.Err() == nil || followers.Err() != nil {
 			t.Errorf("the old leader's calls end with %v, and those of a follower that has yet to hear with %v", leaders.Err(), followers.Err())
+		}
+	})
+}
+
+func TestFrozenKeepersLoseTheirCallsWhileTheOthersElect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, uplinks, keepers := probeFive(t)
+		frozen := []*calls{uplinks[0].calls.Load(), uplinks[1].calls.Load()}
+		for i := range keepers {
+			if i < len(frozen) {
+				keepers[i].delay.Store(int64(time.Minute))
+			}
+			keepers[i].unready.Store(true)
+		}
+		time.Sleep(probeEvery + 2*hedge.LeastDelay)
+		for i, calls := range frozen {
+			if calls.Err() == nil || !r.passedOver(uplinks[i]) || r.leastBusy() == uplinks[i] {
+				t.Errorf("keeper %d still gets calls", i+1)
+			}
 		}
 	})
 }
@@ -129,7 +148,7 @@ func TestAKeeperThatAloneStopsServingSoonLosesItsCalls(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				uplinks, keepers := probeFive(t)
+				_, uplinks, keepers := probeFive(t)
 				calls := uplinks[0].calls.Load()
 				for i := range test.faulty {
 					test.fault(&keepers[i])

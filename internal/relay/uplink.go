@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -38,6 +37,8 @@ const (
 	ready condition = iota
 	// unready keepers have no leader, or have fallen behind. They may still hold a batch through an election.
 	unready
+	// outpaced keepers are slow beside a majority, whatever their last status said.
+	outpaced
 	unreachable
 )
 
@@ -59,8 +60,8 @@ type uplink struct {
 	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
 	latest [len(batcherLimits)]atomic.Pointer[timing]
 	slowAt atomic.Pointer[time.Time]
-	// probed is the last probe that found it ready.
-	probed atomic.Pointer[timing]
+	// answered is the last probe that it answered, and probed the last that found it ready.
+	answered, probed atomic.Pointer[timing]
 	// applied is the log index in its last status. It has owed the index goal since goalAt, which only its probes use.
 	applied atomic.Uint64
 	goal    uint64
@@ -159,11 +160,15 @@ func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 	}
 	late := time.AfterFunc(delay, func() {
 		if u.heard.Load() == heard {
-			r.passOverIfAlone(u, sentAt)
+			// The others need not be ready: they may be electing a leader in this one's place.
+			r.passOverIfMost(u, func(other *uplink) bool { return sentAfter(other.answered.Load(), sentAt) })
 		}
 	})
 	silent := u.probe(ctx)
 	late.Stop()
+	if !silent && u.condition() != unreachable {
+		u.answered.Store(&timing{sentAt: sentAt})
+	}
 	switch last := u.probed.Load(); {
 	case silent:
 		u.endCalls(errSilent)
@@ -218,20 +223,21 @@ func (r *Relay) uplinkTo(keeper uint64) *uplink {
 	return nil
 }
 
-// leastBusy returns, of the keepers in the best condition, one with the fewest questions under way. Slow ones come last.
+// leastBusy returns, of the keepers in the best condition, one with the fewest questions under way.
 func (r *Relay) leastBusy() *uplink {
 	keepers := *r.keepers.Load()
 	first := rand.N(len(keepers))
 	return slices.MinFunc(slices.Concat(keepers[first:], keepers[:first]), func(a, b *uplink) int {
-		return cmp.Or(cmp.Compare(a.condition(), b.condition()), cmp.Compare(a.busy(), b.busy()))
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.underWay.Load(), b.underWay.Load()))
 	})
 }
 
-func (u *uplink) busy() int64 {
+// rank is its condition, unless it is slow.
+func (u *uplink) rank() condition {
 	if u.slow() {
-		return math.MaxInt64
+		return max(u.condition(), outpaced)
 	}
-	return u.underWay.Load()
+	return u.condition()
 }
 
 // gone reports whether a question that names a keeper would be better put to another.
