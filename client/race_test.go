@@ -176,3 +176,25 @@ func TestAHedgeTriesOpenConnectionsFirstAndWaitsForNoneThatHangs(t *testing.T) {
 		}
 	})
 }
+
+// One slow answer is all that an election leaves. Then the home refuses, and the next two keepers are in a site that is lost.
+func TestACrowdGetsPastALostSiteSoonAfterAnElection(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		for _, m := range mocks {
+			m.delay.Store(int64(3 * time.Second))
+		}
+		must[any](t)(nil, claim(t, c))
+		for _, m := range mocks {
+			m.delay.Store(0)
+		}
+		c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 4000)
+		time.Sleep(hedge.MostLost * hedge.LostEvery)
+		preferred[0].cutOff.Store(true)
+		preferred[1].cut.Store(true)
+		preferred[2].cut.Store(true)
+		must[any](t)(nil, claimWithin(t, c, 5*hedge.LeastDelay))
+	})
+}

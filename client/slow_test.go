@@ -81,7 +81,7 @@ func TestKeepersThatAreAllSlowAreRacedOnceInEachSpell(t *testing.T) {
 				must[any](t)(nil, claim(t, c))
 			}
 			time.Sleep(silenceLimit)
-			if dials = total(mocks, dialsOf) - dials; dials != 1 || total(preferred[1:], claimsOf)-copies > 2 {
+			if dials = total(mocks, dialsOf) - dials; dials != 2 || total(preferred[1:], claimsOf)-copies > 2 {
 				t.Errorf("spell %d took %d dials, and other keepers got %d claims", spell, dials, total(preferred[1:], claimsOf))
 			}
 			preferred[0].delay.Store(0)

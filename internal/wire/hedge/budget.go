@@ -21,17 +21,22 @@ func (b *Budget) Take(now time.Time) { b.fullAt = latest(now, b.fullAt).Add(Lost
 func (b *Budget) GiveBack() { b.fullAt = b.fullAt.Add(-LostEvery) }
 
 // Pace is how long answers take. A slow one counts only if a hedge was no quicker, so no one server can train a client to wait.
+// And it counts only after another, since one may have waited out an outage.
 type Pace struct {
-	usual time.Duration
+	usual, last time.Duration
 	// Known is set once there has been an answer.
 	Known bool
 }
 
 // Note takes in how long an answer took, and whether another server had been tried in vain.
 func (p *Pace) Note(took time.Duration, unbeaten bool) {
-	if unbeaten || !p.Known || took < p.usual {
-		*p = Pace{usual: took, Known: true}
+	switch {
+	case !p.Known || took < p.usual:
+		p.usual = took
+	case unbeaten:
+		p.usual = min(p.last, took)
 	}
+	p.last, p.Known = took, true
 }
 
 // Backlog returns how long an overload is taken to last, given one delay that it has caused.
