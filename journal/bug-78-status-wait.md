@@ -7,8 +7,8 @@
 | play | runs on 6be6c20, upgraded from 12f23fd | on version 5, upgraded from 6be6c20 | longest wait |
 | --- | --- | --- | --- |
 | the tester's own script and seed, with its recalls | 4 | | all passed |
-| an upgrade with an empty or old disk, then kills, pauses, and starvation for 15 s: 252 faults on each build | 12 | 12 | 2.3 s |
-| the same upgrade, then bursts of kills 0 to 3 s apart, most on a keeper that is refilling, which is wiped again after each burst: about 750 kills on each build | 10 | 10 | 2.4 s |
+| an upgrade with an empty or old disk, then kills, pauses, and starvation for 15 s: 251 faults on each build | 12 | 12 | 2.3 s |
+| the same upgrade, then bursts of kills 0 to 3 s apart, most on a keeper that is refilling, which is wiped again after each burst: 760 kills on each build | 10 | 10 | 2.4 s |
 
 The last row tested a guess. A second wait had failed too, so the state lasted, and the likeliest lasting state is a keeper that exits when it starts on a half-filled disk. None did.
 
