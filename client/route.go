@@ -29,6 +29,7 @@ type route struct {
 	spread  []byte
 	// probing is set while probes are raced for an abandoned call.
 	probing atomic.Bool
+	standby standby
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.

@@ -124,7 +124,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
 		Host: h.signer.Public(), Rules: protocol.Version,
 	}
-	response, err := h.config.API.Watch(ctx, request)
+	response, err := h.config.API.Watch(h.view.Load().urgently(ctx, waitMs), request)
 	if errors.Is(err, errMisled) {
 		return h.startAgain()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -44,14 +45,26 @@ type post struct {
 	error             error
 }
 
-// nextPost returns the record time of the next planned post, and whether it is an early one.
-func (c *claimant) nextPost(v *view) (at int64, early bool) {
-	plan := postPlan{
+func (c *claimant) postPlan(v *view) postPlan {
+	return postPlan{
 		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly,
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.shared && c.score.Load() > 0,
 	}
+}
+
+// nextPost returns the record time of the next planned post, and whether it is an early one.
+func (c *claimant) nextPost(v *view) (at int64, early bool) {
+	plan := c.postPlan(v)
+	if c.mayOvertake(v) {
+		return plan.closingAt(), false
+	}
 	return plan.next(c.postedAt)
+}
+
+// mayOvertake reports whether a post is under way that is not the closing one, which waits for no other.
+func (c *claimant) mayOvertake(v *view) bool {
+	return c.posting != nil && !c.postPlan(v).closes(c.postedAt)
 }
 
 // noteTime has the posts made again that a wrong reading of the clock brought forward.
@@ -65,7 +78,8 @@ func (c *claimant) noteTime(now int64) {
 
 // wantsPost reports whether to post a score now. It is final if no more work will raise it.
 func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
-	if c.posting != nil || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
+	blocked := c.posting != nil && (!due || !c.mayOvertake(v) || score <= c.sent)
+	if blocked || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
 		return false
 	}
 	// A refused post is not repeated, except that time lifts a limit.
@@ -116,7 +130,10 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 	c.save()
 	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
 	tree := c.outputs.hashed().Tree(score)
-	result := make(chan post, 1)
+	if c.postPlan(v).closes(c.postedAt) {
+		ctx = client.Urgently(ctx)
+	}
+	overtaken, result := c.posting, make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
 	go func() {
 		p.error = c.recompute(ctx, tree)
@@ -125,8 +142,20 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 			c.sendFunded(ctx, &p, tree.Root())
 		}
 		p.sending = time.Since(start) - p.building
-		result <- p
+		result <- p.after(overtaken)
 	}()
+}
+
+// after waits for the post that this one has overtaken, if any. It returns that if only that has counted.
+func (p post) after(overtaken <-chan post) post {
+	if overtaken == nil {
+		return p
+	}
+	earlier := <-overtaken
+	if p.error != nil && earlier.error == nil {
+		return earlier
+	}
+	return p
 }
 
 // sendFunded sends a post. If the funds fall short it looks them up, since the view

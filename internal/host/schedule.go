@@ -72,7 +72,8 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 		queuedMs = 0
 	}
 	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
-	closingMs = ClosingMargin(millis(aloneMs)).Milliseconds() + queueFactor*queuedMs
+	// A post is in time once a keeper has it, so only a long queue, which may be a relay's, widens the margin.
+	closingMs = max(ClosingMargin(millis(aloneMs)).Milliseconds(), closingSlackMs+queueFactor*queuedMs)
 	if queueFactor*queuedMs >= spareMs || closingMs+aloneMs >= safeMs {
 		return safeMs, safeMs
 	}
@@ -102,6 +103,18 @@ func (p postPlan) gapMs() int64 {
 	}
 	return safeMs / 2
 }
+
+// closingAt returns the time of the closing post, or one that never comes if there is none.
+func (p postPlan) closingAt() int64 {
+	safeMs, closingMs := p.margins()
+	if closingMs == safeMs {
+		return p.epoch.GetSealAt() + p.epoch.GetParams().GetWorkMs()
+	}
+	return p.epoch.GetSealAt() - closingMs
+}
+
+// closes reports whether a post that is made at some time is the closing one, or takes its place.
+func (p postPlan) closes(at int64) bool { return at > p.closingAt()-p.gapMs() }
 
 // inDoubt reports whether the host has timed just one of two early posts, whose wait may have been an outage.
 func (p postPlan) inDoubt() bool {

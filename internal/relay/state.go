@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -15,10 +16,6 @@ import (
 const keySize = len(protocol.Key{})
 
 var errDamagedFeed = errors.New("the claims in the feed do not fit its table or its seal")
-
-// signingWait is how long watchers are not told that keepers are signing a challenge or a seed.
-// Hosts can do nothing until it exists, and to wake them twice would delay that.
-const signingWait = time.Second
 
 // relaysNews is how long a new list of relays ends the polls of clients that lack it.
 const relaysNews = 2 * time.Second
@@ -116,7 +113,7 @@ func (s *state) announce(before *state) {
 		s.revisedAt = s.fedAt
 	}
 	signing := s.epoch.GetPhase() == pb.Phase_PHASE_CHALLENGE || s.epoch.GetPhase() == pb.Phase_PHASE_SEALED
-	if !signing || s.fedAt.Sub(s.revisedAt) >= signingWait {
+	if !signing || s.fedAt.Sub(s.revisedAt) >= envelope.SigningWait {
 		s.announced = s.epoch.GetRevision()
 	}
 }

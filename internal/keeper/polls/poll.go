@@ -64,7 +64,7 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 	if err := CheckWatch(r); err != nil {
 		return nil, err
 	}
-	if err := s.Health.AwaitRevision(ctx, r.GetAfterRevision(), serve.WaitOf(r.GetWaitMs())); err != nil {
+	if err := s.awaitNews(ctx, r.GetAfterRevision(), serve.WaitOf(r.GetWaitMs())); err != nil {
 		return nil, err
 	}
 	view, err := s.Health.ViewInService()

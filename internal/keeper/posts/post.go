@@ -79,7 +79,7 @@ func (s *Intake) postOne(ctx context.Context, command *pb.Command) ledger.Result
 // Every result rests on entries that a majority has made durable: the command's own, or a quorum read.
 // After an error, some of the commands may count all the same.
 func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.Result, error) {
-	view, err := s.Health.ViewInService()
+	view, err := s.viewOnceInTime(ctx, commands)
 	if err != nil {
 		return nil, err
 	}

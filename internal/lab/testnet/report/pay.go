@@ -68,7 +68,7 @@ func (s settled) pay() Pay {
 			continue
 		}
 		record := records[string(role.GetKey())]
-		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestOf(posts[index]))
+		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestBefore(posts[index], record.GetClaim().GetScore()))
 		calm := s.calmReward(role, calmPace, payout) - int64(s.summary.GetParams().GetFee())
 		reward, costs := int64(payout.GetReward()), int64(payout.GetFee()+payout.GetBurnt())
 		// What an outage pays a silent host for duties that it never meant to do must hide no other host's loss.
@@ -122,7 +122,9 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 		post = min(post, quickest)
 	}
 	work := time.Duration(s.summary.GetParams().GetWorkMs()) * time.Millisecond
-	worked := max(work-hearing-host.ClosingMargin(post), 0)
+	// The host's clock is behind by the time that a reading takes to reach it.
+	margin := host.ClosingMargin(post) - time.Duration(steady.GetHostDelayUs())*time.Microsecond
+	worked := max(work-hearing-margin, 0)
 	return protocol.MulDiv(score, uint64(worked), uint64(work))
 }
 
@@ -139,11 +141,11 @@ func calmTimes(steady *history.SteadyWork) (post, hearing time.Duration) {
 // calmHandling is the most that keepers and relays which are not busy add to a post.
 const calmHandling = 50 * time.Millisecond
 
-// quickestOf returns the least time in which one of some posts was acknowledged, or 0.
-func quickestOf(posts []*history.Event) (quickest time.Duration) {
+// quickestBefore returns the least time in which a post below some score was acknowledged, or 0.
+func quickestBefore(posts []*history.Event, score uint64) (quickest time.Duration) {
 	for _, e := range posts {
 		took := time.Duration(e.GetTookUs()) * time.Microsecond
-		if e.OK() && (quickest == 0 || took < quickest) {
+		if e.OK() && e.GetClaimed().GetScore() < score && (quickest == 0 || took < quickest) {
 			quickest = took
 		}
 	}

@@ -1,6 +1,10 @@
 package scenario
 
-import "fmt"
+import (
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/wire/hedge"
+)
 
 // spareFiles is what a process needs for its own files, and for the hosts that an uneven spread brings it.
 const spareFiles = 1000
@@ -29,6 +33,8 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	}
 	if fitted.Relays == 0 {
 		connections = direct
+	} else if s.OwnConnections && hedge.RoomForStandbys(connections, fitted.Relays) {
+		connections *= 2
 	}
 	needed := (connections + room - 1) / room
 	var remedy string

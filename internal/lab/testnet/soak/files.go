@@ -20,11 +20,11 @@ func newFiles(limit int) files {
 }
 
 // needs returns the files that a schedule takes as it starts, when each host dials every keeper, and those that it
-// takes later, when a host has one connection and half of them may be moving.
+// takes later, when a host has two connections and half of the hosts may be moving.
 func needs(s *scenario.Scenario) (starting, later int64) {
 	const others = 200 // logs, pipes, listeners and the keepers' own connections
 	hosts := int64(s.Populate().Weighted())
-	later = others + 3*hosts
+	later = others + 5*hosts
 	return max(others+2*hosts*int64(s.Keepers), later), later
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
@@ -17,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -132,8 +134,14 @@ func (st *Stage) clientArgs(command string) []string {
 	return []string{command, "--scenario", st.Folder.Scenario(), "--network", st.clientsHome().Network(), "--history", st.Folder.History()}
 }
 
+// leadIn lets steady hosts connect. They lose pay from the challenge on, and their own start is no fault of the network's.
+const leadIn = 8 * time.Second
+
 // Release lets epoch 1 begin, and holds the one after the scenario's last. It is safe to repeat.
 func (st *Stage) Release(ctx context.Context, c *client.Client) error {
+	if st.Scenario.SteadyWork {
+		wake.Sleep(ctx, leadIn, nil)
+	}
 	return st.order(ctx, c, &pb.Order{Id: "release", Epoch: 1, HoldEpoch: new(st.Scenario.Epochs + 1)})
 }
 

@@ -43,9 +43,45 @@ func play(t *testing.T, s *scenario.Scenario) (r *report.Report) {
 	return r
 }
 
+// oneEpoch has a place for the number of relays, the hosts' delay and the faults.
+const oneEpoch = `steady_work = true
+swarms = 1
+relays = %d
+network = {keeper_delay = "40ms", host_delay = "%v"}
+timing = {work = "60s", validation = "16s", escalation = "16s"}
+puzzle = {cost = 1}
+hosts = {count = 12, mean_score = 20000}
+fault = [%s]`
+
+func TestHonestHostsLoseNoPay(t *testing.T) {
+	pause := func(target, at string) string {
+		return fmt.Sprintf(`{epoch = 1, action = "pause", target = %q, at = %q, for = "5s"}`, target, at)
+	}
+	for name, c := range map[string]struct {
+		relays int
+		delay  time.Duration
+		fault  string
+	}{
+		"to their distance":                       {0, 300 * time.Millisecond, ""},
+		"to a relay that freezes before the seal": {2, 100 * time.Millisecond, pause("relay", "seal-1s")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, c.relays, c.delay, c.fault), "")
+			if err != nil {
+				t.Fatal(err)
+			}
+			play(t, s)
+		})
+	}
+}
+
 func TestBadDays(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, scenario.GenerateBadDay(seed)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, scenario.GenerateBadDay(seed))
+		})
 	}
 }
 
