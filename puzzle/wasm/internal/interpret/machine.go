@@ -2,7 +2,7 @@
 //
 // It shares only the reading of the file with that: it runs the module's own code and not the metered one,
 // and counts steps and the stack itself. Each function is first translated to instructions on numbered
-// slots, which makes it about five times as fast as wazero's interpreter. It needs a little-endian processor.
+// slots. Each is defined in Go, and on amd64 the common ones also have a [link]. It needs a little-endian processor.
 package interpret
 
 import (
@@ -60,6 +60,8 @@ type machine struct {
 	// Once steps is above nextLook, the limit and the context are looked at.
 	steps, nextLook uint64
 	stack           uint32
+	// leftAt is the offset of the link at which the handlers last left off.
+	leftAt uintptr
 }
 
 // Outcome is what a unit has left behind, whether or not it ran to its end.
@@ -135,14 +137,19 @@ func (m *machine) call(f *function, base int) {
 	frame := m.slots[base:]
 	clear(frame[len(f.Params):f.Variables])
 	copy(frame[f.Variables:], f.constants)
-	m.execute(f.code, base)
+	m.execute(f, base)
 	m.stack -= f.Frame
 }
 
-func (m *machine) execute(code []instruction, base int) {
-	frame := m.slots[base:]
+func (m *machine) execute(f *function, base int) {
+	code, frame := f.code, m.slots[base:]
 	for next := 0; ; {
 		i := &code[next]
+		if i.handled {
+			enter(m, f, &frame[:f.slots][0], uintptr(next)*linkSize)
+			next = int(m.leftAt / linkSize)
+			i = &code[next]
+		}
 		next++
 		if i.kind == kindCompute {
 			i.operation(place(&frame[i.to]), place(&frame[i.left]), place(&frame[i.right]))

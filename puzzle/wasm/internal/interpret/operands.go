@@ -9,7 +9,7 @@ func (t *translator) emit(i instruction) {
 
 func (t *translator) emitMove(to, from slot) {
 	if to != from {
-		t.emit(instruction{operation: move, to: to, left: from})
+		t.emit(instruction{opcode: opLocalSet, operation: move, to: to, left: from})
 	}
 }
 

@@ -19,6 +19,9 @@ type function struct {
 	constants []value
 	slots     int
 	code      []instruction
+	// links has one for each instruction, and immediates what their handlers need. Neither is used without handlers.
+	links      []link
+	immediates []value
 }
 
 // slot is a value's place in a frame.
@@ -26,8 +29,13 @@ type slot = uint32
 
 type instruction struct {
 	kind kind
+	// opcode names the handler that can run it, and handled is set if that does.
+	opcode  meter.Opcode
+	handled bool
 	// size is the bytes of memory that a load or store touches.
-	size            uint8
+	size uint8
+	// laneAt is the first byte of the one lane that it extracts or stores, if any.
+	laneAt          uint8
 	to, left, right slot
 	// number is an offset in memory, a place in the code, an index, a number of steps, or the slot of a select's condition.
 	number    uint32
@@ -61,7 +69,7 @@ const (
 	kindUnreachable
 )
 
-// The opcodes that are neither constants nor in the tables of operations.
+// The opcodes that the translator names.
 const (
 	opUnreachable  = 0x00
 	opNop          = 0x01
@@ -86,11 +94,14 @@ const (
 	opGlobalSet    = 0x24
 	opMemorySize   = 0x3f
 	opMemoryGrow   = 0x40
+	opConst        = 0x41
 	opMemoryInit   = meter.Bulk + 8
 	opDataDrop     = meter.Bulk + 9
 	opMemoryCopy   = meter.Bulk + 10
 	opMemoryFill   = meter.Bulk + 11
 	opShuffle      = meter.Vector + 13
+	opAndVectors   = meter.Vector + 78
+	opXorVectors   = meter.Vector + 81
 	opBitselect    = meter.Vector + 82
 )
 
@@ -111,6 +122,7 @@ func New(module *meter.Program) *Program {
 	for _, f := range module.Functions {
 		t := translator{function: function{Function: f}, module: module, pooled: map[value]slot{}}
 		t.translate()
+		t.link(len(module.Globals))
 		p.functions = append(p.functions, t.function)
 	}
 	return p
@@ -228,10 +240,16 @@ func (t *translator) compute(i meter.Instruction) {
 		return
 	}
 	d := definitionOf(i)
-	made := instruction{kind: d.kind, size: d.size, operation: d.operation}
-	if d.kind != kindCompute {
+	made := instruction{kind: d.kind, opcode: i.Opcode, size: d.size, operation: d.operation}
+	switch {
+	case d.kind != kindCompute:
 		const offsetAt = 1
 		made.number = i.Numbers()[offsetAt]
+	case i.Opcode == opShuffle:
+		made.number = t.addImmediates(shuffleMasks(i.Immediates))
+	}
+	if size := readLaneSizes[i.Opcode-meter.Vector]; size > 0 {
+		made.laneAt = size * (i.Immediates[len(i.Immediates)-1] % (uint8(vectorSize) / size))
 	}
 	if d.takesTwo {
 		made.right = t.pop()
@@ -249,16 +267,16 @@ func (t *translator) pushConstant(constant value) {
 		t.push(where)
 		return
 	}
-	t.produce(instruction{operation: func(to, _, _ place) { *as[value](to) = constant }})
+	t.produce(instruction{opcode: opConst, number: t.addImmediates(constant), operation: func(to, _, _ place) { *as[value](to) = constant }})
 }
 
 // selectBits takes the three operands in two steps, as (ones ^ zeros) & mask ^ zeros.
 func (t *translator) selectBits() {
 	mask, zeros, ones := t.pop(), t.pop(), t.pop()
 	partial := t.home(len(t.operands))
-	t.emit(instruction{operation: xorVectors, to: partial, left: ones, right: zeros})
-	t.emit(instruction{operation: andVectors, to: partial, left: partial, right: mask})
-	t.produce(instruction{operation: xorVectors, left: partial, right: zeros})
+	t.emit(instruction{opcode: opXorVectors, operation: xorVectors, to: partial, left: ones, right: zeros})
+	t.emit(instruction{opcode: opAndVectors, operation: andVectors, to: partial, left: partial, right: mask})
+	t.produce(instruction{opcode: opXorVectors, operation: xorVectors, left: partial, right: zeros})
 }
 
 func (t *translator) call(i meter.Instruction) {
