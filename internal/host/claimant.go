@@ -107,7 +107,7 @@ func (c *claimant) explainDeclining() {
 	}
 }
 
-// goal returns the score to work towards.
+// goal returns the score to work towards, unless the work runs into overtime.
 func (c *claimant) goal(v *view) uint64 {
 	if c.plan.Target < c.least || v.rulesDiffer || c.staysOut(v) {
 		return 0
@@ -127,8 +127,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	c.noteScore(v)
 	claimable := c.claimable()
 	goal := c.goal(v)
-	score := min(claimable, goal)
 	now := v.clock.now()
+	score := min(claimable, c.scoreFor(v, goal, min(now-closingSlackMs, v.epoch.GetSealAt())))
 	c.noteTime(now)
 	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.
@@ -151,7 +151,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		length, due = min(length, untilPost), time.After(untilPost)
 	}
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
-	if needed := max(goal, c.score.Load()); c.outputs.units() < needed {
+	needed := max(c.scoreFor(v, goal, now+length.Milliseconds()), c.score.Load())
+	if c.outputs.units() < needed {
 		c.worked = true
 		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
 		if c.plan.Rate > 0 {
@@ -163,6 +164,9 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 			c.finish(<-c.posting)
 		}
 		return
+	}
+	if c.posting != nil || c.inOvertime(v, goal, now) {
+		due = time.After(length) // overtime may want more work by then
 	}
 	select {
 	case p := <-c.posting:

@@ -21,6 +21,8 @@ type clock struct {
 	graceMs [milestones]int64
 	// restarts counts the times that an outage has made the work start again.
 	restarts int
+	// told lists the keepers that say they told their hosts the challenge in time. It is replaced, never changed.
+	told []uint64
 	// Each is set once its milestone has been dealt with.
 	pastMidpoint, pastSecondDeadline bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.
@@ -46,7 +48,7 @@ const (
 	maxTickMs   = 1000
 	// After an outage hosts get as long again to come back. All such time before one milestone is at most this, so every window ends.
 	longestGraceMs = 30_000
-	// Hosts may not have heard a challenge until keepers have served for this long after it.
+	// A keeper notices within this long that its log has stopped, so an outage that seems to begin by then may have hidden the challenge.
 	hearingTicks = 5
 	// Outages start an epoch's work again at most this often.
 	mostRestarts = 3
@@ -132,16 +134,16 @@ func (l *Ledger) makeUpFor(outage span, next milestone) {
 	l.revise()
 }
 
-// spoilsWork reports whether the work should start again after an outage. Pace counts all the time since the challenge, so hosts
-// would lose pay if the outage kept that from them, or ran on until their funds or memory bound their scores.
-// It must be longer than the work before it, so that it adds at most twice its length.
+// spoilsWork reports whether the work should start again after an outage. Pace counts all the time since the challenge, so only
+// a new one is fair to hosts that the outage kept it from. And overtime must stay bounded, since it pays a machine's second key.
+// The outage is longer than the work that it spoils, so it adds at most twice its length.
 func (s *state) spoilsWork(outage span) bool {
 	workAt, tickMs := s.summary.GetWorkAt(), TickMs(s.params())
 	beforeMs := max(outage.since-workAt, 0)
 	lostMs := outage.until - workAt - beforeMs
-	hidChallenge, outlastedWork := beforeMs <= hearingTicks*tickMs, outage.until > workAt+s.params().GetWorkMs()
+	hidChallenge := beforeMs <= hearingTicks*tickMs && len(s.clock.told) < s.majority()
 	return s.phase() == pb.Phase_PHASE_WORK && s.clock.restarts < mostRestarts &&
-		lostMs > max(beforeMs, tickMs) && (hidChallenge || outlastedWork)
+		lostMs > max(beforeMs, tickMs) && (hidChallenge || lostMs > s.params().GetWorkMs())
 }
 
 // NextTick returns the record time at which the log needs an entry of any kind, if it needs one.

@@ -271,3 +271,62 @@ func TestAnOutageInEscalationPutsOffAbandonmentByAsLong(t *testing.T) {
 	tr.Settle()
 	equal(t, "delay", tr.claim().GetResolution().GetStamp()-due, 6001)
 }
+
+func TestAnOutageNoLongerThanTheWorkPhaseKeepsTheWork(t *testing.T) {
+	for lengthMs, attempt := range map[int64]uint32{window: 0, window + 1: 1} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		n.RunTo(n.Now + window/4)
+		n.Outage(lengthMs)
+		equal(t, fmt.Sprintf("attempt after %d ms", lengthMs), n.Open().Summary().GetAttempt(), attempt)
+	}
+}
+
+func TestAnOutageHidesNoChallengeThatAMajorityHasTold(t *testing.T) {
+	for _, c := range []struct {
+		tellers []uint64
+		staleMs int64
+		attempt uint32
+	}{{[]uint64{1, 2, 3}, 0, 0}, {[]uint64{1, 2, 2}, 0, 1}, {[]uint64{1, 2, 3}, 1, 1}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		for _, keeper := range c.tellers {
+			word := ledgertest.Heartbeat(0, n.Now)
+			word.GetHeartbeat().Told = n.Open().Summary().GetWorkAt() - c.staleMs
+			n.LogAs(keeper, word)
+		}
+		n.Outage(window / 2)
+		equal(t, fmt.Sprintf("attempt with %+v", c), n.Open().Summary().GetAttempt(), c.attempt)
+	}
+}
+
+func TestTwoKeepersCloseAWindowOnceAThirdSaysThatItDidNotServe(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	n.Now += window
+	beat(n, 0, 1)
+	beat(n, n.Now, 3, 4)
+	equal(t, "the phase on one keeper's word", n.Open().Phase(), pb.Phase_PHASE_WORK)
+	beat(n, 0, 2)
+	equal(t, "the phase", n.Open().Phase(), pb.Phase_PHASE_SEALED)
+	equal(t, "added time", n.Open().Summary().GetOutageMs(), 0)
+}
+
+func TestAClaimInOvertimeStakesWhatItsPaceNeeds(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	workAt := tr.epoch().Summary().GetWorkAt()
+	tr.RunTo(workAt + 3*window/4)
+	tr.Outage(3*window/4 - 1)
+	accept(t, tr.claimant.Claim(3*score/2, 3*score/2))
+	equal(t, "stake", tr.Open().Account(tr.claimant.Name).GetStaked(), protocol.Stake(ledgertest.Params(), score))
+	tr.Seal()
+	equal(t, "bond", tr.claim().GetBond(), protocol.Bond(ledgertest.Params(), score))
+	equal(t, "fee", tr.claimant.In(tr.Settle()).GetPayout().GetFee(), protocol.UnopenedFee(ledgertest.Params(), score))
+}
+
+func TestAClaimThatTheLogStampsALittleLateKeepsItsPace(t *testing.T) {
+	for lateMs, pace := range map[int64]uint64{2000: score, 2000 + window/4: score * 4 / 5} {
+		tr := newTrial(t, ledgertest.Config{})
+		tr.Now = tr.epoch().Summary().GetSealAt() + lateMs
+		accept(t, tr.claimant.Claim(score, score))
+		tr.Seal()
+		equal(t, fmt.Sprintf("pace after %d ms", lateMs), protocol.ClaimPace(tr.epoch().Summary(), tr.claim()), pace)
+	}
+}

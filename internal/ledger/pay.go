@@ -31,7 +31,7 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 	var claimBond uint64
 	if a.claim != absent {
-		claimBond = protocol.Bond(l.params(), a.read().score)
+		claimBond = l.claimBond(a.holding.Load())
 		p.Fee = l.feeOf(l.endOf(a), next.GetStaked()-claimBond) // guard: fee
 	}
 	weightBond := a.bond

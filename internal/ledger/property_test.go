@@ -60,15 +60,16 @@ func (c *chaos) checkHost(e ledger.Record, i int) {
 	isAccepted := protocol.Accepted(protocol.FinalFact(claim).GetOutcome())
 	unopened := claim != nil && claim.GetOpenedAt() == 0
 	missing := c.cheated[string(claim.GetRoot())]
-	var pace, fee uint64
-	if isAccepted && p.GetOffence() == noOffence {
-		pace = score * uint64(s.GetParams().GetWorkMs()) / uint64(max(c.loggedAt(s, record)-s.GetWorkAt(), s.GetParams().GetWorkMs()))
-	}
+	var claimedPace, pace, fee uint64
 	if claim != nil {
+		claimedPace = score * uint64(s.GetParams().GetWorkMs()) / uint64(max(c.loggedAt(s, record)-s.GetWorkAt(), s.GetParams().GetWorkMs()))
 		fee = s.GetParams().GetFee()
 	}
+	if isAccepted && p.GetOffence() == noOffence {
+		pace = claimedPace
+	}
 	if unopened {
-		fee = max(fee, full/10)
+		fee = max(fee, s.GetParams().GetRewardPerUnit()*claimedPace/10)
 	}
 	forChecks := 10 * min(p.GetWeight(), pace)
 	if p.GetSlotsOwed() > 0 {

@@ -145,7 +145,7 @@ func (v *View) Host(position int) *pb.HostRecord {
 	}
 	if m.claim != absent {
 		h, c := m.holding.Load(), v.sitting().ClaimRecord(uint32(m.claim))
-		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], protocol.Bond(v.params(), h.score), v.unusedOvertime(h)
+		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], v.claimBond(h), v.unusedOvertime(h)
 		record.Claim = c
 	}
 	return record

@@ -15,7 +15,7 @@ const KeptSpans = 8
 type span struct{ since, until int64 }
 
 // service holds, by keeper, the spans in which its heartbeats say that it served hosts in the open epoch.
-// Each keeper's are in order, and do not touch. It is replaced, never changed.
+// Each keeper's are in order, and do not touch. The last is empty if it has reported beyond its service. It is replaced, never changed.
 type service map[uint64][]span
 
 // heard returns how far a keeper has reported. It did not serve in the time before that which its spans leave out.
@@ -33,7 +33,7 @@ func (s service) vouches(keeper uint64, stamp int64) bool {
 
 // with returns a copy that also holds a keeper's newest span.
 func (s service) with(keeper uint64, newest span) service {
-	spans := slices.Clone(s[keeper])
+	spans := slices.DeleteFunc(slices.Clone(s[keeper]), func(p span) bool { return p.since == p.until })
 	if last := len(spans) - 1; last >= 0 && spans[last].until == newest.since {
 		spans[last].until = newest.until
 	} else {
@@ -90,8 +90,12 @@ func (l *Ledger) hear(batch *pb.Batch, results []Result) {
 		if h == nil || l.phase() == pb.Phase_PHASE_WAITING || !l.isKeeper(keeper) {
 			continue
 		}
-		news := span{max(h.GetSince(), l.service.heard(keeper)), min(h.GetUntil(), l.now)}
-		if news.since < news.until {
+		if l.phase() == pb.Phase_PHASE_WORK && h.GetTold() == l.summary.GetWorkAt() && !slices.Contains(l.clock.told, keeper) {
+			l.clock.told = append(slices.Clip(l.clock.told), keeper)
+		}
+		heard := l.service.heard(keeper)
+		news := span{max(h.GetSince(), heard), min(h.GetUntil(), l.now)}
+		if news.since <= news.until && news.until > heard {
 			l.service = l.service.with(keeper, news)
 			results[i].Changes, counted = true, true
 		}

@@ -27,8 +27,8 @@ func checkShape(cmd *pb.Command) error {
 	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Closing:
 		return nil
 	case *pb.Command_Heartbeat:
-		if h := kind.Heartbeat; h.GetSince() < 0 || h.GetSince() >= h.GetUntil() {
-			return malformed("a heartbeat from %d to %d spans no time", h.GetSince(), h.GetUntil())
+		if h := kind.Heartbeat; h.GetSince() < 0 || h.GetSince() > h.GetUntil() {
+			return malformed("a heartbeat from %d to %d runs backwards", h.GetSince(), h.GetUntil())
 		}
 		return nil
 	case *pb.Command_Share:

@@ -7,9 +7,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// A claim's way from a keeper's door to its stamp is taken to last this long at most.
+const passageTicks, longestPassageMs = 5, 2000
+
 func (l *Ledger) beginWork(challenge []byte) {
 	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
-	l.clock.windowAt = l.now
+	l.clock.windowAt, l.clock.told = l.now, nil
 	l.setDue(theSeal, l.now+l.params().GetWorkMs())
 	l.placeInPeriod()
 	l.enter(pb.Phase_PHASE_WORK)
@@ -37,7 +40,9 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	if err := a.checkSigner(posted.GetSigner()); err != nil {
 		return nil, err
 	}
-	h, stake := a.read(), protocol.Stake(s.params(), posted.GetScore())
+	h, claimedAt := a.read(), s.claimTime()
+	pace := s.paceOf(&holding{score: posted.GetScore(), claimedAt: claimedAt})
+	stake := protocol.Stake(s.params(), pace)
 	// Each quarter of the work phase has its own limit on posts, so earlier ones cannot use up the last.
 	if quarter := int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs()); quarter > h.postsQuarter || h.posts == 0 {
 		h.posts, h.postsQuarter = 0, quarter
@@ -49,7 +54,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
 	case h.posts >= protocol.MaxRaises:
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
-	case protocol.LowersPace(s.paceOf(&holding{score: posted.GetScore(), claimedAt: s.now}), s.paceOf(&h)):
+	case protocol.LowersPace(pace, s.paceOf(&h)):
 		// A host cannot take back a raise that an outage holds up.
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this raise comes so late that it would lower the claim's pace; the score of %d stands", h.score)
 	case funds < stake:
@@ -64,11 +69,21 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			if to.score > 0 {
 				to.raised = &raisedClaim{to.score, [8]byte(to.root[:]), to.raised}
 			}
-			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), l.now
+			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), claimedAt
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
 }
+
+// claimTime returns the time at which a claim in this entry counts. The way through a keeper's queue and the log
+// is not its host's, so one that is stamped after seal_at counts as that much earlier.
+func (s *state) claimTime() int64 {
+	passageMs := min(passageTicks*TickMs(s.params()), longestPassageMs)
+	return max(min(s.now, s.summary.GetSealAt()), s.now-passageMs)
+}
+
+// claimBond returns the bond of a claim. Like its reward, that follows the pace, so funds bind a host no more in overtime.
+func (s *state) claimBond(h *holding) uint64 { return protocol.Bond(s.params(), s.paceOf(h)) }
 
 // unusedOvertime returns how much of the time that outages added to the work phase was left when a sealed claim was logged.
 func (s *state) unusedOvertime(h *holding) int64 {

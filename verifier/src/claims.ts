@@ -1,15 +1,18 @@
 // Claims in the work phase, and the choice of those that are sealed.
 import type * as pb from "../gen/assay/v1/record_pb.js";
 import { isKnown, type Books } from "./books.js";
-import { H, greatest, hex } from "./frame.js";
+import { H, greatest, hex, least } from "./frame.js";
 import { paceOf } from "./money.js";
 import { MAX_SCORE } from "./puzzle.js";
+import { tickOf } from "./timetable.js";
 
 const MAX_POSTS_PER_QUARTER = 8;
 /** A raise may lower its pace by one of this many parts. */
 const PACE_NOISE_PARTS = 100n;
 /** An unopened claim pays at least one of this many parts of its reward. */
 const UNOPENED_FEE_PARTS = 10n;
+/** A claim that is stamped after the seal was due counts as up to so much earlier. */
+const [PASSAGE_TICKS, MAX_PASSAGE_MS] = [5n, 2000n];
 
 export function bondOf(params: pb.Params, score: bigint): bigint {
   return params.bondFixed + params.bondPerUnit * score;
@@ -46,7 +49,7 @@ export class Pool {
   }
 
   /** Takes a claim for the work phase of the given epoch, unless the rules refuse it. */
-  post(claim: pb.Claim, { workAt, wideOpenings }: pb.Epoch): void {
+  post(claim: pb.Claim, { workAt, sealAt, wideOpenings }: pb.Epoch): void {
     const { params, accounts, rules, now } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
@@ -54,16 +57,18 @@ export class Pool {
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
     const posts = last?.quarter === quarter ? last.posts : 0;
     if (posts >= MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return;
+    const passageMs = rules >= 5 ? least(PASSAGE_TICKS * tickOf(params), MAX_PASSAGE_MS) : 0n;
+    const afterMs = greatest(least(now, sealAt), now - passageMs) - workAt;
+    const pace = (score: bigint, afterMs: bigint) => paceOf(score, params.workMs, greatest(afterMs, params.workMs));
     if (last && rules >= 4 && !wideOpenings) {
-      const pace = (score: bigint, afterMs: bigint) => paceOf(score, params.workMs, greatest(afterMs, params.workMs));
       const held = pace(last.claim.score, last.afterMs);
-      if (pace(claim.score, now - workAt) < held - held / PACE_NOISE_PARTS) return;
+      if (pace(claim.score, afterMs) < held - held / PACE_NOISE_PARTS) return;
     }
-    const stake = stakeOf(rules, params, claim.score);
+    const stake = stakeOf(rules, params, rules >= 5 ? pace(claim.score, afterMs) : claim.score);
     if (account.balance + account.staked < stake) return;
     account.balance += account.staked - stake;
     account.staked = stake;
-    this.posted.set(key, { claim, afterMs: now - workAt, quarter, posts: posts + 1 });
+    this.posted.set(key, { claim, afterMs, quarter, posts: posts + 1 });
   }
 
   forgetPostCounts(): void {

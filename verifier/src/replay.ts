@@ -113,6 +113,8 @@ export class Replay {
   private hear({ keeper, commands }: pb.Batch): void {
     const { clock } = this.books;
     if (this.stage.phase === "waiting") return;
+    const told = commands.some(({ kind }) => kind.case === "heartbeat" && kind.value.told === this.summary.workAt);
+    if (told && this.stage.phase === "work" && this.books.isKeeper(keeper)) clock.told.add(keeper);
     const counted = commands.filter(({ kind }) => kind.case === "heartbeat" && clock.hear(keeper, kind.value));
     if (counted.length === 0) return;
     for (const run of clock.servedRuns()) {
@@ -231,7 +233,7 @@ export class Replay {
         return this.backlog(kind.value);
       case "heartbeat":
         demand(this.version >= 5, `version ${this.version} has no heartbeat`);
-        return demand(0n <= kind.value.since && kind.value.since < kind.value.until, "its span is malformed");
+        return demand(0n <= kind.value.since && kind.value.since <= kind.value.until, "its span is malformed");
       case "backup":
         demand(this.version >= 5, `version ${this.version} has no backup`);
         return this.outdated ? undefined : noteBackup(this.books, kind.value);
@@ -419,6 +421,7 @@ export class Replay {
     summary.sealAt = greatest(books.now + books.params.workMs, books.timetable.graceEnd);
     books.timetable.beginWork(books.now);
     books.clock.windowAt = books.now;
+    books.clock.told.clear();
     books.clock.seal.due = summary.sealAt;
     this.enter({ phase: "work", lost: 0n, sealAt: summary.sealAt });
   }

@@ -31,6 +31,8 @@ export class ServiceClock {
   outageMs = 0n;
   /** How often outages have started the work again. */
   restarts = 0;
+  /** The keepers that have told their hosts this challenge in time. */
+  readonly told = new Set<bigint>();
   /** The stamp that began the work, validation or escalation phase. */
   windowAt = 0n;
   readonly seal = new Milestone();
@@ -62,12 +64,14 @@ export class ServiceClock {
 
   /** Takes a keeper's heartbeat, and returns whether it counts. */
   hear(keeper: bigint, heartbeat: Heartbeat): boolean {
-    const spans = this.spans.get(keeper) ?? [];
-    const [since, until] = [greatest(heartbeat.since, endOf(spans)), least(heartbeat.until, this.books.now)];
-    if (!this.books.isKeeper(keeper) || since >= until) return false;
+    const all = this.spans.get(keeper) ?? [];
+    const [since, until] = [greatest(heartbeat.since, endOf(all)), least(heartbeat.until, this.books.now)];
+    if (!this.books.isKeeper(keeper) || since > until || until <= endOf(all)) return false;
+    const spans = all.filter((span) => span.since < span.until);
     const last = spans.at(-1);
     if (last?.until === since) last.until = until;
-    else this.spans.set(keeper, [...spans, { since, until }].slice(-KEPT_SPANS));
+    else spans.push({ since, until });
+    this.spans.set(keeper, spans.slice(-KEPT_SPANS));
     return true;
   }
 
@@ -92,10 +96,11 @@ export class ServiceClock {
 
   /** Whether an outage in the work phase starts that again. */
   spoilsWork(outage: Span): boolean {
-    const { params } = this.books;
+    const { params, roster } = this.books;
     const [before, tick] = [greatest(outage.since - this.windowAt, 0n), tickOf(params)];
-    const costsPay = before <= HEARING_TICKS * tick || outage.until > this.windowAt + params.workMs;
-    return costsPay && this.lostIn(outage) > greatest(before, tick) && this.restarts < MAX_RESTARTS;
+    const hidChallenge = before <= HEARING_TICKS * tick && this.told.size < threshold(roster.keepers.length);
+    const lost = this.lostIn(outage);
+    return (hidChallenge || lost > params.workMs) && lost > greatest(before, tick) && this.restarts < MAX_RESTARTS;
   }
 
   private lostIn({ since, until }: Span): bigint {

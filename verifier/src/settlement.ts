@@ -15,6 +15,7 @@ import { weigh, type Standing } from "./weights.js";
 
 interface Party extends Member, Standing {
   trial?: Trial;
+  claimBond: bigint;
 }
 
 /** Pays every claimant and validator, and records the settlement. */
@@ -27,6 +28,8 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     books.rules < 4 || wideOpenings
       ? 0n
       : workedMs - greatest(at(sealed.selection.loggedAfterMs, index), params.workMs);
+  const paceOfClaim = (trial: Trial) => paceOf(trial.claim.score, params.workMs, workedMs - unusedOvertime(trial));
+  const staked = (trial: Trial) => (books.rules >= 5 ? paceOfClaim(trial) : trial.claim.score);
   const parties = sealed.members.map((member): Party => {
     const key = hex(member.account.key);
     const trial = trials[member.claim ?? -1];
@@ -42,16 +45,17 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
       backPay: books.backPay.get(key),
     });
     const innocent = payout.offence === Offence.UNSPECIFIED;
-    const pace = trial ? paceOf(trial.claim.score, params.workMs, workedMs - unusedOvertime(trial)) : 0n;
+    const pace = trial ? paceOfClaim(trial) : 0n;
     if (innocent && trial?.accepted) payout.pace = pace;
     const spoiltPace = trial?.spoilt ? pace : 0n;
     const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
     if (trial?.opened && !tooLateToCheck && !unbonded) payout.fee = trial.spoilt ? 0n : params.fee;
-    else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, trial.claim.score);
+    else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, staked(trial));
     if (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse) payout.fee = 0n;
     return {
       ...member,
       trial,
+      claimBond: trial ? bondOf(params, staked(trial)) : 0n,
       payout,
       spoiltPace,
       tableWeight: member.account.weight,
@@ -79,7 +83,11 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   }
   sweepAll(books);
   if (books.uncoveredFees.length > 0 && books.rules === 4) cutOff(books, "loss");
-  const records = trials.map((trial) => ({ ...trial.record(params), unusedOvertimeMs: unusedOvertime(trial) }));
+  const records = trials.map((trial) => ({
+    ...trial.record(params),
+    bond: bondOf(params, staked(trial)),
+    unusedOvertimeMs: unusedOvertime(trial),
+  }));
   return { ...table, hosts: sealed.recordSettlement(parties, records) };
 }
 
@@ -89,8 +97,7 @@ function offenceOf(badClaim: boolean, backed: number | undefined): Offence {
 }
 
 /** Takes the fee, burns what an offence costs, locks one bond behind the next weight, and frees the rest. */
-function settleStake({ params, totals }: Books, { account, trial, payout, stays }: Party): void {
-  const claimBond = trial ? bondOf(params, trial.claim.score) : 0n;
+function settleStake({ params, totals }: Books, { account, claimBond, payout, stays }: Party): void {
   if (payout.offence !== Offence.UNSPECIFIED) payout.burnt += claimBond;
   if (payout.offence === Offence.BACKED_FALSE_CLAIM) payout.burnt += account.bond;
   totals.fees += payout.fee;

@@ -42,6 +42,9 @@ type pulse struct {
 	// spans are its latest times of service, oldest first. The last grows while serving is set.
 	spans   []span
 	serving bool
+	// awayUntil is the record time of the last Step in which it sent hosts to other keepers.
+	awayUntil int64
+	telling   telling
 	// lookedAt is the moment of the last Step, and sawTime the record time of the last in which it served.
 	lookedAt time.Duration
 	sawTime  atomic.Int64
@@ -50,6 +53,8 @@ type pulse struct {
 	sentAt   time.Duration
 	// lastTook is how long the last one took from the end of the queue until it was applied.
 	lastTook time.Duration
+	// probe is a heartbeat that says nothing, and only times the log. It is nil unless one is under way.
+	probe *beat
 }
 
 // span is in record time.
@@ -111,7 +116,11 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p, heard := &c.pulse, view.Heard(c.config.ID)
 	p.noteLandings(now.Now, heard)
 	p.retract()
+	justTold := p.telling.note(now, p.lookedAt, view)
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
+	if now.Ready() && (now.Lagging || now.OutOfService) {
+		p.awayUntil = now.Record
+	}
 	reported := heard
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)
@@ -121,14 +130,17 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		}
 	}
 	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), c.config.ID) != nil
-	if !inRoster || view.Upgrading() || view.Phase() == pb.Phase_PHASE_WAITING || p.servedUntil() <= reported {
+	until := max(p.servedUntil(), p.awayUntil)
+	// A keeper that applies nothing may not have seen the epoch begin.
+	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !now.Lagging
+	if !inRoster || view.Upgrading() || waiting || until <= reported {
 		return MaxPause
 	}
 	untilDue := millis(min(nextBeat(view, reported)-now.Record, MaxPause.Milliseconds()))
-	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 {
+	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !justTold {
 		return wait
 	}
-	b := &beat{until: p.servedUntil()}
+	b := &beat{until: until}
 	p.underWay, p.sentAt = append(p.underWay, b), now.Now
 	p.queued.after(func() {
 		b.dequeued.Store(true)
@@ -168,6 +180,22 @@ func (c *Core) serves(now Moment, view *ledger.View) bool {
 	return logs && !now.Lagging && !now.OutOfService && now.Now >= p.fullUntil
 }
 
+// hasTimedLog reports whether the keeper knows how long its log takes, and has a probe find out if not.
+// Until then it would take a slow log for an outage, which just after a challenge would start the work again.
+func (c *Core) hasTimedLog(now time.Duration) bool {
+	p := &c.pulse
+	switch {
+	case p.lastTook > 0:
+	case p.probe == nil:
+		probe := &beat{waitsSince: now}
+		p.probe = probe
+		c.outbox.add(heartbeat(0, 0, 0), func(ledger.Result) { probe.logged.Store(true) })
+	case p.probe.logged.Load():
+		p.lastTook, p.probe = max(now-p.probe.waitsSince, 1), nil
+	}
+	return p.lastTook > 0
+}
+
 // mayProlong reports whether overload may still add to an epoch.
 func mayProlong(e *pb.Epoch, now int64) bool {
 	addedMs := e.GetOutageMs() + now - e.GetServedUntil()
@@ -183,7 +211,7 @@ func (p *pulse) noteLandings(now time.Duration, heard int64) {
 		b.waitsSince = cmp.Or(b.waitsSince, now)
 		landed := b.logged.Load() || b.until <= heard
 		if landed {
-			p.lastTook = now - b.waitsSince
+			p.lastTook = max(now-b.waitsSince, 1)
 		}
 		return landed
 	})
@@ -222,16 +250,24 @@ func (p *pulse) servedUntil() int64 {
 }
 
 // send queues a command for each span that the record has not heard whole, so that a lost heartbeat leaves no hole.
+// A keeper that has sent its hosts away says so, since the others' service counts only once a majority has reported.
 func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	c.pulse.retract()
 	if !b.sent {
 		b.sent, b.waitsSince = true, now
 	}
 	var commands []*pb.Command
+	report := func(since, until int64) {
+		commands = append(commands, heartbeat(since, until, c.pulse.telling.told))
+		heard = until
+	}
 	for _, s := range c.pulse.spans {
 		if until := min(s.until, b.until); until > max(s.since, heard) {
-			commands = append(commands, &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: &pb.Heartbeat{Since: s.since, Until: until}}})
+			report(s.since, until)
 		}
+	}
+	if b.until > heard {
+		report(b.until, b.until)
 	}
 	b.logged.Store(len(commands) == 0)
 	landed := func(result ledger.Result) {
@@ -241,4 +277,8 @@ func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	for _, command := range commands {
 		c.outbox.add(command, landed)
 	}
+}
+
+func heartbeat(since, until, told int64) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: &pb.Heartbeat{Since: since, Until: until, Told: told}}}
 }

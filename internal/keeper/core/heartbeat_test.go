@@ -89,19 +89,13 @@ func TestALogThatStaysSlowCountsAsAnOutageOnlyAtFirst(t *testing.T) {
 	}
 }
 
-// A keeper learns how slow its log is from its first heartbeat. Until then a long delay is an outage at the challenge.
-func TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce(t *testing.T) {
-	newSlowRig(2*time.Second, 400*time.Millisecond).wantSealLate(t, 0, 400*time.Millisecond)
-
-	const window, delay = 5 * time.Minute, 12 * time.Second
-	r := newSlowRig(window, delay)
-	r.work(window + 3*delay)
-	e := r.View().Summary()
-	if lateMs := e.GetSealedAt() - e.GetWorkAt() - window.Milliseconds(); lateMs < 0 || lateMs > delay.Milliseconds() || e.GetAttempt() > 1 {
-		t.Fatalf("the first epoch is {%v}", e)
+func TestALogThatIsSlowFromTheStartRestartsNoWork(t *testing.T) {
+	for window, delay := range map[time.Duration]time.Duration{2 * time.Second: 400 * time.Millisecond, 5 * time.Minute: 12 * time.Second} {
+		r := newSlowRig(window, delay)
+		r.wantSealLate(t, 0, delay)
+		r.runUntil(pb.Phase_PHASE_WORK, time.Hour)
+		r.wantSealLate(t, 0, delay)
 	}
-	r.runUntil(pb.Phase_PHASE_WORK, time.Hour)
-	r.wantSealLate(t, 0, delay)
 }
 
 func TestHostsGetBackTheTimeInWhichAKeeperDidNotServe(t *testing.T) {
@@ -196,4 +190,35 @@ func TestAKeeperVouchesForNoTimeAfterAPostThatTheLeaderDrops(t *testing.T) {
 	r.Submit(claim, func(ledger.Result) {})
 	// It is given up after 15 s, and its host gets as long to come back.
 	r.wantSealLate(t, 29*time.Second, 31*time.Second)
+}
+
+func TestAStallJustAfterTheChallengeRestartsWorkOnlyIfItKeptThatFromHosts(t *testing.T) {
+	for name, c := range map[string]struct {
+		stall   func(*rig)
+		attempt uint32
+	}{
+		"a hung log": {func(r *rig) {
+			r.delay = time.Hour
+			r.work(10 * time.Second)
+			r.delay = 0
+		}, 0},
+		"a pause":       {func(r *rig) { r.now.Now += 10 * time.Second }, 1},
+		"a later pause": {func(r *rig) { r.work(2 * time.Second); r.now.Now += 10 * time.Second }, 0},
+	} {
+		r := newRig(time.Minute)
+		c.stall(r)
+		r.work(10 * time.Minute)
+		if e := r.View().Summary(); e.GetAttempt() != c.attempt {
+			t.Errorf("after %s: {%v}", name, e)
+		}
+	}
+}
+
+func TestAKeeperThatLagsStillReports(t *testing.T) {
+	r := newRig(time.Minute)
+	r.now.Lagging = true
+	r.work(2 * time.Minute)
+	if e := r.View().Summary(); r.View().Heard(1) < e.GetSealAt() || e.GetSealedAt() != 0 {
+		t.Errorf("it has reported up to %d: {%v}", r.View().Heard(1), e)
+	}
 }

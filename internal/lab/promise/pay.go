@@ -211,11 +211,25 @@ func checkOvertime(r *run, rec *record, result *Result) {
 	for _, h := range rec.claims {
 		unused := h.GetClaim().GetUnusedOvertimeMs()
 		follows := rec.log == nil || rec.summary.GetVersion() < protocol.Version4 ||
-			unused == sealAt-max(rec.log.sealedClaimAt(h), usualSeal)
+			rec.mayCountAt(rec.log.sealedClaimAt(h), sealAt-unused)
 		if unused < sealAt-rec.summary.GetSealedAt() || unused > max(sealAt-usualSeal, 0) || !follows {
 			result.broken(rec.Number, "%s is said to have left %d ms of overtime unused", r.label(h.GetKey()), unused)
 		}
 	}
+}
+
+// mayCountAt reports whether a claim with a stamp may be paced by a time. From rules 5, up to five ticks or 2 s are
+// taken off, but none before the seal_at of that moment. That is the final one, unless an outage has moved it since.
+func (rec *record) mayCountAt(stamp, pacedAt int64) bool {
+	p := rec.summary.GetParams()
+	usualSeal := rec.summary.GetWorkAt() + p.GetWorkMs()
+	var passageMs int64
+	if rec.hasServiceClock() {
+		passageMs = min(5*max(min(p.GetWorkMs(), p.GetValidationMs(), p.GetEscalationMs())/40, 50), 2000)
+	}
+	earliest := max(stamp-passageMs, usualSeal)
+	latest := max(min(stamp, rec.summary.GetSealAt()), earliest)
+	return pacedAt == latest || stamp <= rec.log.clock.sealMovedAt && earliest <= pacedAt && pacedAt < latest
 }
 
 // checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.
@@ -257,7 +271,11 @@ func (rec *record) fee(c *pb.ClaimRecord) uint64 {
 	params := rec.summary.GetParams()
 	unchecked := !rec.hasFirstCommittee(c) && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
 	if c.GetOpenedAt() == 0 || rec.falseWithoutBond(c) || unchecked && rec.openedAFailedUnit(c) {
-		return max(params.GetFee(), params.GetRewardPerUnit()*c.GetScore()/unopenedDivisor)
+		staked := c.GetScore()
+		if rec.hasServiceClock() {
+			staked = rec.paceOf(c)
+		}
+		return max(params.GetFee(), params.GetRewardPerUnit()*staked/unopenedDivisor)
 	}
 	return params.GetFee()
 }

@@ -33,6 +33,8 @@ type serviceClock struct {
 	// servedUntil is 0 until the snapshot is frozen.
 	servedUntil, windowAt int64
 	times                 [milestones]milestone
+	// workServed stands in for servedUntil in the work phase, and sealMovedAt is the last stamp at which that had an outage.
+	workServed, sealMovedAt int64
 }
 
 func (c *serviceClock) set(which int, due, stamp int64) {
@@ -87,8 +89,10 @@ func (c *serviceClock) add(keeper uint64, s span) bool {
 	spans := c.spans[keeper]
 	s.since = max(s.since, c.heard(keeper))
 	switch {
-	case s.since >= s.until:
+	case s.since > s.until || s.until <= c.heard(keeper):
 		return false
+	case spans != nil && spans[len(spans)-1].since == c.heard(keeper):
+		spans[len(spans)-1] = s // the last was empty
 	case spans != nil && s.since == c.heard(keeper):
 		spans[len(spans)-1].until = s.until
 	default:
@@ -144,6 +148,12 @@ func (c *serviceClock) served(keepers []uint64) (served []span) {
 
 // serve moves the clock to the end of a served span. An outage before that puts off every open milestone.
 func (c *serviceClock) serve(s span, stamp int64) {
+	if c.servedUntil == 0 && stamp >= c.summary.GetWorkAt() && s.until > c.workServed {
+		if s.since > c.workServed {
+			c.sealMovedAt = stamp
+		}
+		c.workServed = s.until
+	}
 	if c.servedUntil == 0 && stamp == c.summary.GetSealedAt() && s.until >= c.summary.GetSealAt() {
 		c.servedUntil = s.until
 	}

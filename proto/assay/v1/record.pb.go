@@ -2793,9 +2793,12 @@ func (x *Join) GetGeneration() uint64 {
 
 // The word of a batch's keeper that it served hosts throughout a span of time, and that the posts which it took by then are ahead of this.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the two are equal, the keeper did not serve from its last span until then.
+	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	// The work_at of a challenge that the keeper told its hosts in time, or 0.
+	Told          int64 `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2840,6 +2843,13 @@ func (x *Heartbeat) GetSince() int64 {
 func (x *Heartbeat) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetTold() int64 {
+	if x != nil {
+		return x.Told
 	}
 	return 0
 }
@@ -5835,10 +5845,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"7\n" +
+	"generation\"K\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\x8b\x01\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
+	"\x04told\x18\x03 \x01(\x03R\x04told\"\x8b\x01\n" +
 	"\aClosing\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x12\n" +

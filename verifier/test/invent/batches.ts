@@ -31,10 +31,11 @@ export function witnessOf(network: Uint8Array, keeper: bigint, signer: Signer, o
 }
 
 /** Mostly all the time since the last gap in the log. Some lag, run ahead, leave a hole or deny the gap. */
-export function heartbeat({ dice, odds }: Scene, servingSince: bigint, stamp: bigint): Kind | undefined {
+export function heartbeat({ dice, odds, books }: Scene, servingSince: bigint, stamp: bigint): Kind | undefined {
   const until = stamp - (dice.oneIn(odds.lag) ? dice.pick([-20n, 1n, 120n, 400n]) : 0n);
-  const since = dice.oneIn(odds.hole) ? dice.pick([0n, until - 1n, until - 20n]) : servingSince;
-  return since < until ? { case: "heartbeat", value: create(pb.HeartbeatSchema, { since, until }) } : undefined;
+  const since = dice.oneIn(odds.hole) ? dice.pick([0n, until, until - 1n, until - 20n]) : servingSince;
+  const told = books.clock.windowAt % 2n === 0n ? books.clock.windowAt : 0n;
+  return since <= until ? { case: "heartbeat", value: create(pb.HeartbeatSchema, { since, until, told }) } : undefined;
 }
 
 export function backup({ dice, books, keeper }: Scene): Kind {

@@ -1,0 +1,42 @@
+package core
+
+import (
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+)
+
+// A challenge is in time if a keeper has it after at most this part of the work phase, and at most longestTellingDelay.
+const (
+	tellingDivisor      = 20
+	longestTellingDelay = 3 * time.Second
+)
+
+// telling follows whether a keeper gets a challenge out to its hosts in time. Applying it wakes them, so that
+// needs no leader and no disk, only that the keeper goes on running for a tick.
+type telling struct {
+	// workAt names the newest challenge, and told is the same once that is out.
+	workAt, told int64
+	// outAt is when it will be out, or 0 if it is not on its way.
+	outAt time.Duration
+}
+
+// note takes in one look at the keeper, given the time of the last. It reports whether the challenge has just got out.
+func (t *telling) note(now Moment, lookedAt time.Duration, view *ledger.View) bool {
+	e := view.Summary()
+	tick := millis(ledger.TickMs(e.GetParams()))
+	switch {
+	case e.GetWorkAt() != t.workAt:
+		*t = telling{workAt: e.GetWorkAt()}
+		allowed := max(min(millis(e.GetParams().GetWorkMs())/tellingDivisor, longestTellingDelay), tick)
+		if t.workAt != 0 && millis(now.Record-t.workAt) <= allowed {
+			t.outAt = now.Now + tick
+		}
+	case now.Now-lookedAt > hitch(view):
+		t.outAt = 0
+	case t.outAt != 0 && now.Now >= t.outAt:
+		t.told, t.outAt = t.workAt, 0
+		return true
+	}
+	return false
+}
