@@ -286,3 +286,12 @@ A model that did not write them read these. It found the first and third as stri
 | `TestAKeyThatRunsTwiceAlerts` | It now plays a second epoch, in which the keeper rightly alerts on absent hosts. It names those two alerts too. |
 | `TestAPublicFileHasItsModeBeforeItIsSynced` | It traces `fchmod`, as the mode is now set on the open file. |
 | `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | With commits of 12 s, epoch 1 may start again once, by the rule for an outage that hides the challenge. That is looser than this test's first form. |
+
+## Tests changed for overtime and dust
+
+| test | change |
+| --- | --- |
+| The simulation's check that a keeper vouches for no time without a leader | In schedule 144, after all clocks had jumped an hour, a new leader's time was 650 ms behind a follower's guess, and the check allowed 500. The keeper had served in the time that it named. The moment without a leader now steps back with record time. The limit and the seed are unchanged. |
+| `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | Now `...RestartsNoWork`: strict again. |
+| The vector "a heartbeat of no time" | It now counts, as a keeper's word that it did not serve. |
+| The checker of overtime, and the fee in the ledger's property test | They follow the new rules: up to 2 s come off a late stamp, and a stake follows the pace. Where an outage moved the seal after a claim's stamp, the checker accepts any time within those 2 s. |

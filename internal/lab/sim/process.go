@@ -162,6 +162,9 @@ func (p *process) step() {
 	if now.Leader == 0 && !now.Lagging && (!now.Recovering || p.clockShowsRecordTime()) {
 		p.leaderlessAt = now.Record
 	}
+	if now.Ready() {
+		p.leaderlessAt = min(p.leaderlessAt, now.Record) // a new leader's time may be behind this keeper's guess
+	}
 	if !now.Recovering {
 		p.damage = intact
 	}
