@@ -88,11 +88,11 @@ type keeper struct {
 
 func newKeeper(config core.Config, folder disk.FS) keeper {
 	k := keeper{network: config.Network, sent: map[uint64][]byte{}, skips: new([]ledger.Skip)}
-	config.ID, config.Archive = 1, get(archive.Open(folder))
-	config.Signer = ledgertest.Keeper(protocol.NetworkID(config.Network), 1)
+	config.ID, config.Archive = max(config.ID, 1), get(archive.Open(folder))
+	config.Signer = ledgertest.Keeper(protocol.NetworkID(config.Network), config.ID)
 	config.Skipped = func(_ *pb.Entry, skip ledger.Skip) { *k.skips = append(*k.skips, skip) }
 	k.proofs = get(proofs.Open(proofs.Config{
-		ID: 1, Signer: config.Signer, Dir: memdisk.New(), Archive: config.Archive, Wake: func() {},
+		ID: config.ID, Signer: config.Signer, Dir: memdisk.New(), Archive: config.Archive, Wake: func() {},
 		Send: func(to uint64, message []byte, _ bool) bool {
 			k.sent[to] = message
 			return true

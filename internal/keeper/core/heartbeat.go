@@ -136,7 +136,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	if !inRoster || view.Upgrading() || waiting || until <= reported {
 		return MaxPause
 	}
-	untilDue := millis(min(nextBeat(view, reported)-now.Record, MaxPause.Milliseconds()))
+	untilDue := millis(min(p.nextReport(view, reported)-now.Record, MaxPause.Milliseconds()))
 	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !justTold {
 		return wait
 	}
@@ -151,6 +151,20 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		c.send(b, heard, now.Now)
 	}
 	return tickGap
+}
+
+// nextReport returns the record time of this keeper's next heartbeat. The first majority that reports decides, so
+// one that has a gap to report goes a tick after the others. If those have served meanwhile, it makes no outage.
+func (p *pulse) nextReport(view *ledger.View, reported int64) int64 {
+	served := view.Summary().GetServedUntil()
+	afterOthers := nextBeat(view, served) + ledger.TickMs(view.Summary().GetParams())
+	if !p.serving {
+		return max(nextBeat(view, reported), afterOthers)
+	}
+	if since := p.spans[len(p.spans)-1].since; since >= reported && since > served {
+		return afterOthers
+	}
+	return nextBeat(view, reported)
 }
 
 // nextBeat returns the record time of the heartbeat that follows one. One falls on each deadline.

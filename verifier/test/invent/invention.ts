@@ -121,7 +121,10 @@ export class Invention {
     // An order with no time before it meets the phase that it was made in.
     const stamp = commands[0]?.case === "order" && books.now > 0n && dice.oneIn(2) ? books.now : this.stamp();
     if (stamp - books.now >= books.timetable.outageMs) this.servingSince = stamp;
-    const beat = signed && heartbeat(scene, this.servingSince, stamp);
+    // Some seals wait long enough for a claim to count after seal_at.
+    const sealWaits =
+      scene.replay.stage.phase === "work" && books.epoch % 3n === 0n && stamp < books.clock.seal.due + 500n;
+    const beat = signed && !sealWaits && heartbeat(scene, this.servingSince, stamp);
     if (beat) commands.splice(Math.min(1, commands.length), 0, beat);
     const batch = create(pb.BatchSchema, {
       version,

@@ -1,0 +1,90 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// five runs five keepers in virtual time, on a log that commits at once. The first leads.
+type five struct {
+	keepers [5]keeper
+	moments [5]core.Moment
+	// A keeper that is stuck applies nothing.
+	stuck [5]bool
+	log   []replica.Entry
+}
+
+// newFive returns keepers whose work phase of two minutes has just begun.
+func newFive(t *testing.T) *five {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) { p.WorkMs = 120_000 }})
+	f := new(five)
+	for i := range f.keepers {
+		f.moments[i] = leading
+		f.keepers[i] = newKeeper(core.Config{
+			ID: uint64(i + 1), Network: n.Network, Genesis: n.Genesis, Combine: ledgertest.Combine,
+			Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
+		}, memdisk.New())
+	}
+	for f.epoch().GetPhase() != pb.Phase_PHASE_WORK {
+		f.run(core.MaxPause)
+	}
+	return f
+}
+
+func (f *five) epoch() *pb.Epoch { return f.keepers[0].View().Summary() }
+
+func (f *five) run(length time.Duration) {
+	for range length / core.MaxPause {
+		for i, k := range f.keepers {
+			now := &f.moments[i]
+			now.Now += core.MaxPause
+			now.Record = now.Now.Milliseconds()
+			if now.Leader != 0 {
+				now.Commit = uint64(len(f.log))
+			}
+			for ; now.Applied < now.Commit && !f.stuck[i]; now.Applied++ {
+				get(0, k.Apply(f.log[now.Applied]))
+			}
+			for to, message := range k.sent {
+				f.keepers[to-1].proofs.Deliver(uint64(i+1), message)
+			}
+			clear(k.sent)
+			get(0, k.proofs.Write())
+			get(k.Step(*now, func(data []byte) error {
+				f.log = append(f.log, replica.Entry{Index: uint64(len(f.log) + 1), Stamp: now.Record, Data: data})
+				return nil
+			}))
+		}
+	}
+}
+
+func TestTwoKeepersThatReturnMakeUpNoOutage(t *testing.T) {
+	f := newFive(t)
+	f.run(16 * time.Second)
+	f.moments[3].Leader, f.moments[4].Leader = 0, 0
+	f.run(22 * time.Second)
+	f.moments[3].Leader, f.moments[4].Leader = 1, 1
+	f.run(90 * time.Second)
+	if e := f.epoch(); e.GetOutageMs() > 0 || e.GetSealedAt() == 0 {
+		t.Errorf("the epoch is {%v}", e)
+	}
+}
+
+func TestAWindowClosesWithTwoKeepersDownAndAThirdThatLags(t *testing.T) {
+	for _, appliesNothing := range []bool{false, true} {
+		f := newFive(t)
+		f.run(10 * time.Second)
+		f.moments[3].Leader, f.moments[4].Leader = 0, 0
+		f.moments[2].Lagging, f.stuck[2] = true, appliesNothing
+		f.run(112 * time.Second)
+		if e := f.epoch(); e.GetOutageMs() > 0 || e.GetSealedAt() == 0 {
+			t.Errorf("with a third that applies nothing (%v), the epoch is {%v}", appliesNothing, e)
+		}
+	}
+}
