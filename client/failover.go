@@ -33,7 +33,9 @@ type failures struct {
 	pauses   retry.Pauses
 	// unpaused counts the tries since the last pause.
 	unpaused int
-	overload overloadStay
+	// leastPause spreads the dials of a crowd that has lost its servers.
+	leastPause time.Duration
+	overload   overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
@@ -48,7 +50,7 @@ func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 // pause waits before the next try. Once pauses have grown as long as a stay, none is cut shorter
 // by its jitter, or the client would sit out two of them with a keeper that cannot serve.
 func (f *failures) pause(ctx context.Context, refusal error) error {
-	d, start := f.pauses.NextBackOff(), time.Now()
+	d, start := max(f.pauses.NextBackOff(), f.leastPause), time.Now()
 	if err := Pause(ctx, d, refusal); err != nil || d < moveEvery {
 		return err
 	}
@@ -101,6 +103,9 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			continue
 		}
 		failed.unpaused = 0
+		if !e.connected() {
+			failed.leastPause = c.signed.dialsTake()
+		}
 		if err := failed.pause(ctx, err); err != nil {
 			return err
 		}

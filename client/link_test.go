@@ -275,3 +275,19 @@ func TestClientUsesTheProxyThatTheEnvironmentNames(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACrowdThatHasLostItsServersSpreadsItsDials(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 2)
+		c, _ := newClient(t, network, mocks, Options{})
+		must[any](t)(nil, claim(t, c))
+		c.signed.noteEpoch(new(pb.Epoch), 16_000)
+		for _, m := range mocks {
+			m.stop()
+		}
+		_ = claimWithin(t, c, 2*time.Second)
+		if dials := total(mocks, dialsOf) - 1; dials > 6 {
+			t.Errorf("it made %d dials in 2 s", dials)
+		}
+	})
+}

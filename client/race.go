@@ -52,12 +52,12 @@ func (r *race) run(e *endpoint, wait time.Duration) (proto.Message, error) {
 	if wait == 0 {
 		first.DueAt = first.DueAt.Add(-past.owed)
 	}
-	lookAt := first.DueAt
-	if !e.connected() {
-		lookAt = a.start
+	lookAfter := r.terms.Delay / 2
+	if e.connected() {
+		lookAfter = max(lookAfter+first.DueAt.Sub(a.start), 0)
 	}
 	decided := make(chan *entrant)
-	late := time.AfterFunc(time.Until(lookAt)+r.terms.Delay/2, func() { decided <- r.supervise() })
+	late := time.AfterFunc(lookAfter, func() { decided <- r.supervise(a.start.Add(lookAfter)) })
 	r.exchange(first)
 	outcome := first
 	if late.Stop() {
@@ -75,20 +75,21 @@ func (r *race) exchange(n *entrant) {
 }
 
 // supervise carries out the steps of the hedge until the race has an outcome.
-func (r *race) supervise() *entrant {
+func (r *race) supervise(wakeAt time.Time) *entrant {
 	r.open, r.restUntil = []*entrant{r.first}, map[*endpoint]time.Time{}
 	var seeking *time.Timer
-	for {
-		moved := r.client.route.changes()
-		s := r.advance()
-		if s.AnyLate && seeking == nil && !time.Now().Before(r.first.OwedFrom()) {
-			seeking = r.client.cluster.seekIfSilent(r.first.endpoint)
-			defer seeking.Stop()
-		}
-		if n := r.awaitEvent(s.WakeAt, moved); n != nil {
+	for moved := r.client.route.changes(); ; {
+		if n := r.awaitEvent(wakeAt, moved); n != nil {
 			if outcome := r.take(n); outcome != nil {
 				return outcome
 			}
+		}
+		moved = r.client.route.changes()
+		s := r.advance()
+		wakeAt = s.WakeAt
+		if s.AnyLate && seeking == nil {
+			seeking = r.client.cluster.seekIfSilent(r.first.endpoint)
+			defer seeking.Stop()
 		}
 	}
 }

@@ -89,6 +89,13 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	return t
 }
 
+// dialsTake returns a time in which servers can take a dial from every host, up to longestPause.
+func (s *signedState) dialsTake() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return min(time.Duration(s.crowd)*hedge.QueueAnOpening, longestPause)
+}
+
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether
 // that still holds. Watch tells of the first call, so until then no validator need ask about its second-round claims.
 func (s *signedState) awaitCalls(ctx context.Context, epoch uint64, wait time.Duration) (none bool) {
