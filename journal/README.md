@@ -55,6 +55,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The weight table](weight-table.md) | Under rules 2, weights moved by a fifth only under mass absence. |
 | [Pay](pay.md) | Under rules 2, a score was paid as the weight that it brought did its duties. |
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
+| [Dust and late openings](dust.md) | Keepers compute samples before the opening, and are sized for a list with room for all. One core reaches the minimum. |
+| [What an outage still cost](overtime.md) | Stakes follow the pace, and keepers record that they told the challenge. Two restarts stay, and why. |
 | [The service clock](service-clock.md) | Windows count the time for which a majority's heartbeats vouch, and no rule reads gaps. |
 | [Late votes](late-votes.md) | They never count, and are paid unless they cost a quorum. |
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |

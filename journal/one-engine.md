@@ -77,7 +77,7 @@ The checks stay, since they are part of the sandbox and cost a tenth. I had hope
 
 **Distrust is not stored.** A restart holds a new trial, which a rare bug may pass.
 
-**Dust and late openings are still bounded by the minimum score.** For 800,000 cores the advice falls from 131 cores' work to 7. One core's is out of reach of any rule that I found:
+**Dust and late openings were still bounded by the minimum score,** until [keepers worked ahead](dust.md). For 800,000 cores the advice falls from 131 cores' work to 7. One core's is out of reach of any rule that I found:
 
 - Half of those cores make 400,000 one-core claims, which look just like honest ones. If their owners also abstain, keepers run nearly all their samples: 400,000 × 128 × 1.4 ms is 2,000 s of 35 cores, even if they open at once.
 - So some must be left out. A cap by weight or score evicts one-core hosts, a cap by seniority shuts newcomers out, and a lottery or a rising fee hurts honest small hosts as much as the cartel.

@@ -38,6 +38,8 @@ Only the keeper can say whether it served, and it needs one threshold for that. 
 
 ## Some restarts stay
 
+> **Later:** [Fewer do](overtime.md), and a capped host keeps its pay.
+
 Pace must count all the time since the challenge, or an outage would pay. After an outage of an hour, a host whose funds bound its score would then get a seventh of its pay, and rich hosts would gain weight.
 
 We considered a floor under the pace, at the host's weight. It is unsound: one machine could then earn in full under two keys. So the work starts again after an outage that is longer than the work before it and ends after the usual seal. That adds at most twice the outage.

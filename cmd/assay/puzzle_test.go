@@ -20,7 +20,7 @@ const (
 
 func TestPuzzleCheckPrintsTheSettingsToUse(t *testing.T) {
 	out, err := outputOf(puzzleCheckCommand(), exampleModule, "--cost", "1", "--network-cores", "100")
-	want := regexp.MustCompile(`(?s)checks a bonded sample in \d.*--puzzle ` + exampleModule + ` --cost 1 --min-score [1-9]\d+ --fee [1-9]\d+\n`)
+	want := regexp.MustCompile(`(?s)checks a bonded sample in \d.*--puzzle ` + exampleModule + ` --cost 1 --min-score [1-9]\d+ --max-claims [1-9]\d+ --fee [1-9]\d+\n`)
 	if err != nil || !want.MatchString(out) {
 		t.Errorf("got %q, %v", out, err)
 	}

@@ -330,3 +330,16 @@ func TestAClaimThatTheLogStampsALittleLateKeepsItsPace(t *testing.T) {
 		equal(t, fmt.Sprintf("pace after %d ms", lateMs), protocol.ClaimPace(tr.epoch().Summary(), tr.claim()), pace)
 	}
 }
+
+// Nothing tells the second key from a slow machine's, so this limit stays. docs/security.md states it.
+func TestASecondKeyGainsAtMostHalfFromAnOutageThatKeepsTheWork(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
+	n.Now = n.Open().Summary().GetSealAt() - 1
+	accept(t, n.Hosts[0].Claim(score, score))
+	n.Outage(window)
+	accept(t, n.Hosts[1].Claim(score, score))
+	n.Seal()
+	for i, pace := range []uint64{score, score / 2} {
+		equal(t, "pace", protocol.ClaimPace(n.Open().Summary(), n.Hosts[i].In(n.Open()).GetClaim()), pace)
+	}
+}

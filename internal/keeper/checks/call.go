@@ -63,7 +63,7 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	for _, t := range e.queue {
 		switch t.kind {
 		case knownHost, newcomer:
-			keeperTime += keeperCost * float64(t.samples.Len())
+			keeperTime += keeperCost * float64(t.samples.Without(e.claims[t.claim].ahead.computed()).Len())
 		case called:
 			committeeTime += committeeCost * float64(t.samples.Len())
 		}
@@ -73,7 +73,7 @@ func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
 	}
 	call := &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper}
 	for _, t := range slices.Backward(e.queue) {
-		samples := float64(t.samples.Without(vote.Spot()).Len())
+		samples := float64(t.samples.Without(vote.Spot()).Without(e.claims[t.claim].ahead.computed()).Len())
 		if t.kind >= called || !t.callable || samples == 0 || float64(t.invalid) > spare {
 			continue
 		}

@@ -24,18 +24,26 @@ type Job struct {
 	epoch   *epoch
 	view    *ledger.View
 	tasks   []task
+	// isAhead is set if the claims are not opened yet, so that there is nothing to rule on.
+	isAhead bool
+}
+
+// jobSamples returns how many samples make a job.
+func (e *epoch) jobSamples() int {
+	width := e.checker.Width()
+	if e.sampleTime == 0 {
+		return width
+	}
+	return max(min(int(jobTime/e.sampleTime), mostJobSamples)/width, 1) * width
 }
 
 // takeJob takes a whole number of lanes' worth of samples from the head of the queue, if there are that many.
 func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
-	e, width := p.epoch, p.epoch.checker.Width()
-	if e.worthWaiting(width, now) {
+	e := p.epoch
+	if e.worthWaiting(e.checker.Width(), now) {
 		return nil
 	}
-	room := width
-	if e.sampleTime > 0 {
-		room = max(min(int(jobTime/e.sampleTime), mostJobSamples)/width, 1) * width
-	}
+	room := e.jobSamples()
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
@@ -47,7 +55,9 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 		head.samples = c.worthRunning(head.samples, cover, now)
 		taken := *head
 		taken.disputed = cover.Disputed
-		taken.samples = lowest(head.samples, room)
+		taken.foreseen = e.foreseen(view, taken)
+		toRun := lowest(head.samples.Without(taken.foreseen), room)
+		taken.samples = toRun.Union(taken.foreseen)
 		head.samples = head.samples.Without(taken.samples)
 		if head.samples.Empty() {
 			e.queue = e.queue[1:]
@@ -56,7 +66,9 @@ func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
 			if cover.Contested {
 				c.reran = c.reran.Union(taken.samples)
 			}
-			c.running, room, tasks = c.running.Union(taken.samples), room-taken.samples.Len(), append(tasks, taken)
+			c.running = c.running.Union(taken.samples)
+			room -= max(toRun.Len(), 1)
+			tasks = append(tasks, taken)
 		}
 	}
 	if len(tasks) == 0 {
@@ -101,22 +113,23 @@ func (j *Job) Needed() bool {
 // If ctx ends first it returns that error, and the samples are due again. Any other error is why some
 // claim's samples have no result here: after a second try, those are left to others. Clock gives monotonic time.
 func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int, _ error) {
-	checks, right, samples := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks)), 0
+	if j.isAhead {
+		return 0, j.runAhead(ctx, clock)
+	}
+	checks, right := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks))
 	for i, t := range j.tasks {
 		brief, opened := j.view.Opened(t.claim)
-		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Into: &right[i], Doubted: t.disputed, Opened: opened}
-		samples += t.samples.Len()
+		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples.Without(t.foreseen), Into: &right[i], Doubted: t.disputed, Opened: opened}
+		for sample := range t.foreseen.Each() {
+			right[i].Set(sample, opened.At(sample))
+		}
 	}
-	start := clock()
-	err := j.epoch.checker.Run(ctx, checks)
+	err := j.compute(ctx, clock, checks)
 	if ended := ctx.Err(); ended != nil {
 		for _, t := range j.tasks {
 			j.finish(t)
 		}
 		return 0, ended
-	}
-	if err == nil {
-		j.noteTime(clock()-start, samples) // guard: time-samples
 	}
 	for i, t := range j.tasks {
 		if checks[i].Err != nil {
@@ -129,6 +142,23 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 		rulings++
 	}
 	return rulings, err
+}
+
+// compute runs some checks, and times them.
+func (j *Job) compute(ctx context.Context, clock func() time.Duration, checks []vote.Check) error {
+	samples := 0
+	for _, check := range checks {
+		samples += check.Samples.Len()
+	}
+	if samples == 0 {
+		return nil
+	}
+	start := clock()
+	err := j.epoch.checker.Run(ctx, checks)
+	if err == nil {
+		j.noteTime(clock()-start, samples) // guard: time-samples
+	}
+	return err
 }
 
 // noteNoResult leaves samples due after their first failure, which may have come from a busy moment.

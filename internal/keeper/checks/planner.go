@@ -96,6 +96,9 @@ type epoch struct {
 	// underWay counts the rulings that are being worked out or logged.
 	underWay int
 	calling  bool
+	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
+	nextAhead  uint32
+	unprepared int
 }
 
 // claim is what a planner has seen of one claim.
@@ -127,6 +130,8 @@ type claim struct {
 	// reran holds the contested samples that it has run lately. They are due again at rerunAt.
 	reran   vote.Samples
 	rerunAt time.Duration
+	// ahead is nil unless some samples were begun before its opening.
+	ahead *ahead
 }
 
 // Next returns the most urgent job that is this keeper's to do now. If there is none, it says
@@ -153,7 +158,11 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		claims := time.Duration(len(e.pending))
 		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
 	}
-	return p.takeJob(view, now.Now), e.nextSurvey - now.Now
+	job = p.takeJob(view, now.Now)
+	if job == nil {
+		job = p.takeAhead(view, now)
+	}
+	return job, e.nextSurvey - now.Now
 }
 
 // seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.

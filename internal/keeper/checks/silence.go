@@ -49,7 +49,7 @@ func (p *Planner) listen(view *ledger.View, now Moment) {
 // stalled reports whether keepers should stop waiting for a claim's first committee. The fewer have voted, the
 // longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
 func (e *epoch) stalled(view *ledger.View, c *claim, cover court.Cover) bool {
-	window := time.Duration(view.Summary().GetParams().GetValidationMs()) * time.Millisecond
+	window := millis(view.Summary().GetParams().GetValidationMs())
 	quiet := e.listened - c.silentSince
 	switch {
 	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= max(fewSamples, e.allowance):

@@ -30,14 +30,14 @@ type task struct {
 	// invalid counts such votes of the claim's first committee.
 	invalid uint8
 	samples vote.Samples
-	// disputed is set once the task is in a job.
-	disputed vote.Samples
+	// disputed and foreseen are set once the task is in a job.
+	disputed, foreseen vote.Samples
 }
 
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
 func (p *Planner) survey(view *ledger.View, now Moment) {
 	e := p.epoch
-	e.queue, e.idleAt = e.queue[:0], view.Index()
+	e.queue, e.idleAt, e.unprepared = e.queue[:0], view.Index(), 0
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
 		cover := view.Cover(index, p.config.Keeper)
 		if cover.Final {
@@ -48,9 +48,14 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 			e.idleAt = 0
 			p.follow(view, now, index, cover)
 			p.giveUpIfStuck(view, index, cover)
+		} else if index >= e.nextAhead {
+			e.unprepared++
 		}
 		return false
 	})
+	if e.mustWorkAhead(view) {
+		e.idleAt = 0
+	}
 	// This comes from the record, so that all keepers start on a claim together.
 	counts := view.Summary().GetCounts()
 	spent := max(int(counts.GetKeeperSamples())-vote.Spot().Len()*int(counts.GetOpened()), 0)

@@ -157,6 +157,7 @@ func (w *world) work(k *keeper) {
 	}
 	samples, width := 0, job.epoch.checker.Width()
 	for _, t := range job.tasks {
+		t.samples = t.samples.Without(t.foreseen)
 		w.ran, samples = append(w.ran, run{t, k.config.Keeper, w.now}), samples+t.samples.Len()
 	}
 	w.jobs = append(w.jobs, samples)

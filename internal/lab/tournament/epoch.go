@@ -36,6 +36,7 @@ func (m *match) playEpoch() ledger.Record {
 		m.step(m.Now + tickMs)
 	}
 	m.ballots, m.keepers.pending = nil, nil
+	m.keepers.ahead, m.keepers.nextAhead = map[uint32]bool{}, 0
 	clear(m.seenTags)
 	m.RunWhile(func() bool { return m.Open().Phase() < pb.Phase_PHASE_WORK })
 	return m.Settled

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -15,15 +16,21 @@ const (
 	// DefaultSampleTime is one sample at production cost on one core. It lies
 	// between the times with AVX-512 and with only the SHA extensions.
 	DefaultSampleTime = 1440 * time.Microsecond
-	// keeperCores are those of five 8-core keepers, which each leave one core for other work.
-	keeperCores = 5 * 7
+	// usualKeeperCores is what each of five keepers has. It leaves one for other work.
+	usualKeeperCores = 8
 	// Keepers wait for votes at most this part of the validation window after an opening, as real ones do.
 	longestWaitDivisor = 8
+	// After this part of the window they compute the samples of unopened claims, as far as those would take over the other part of escalation.
+	aheadDivisor, lastMomentDivisor = 16, 4
 )
 
 // keepers run uncovered samples at a finite speed.
 type keepers struct {
 	sampleTime time.Duration
+	cores      int
+	// ahead holds the claims whose samples they computed before the opening. They have not looked at those from nextAhead on.
+	ahead     map[uint32]bool
+	nextAhead uint32
 	// pending lists the opened claims that are not final.
 	pending []uint32
 	// spare is the cores' time that has passed and is not yet used. A long task can overdraw it.
@@ -42,7 +49,7 @@ type task struct {
 // duties: a newcomer's claim is briefed once its first samples are run, and a call makes more.
 func (m *match) rule(elapsed time.Duration) (newDuties bool) {
 	k := &m.keepers
-	k.spare = min(k.spare, 0) + elapsed*keeperCores
+	k.spare = min(k.spare, 0) + elapsed*time.Duration(k.cores)
 	urgent, rest := m.tasks()
 	if len(urgent) > 0 {
 		for len(urgent) > 0 && k.spare > 0 {
@@ -55,7 +62,29 @@ func (m *match) rule(elapsed time.Duration) (newDuties bool) {
 		return true
 	}
 	m.run(rest)
+	m.workAhead()
 	return false
+}
+
+// workAhead spends the keepers' spare time on unopened claims, as real ones do.
+func (m *match) workAhead() {
+	k, e := &m.keepers, m.Open()
+	params := e.Summary().GetParams()
+	if e.Phase() < pb.Phase_PHASE_VALIDATION || m.Now-e.Summary().GetSeedAt() < params.GetValidationMs()/aheadDivisor {
+		return
+	}
+	var unopened []uint32
+	for claim := k.nextAhead; claim < e.Summary().GetSeal().GetClaims(); claim++ {
+		if cover := e.Cover(claim, 1); !cover.Final && cover.OpenedAt == 0 {
+			unopened = append(unopened, claim)
+		}
+	}
+	claimTime, lastMoment := puzzle.Samples*k.sampleTime, time.Duration(params.GetEscalationMs()/lastMomentDivisor)*time.Millisecond
+	left := int(lastMoment * time.Duration(k.cores) / claimTime)
+	for ; len(unopened) > left && k.spare > 0; unopened = unopened[1:] {
+		k.spare -= claimTime
+		k.ahead[unopened[0]], k.nextAhead = true, unopened[0]+1
+	}
 }
 
 // tasks returns the disputed samples and those that only keepers cover, and apart from them the rest, cheapest first.
@@ -99,7 +128,9 @@ func (m *match) run(tasks []task) {
 	var rulings []*pb.Command
 	for ; len(tasks) > 0 && m.keepers.spare > 0; tasks = tasks[1:] {
 		t := tasks[0]
-		m.keepers.spare -= time.Duration(t.samples.Len()) * m.keepers.sampleTime
+		if t.keeper != 0 || !m.keepers.ahead[t.claim] {
+			m.keepers.spare -= time.Duration(t.samples.Len()) * m.keepers.sampleTime
+		}
 		rulings = append(rulings, m.rulingsOn(t)...)
 	}
 	m.post(rulings...)

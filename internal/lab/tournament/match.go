@@ -36,6 +36,10 @@ type Setting struct {
 	GenesisScale float64
 	// SampleTime is how long one sample takes a keeper's core. Zero means DefaultSampleTime.
 	SampleTime time.Duration
+	// KeeperCores is what each of five keepers has. Zero means 8.
+	KeeperCores int
+	// Score, if set, is every machine's. Otherwise they are uneven.
+	Score float64
 	// Tune, if set, changes the network's parameters.
 	Tune func(*pb.Params)
 }
@@ -125,10 +129,16 @@ func Play(tb testing.TB, strategy Strategy, setting Setting) Result {
 
 func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}, seenTags: map[uint32]vote.Tag{}}
-	m.keepers.sampleTime = cmp.Or(setting.SampleTime, DefaultSampleTime)
+	m.keepers = keepers{
+		sampleTime: cmp.Or(setting.SampleTime, DefaultSampleTime), cores: 5 * (cmp.Or(setting.KeeperCores, usualKeeperCores) - 1), ahead: map[uint32]bool{},
+	}
 	work, own := float64(setting.Hosts)*meanScore, int(math.Ceil(float64(setting.Hosts)*setting.Share))
 	m.cartelMachines = machines(own, work*setting.Share)
 	m.honestMachines = machines(setting.Hosts-own, work*(1-setting.Share))
+	if setting.Score > 0 {
+		m.cartelMachines = slices.Repeat([]float64{setting.Score}, own)
+		m.honestMachines = slices.Repeat([]float64{setting.Score}, setting.Hosts-own)
+	}
 
 	params := ledgertest.Params()
 	setting.tune(params)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -36,42 +35,6 @@ func TestNoStrategyPushesSettlementPastThePeriodAt4000Hosts(t *testing.T) {
 			}
 			samples := r.KeeperSamples / uint64(setting.Epochs)
 			rows[i] = fmt.Sprintf("| %s | %d | %d | %d |", s.Name, r.Claims, samples, seconds(r.LongestMs))
-		})
-	}
-}
-
-// Dust that is opened at the last moment leaves keepers half the escalation window for all its samples.
-// Dust that is opened at the midpoint leaves honest validators half the validation window.
-func TestALowerMinimumScoreLetsDustOverrunThePeriod(t *testing.T) {
-	t.Parallel()
-	// The quick form has a hundredth of the hosts, and keepers that are as much slower.
-	hosts, defaults := sized(productionHosts/100, productionHosts), protocol.DefaultParams()
-	sampleTimes := sized([]time.Duration{100 * tournament.DefaultSampleTime}, []time.Duration{
-		tournament.DefaultSampleTime, 830 * time.Microsecond, 2150 * time.Microsecond, 5300 * time.Microsecond,
-	})
-	minScores := sized([]uint64{1 << 15, 1 << 16}, []uint64{1 << 14, 1 << 15, 1 << 16, 1 << 17})
-	header := fmt.Sprintf("| min_score | claims | longest epoch, s, at %v a sample | others earn %% |", sampleTimes)
-	rows := table(t, header, len(minScores))
-	for i, minScore := range minScores {
-		t.Run(fmt.Sprint(minScore), func(t *testing.T) {
-			t.Parallel()
-			setting := tournament.Setting{Hosts: hosts, Share: half, Epochs: 1}
-			setting.Tune = func(p *pb.Params) { p.MinScore = minScore }
-			honest := tournament.Play(t, tournament.Strategy{}, setting)
-			r := tournament.Play(t, strategy(t, "dust, opened at the midpoint, abstaining"), setting)
-			var longest []int64
-			for _, setting.SampleTime = range sampleTimes {
-				longest = append(longest, seconds(tournament.Play(t, strategy(t, lateDust), setting).LongestMs))
-			}
-			overruns := longest[0] > seconds(protocol.PeriodMs(defaults))
-			if overruns != (minScore < defaults.GetMinScore()) {
-				t.Errorf("an epoch took %d s", longest[0])
-			}
-			if minScore >= defaults.GetMinScore() && r.Others.Net != honest.Others.Net {
-				t.Errorf("honest hosts earn %d beside dust, and %d without", r.Others.Net, honest.Others.Net)
-			}
-			others := percent(r.Others.Net, honest.Others.Net)
-			rows[i] = fmt.Sprintf("| %d | %d | %d | %.1f |", minScore, r.Claims, longest, others)
 		})
 	}
 }

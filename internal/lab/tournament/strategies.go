@@ -56,6 +56,7 @@ func dustAndDelay() []Strategy {
 		{Name: "dust, opened at the midpoint, abstaining", Split: Dust, OpensAt: AtMidpoint, Then: silence},
 		{Name: "dust, opened at the deadline", Split: Dust, OpensAt: AtDeadline},
 		{Name: "dust, opened at the last moment", Split: Dust, OpensAt: AtAbandonment},
+		{Name: "dust, opened at the last moment, abstaining", Split: Dust, OpensAt: AtAbandonment, Then: silence},
 		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: manyFakes, OpensAt: AtAbandonment},
 		{Name: "dust, opened past the midpoint, second committees", Split: Dust, OpensAt: PastMidpoint, Events: called},
 		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
@@ -69,6 +70,7 @@ func votes() []Strategy {
 	return []Strategy{
 		{Name: "abstaining", Then: silence},
 		{Name: "abstaining, second committees", Then: silence, Events: called},
+		{Name: "abstaining in second committees alone", SkipsCalls: true, OpensAt: PastMidpoint, Events: called, Expect: Ties},
 		{Name: "abstaining on all others", OnOthers: abstain},
 		{Name: "abstaining on one in 8", OnOthers: onEvery(8, abstain)},
 		{Name: "dust, abstaining on all others", Split: Dust, Colludes: true, OnOthers: abstain},

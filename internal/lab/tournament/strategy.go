@@ -47,6 +47,8 @@ type Strategy struct {
 	VotesAt    Moment
 	// Shirks casts no vote with a key that has no claim, and so no pay to lose.
 	Shirks bool
+	// SkipsCalls casts no vote in second committees.
+	SkipsCalls bool
 	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
 	Bait bool
 	Bug  EngineBug
@@ -130,7 +132,7 @@ const (
 type Fakes struct {
 	// RightPercent of their outputs are right, at no cost to the cartel.
 	RightPercent uint64
-	// Score is each one's, or 0 for none.
+	// Score is each one's, or 0 for none. It is raised to the minimum.
 	Score uint64
 	// InEveryPlace makes as many as the list has places. Otherwise there is one a machine.
 	InEveryPlace bool

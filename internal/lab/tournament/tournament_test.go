@@ -113,6 +113,11 @@ func checkEarnings(t *testing.T, s tournament.Strategy, r, honest tournament.Res
 	if share := percent(honest.Cartel.Net, honest.Cartel.Worth); share < 99.5 {
 		t.Errorf("honest play gets %.2f%% of its work's worth, so it is too easy to beat", share)
 	}
+	checkGain(t, s, r, honest)
+}
+
+func checkGain(t *testing.T, s tournament.Strategy, r, honest tournament.Result) {
+	t.Helper()
 	most := map[tournament.Outcome]int64{
 		tournament.Loses: honest.Cartel.Net - 1, tournament.Ties: honest.Cartel.Net, tournament.Gains: r.Cartel.Worth,
 	}[s.Expect]

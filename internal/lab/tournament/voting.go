@@ -31,6 +31,7 @@ func (m *match) vote() {
 	for _, round := range []uint32{protocol.FirstRound, protocol.SecondRound} {
 		for row := 0; row < table.Len() && m.votingIn(round); row++ {
 			switch p := m.byKey[protocol.Key(table.Row(row).ID)]; {
+			case p.side == cartelSide && m.strategy.SkipsCalls && round == protocol.SecondRound:
 			case p.side == cartelSide && m.cartelVotes && (p.score > 0 || !m.strategy.Shirks):
 				m.voteForCartel(p, round)
 			case p.side == honestSide && !slices.Contains([]Step{Claiming, Opening, Voting}, p.shutOut):

@@ -125,9 +125,10 @@ func (m *match) claimForCartel() {
 // claimWithoutWork posts the cartel's fakes, and the outsider's bait.
 func (m *match) claimWithoutWork() {
 	e := m.Open().Summary()
-	if fakes := m.strategy.Fakes; fakes.In.has(m.epoch()) {
+	if fakes := m.strategy.Fakes; fakes.Score > 0 && fakes.In.has(m.epoch()) {
 		for _, p := range m.fakes {
-			m.claim(e, p, fakes.Score, fakes.Score*fakes.RightPercent/100)
+			score := max(fakes.Score, e.GetParams().GetMinScore())
+			m.claim(e, p, score, score*fakes.RightPercent/100)
 		}
 	}
 	if m.strategy.Bait && m.epoch()%baitEpochs == 2 {

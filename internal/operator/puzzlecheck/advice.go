@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"math/bits"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
@@ -15,50 +14,69 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// The sizing of docs/security.md, for five keepers of 8 cores.
+// The sizing of docs/security.md.
 const (
-	// keeperCores is their cores for samples.
-	keeperCores = 35
-	// slowestUnit is the longest sample with which they settle settledClaims within the default period.
-	slowestUnit   = 1600 * time.Microsecond
-	settledClaims = 200_000
+	keepers = 5
+	// usualCores is what each keeper has unless it needs more. It leaves one for other work than samples.
+	usualCores = 8
+	// checkingSeconds is the time that keepers have for samples, with the default validation and escalation windows.
+	checkingSeconds = 1125
+	// The minimum score is at most this share of one core's, so that its second early post counts.
+	highestMinimum = 2.0 / 3
 )
 
 // Settings are what a network should be given with the module.
 type Settings struct {
-	Cost     uint32 `json:"cost"`
-	MinScore uint64 `json:"min_score"`
+	Cost      uint32 `json:"cost"`
+	MinScore  uint64 `json:"min_score"`
+	MaxClaims uint32 `json:"max_claims"`
 	// Fee is for the default reward of a unit.
 	Fee uint64 `json:"fee"`
 	// CoreScore is what one core scores in a work phase, with the module.
 	CoreScore uint64 `json:"core_score"`
+	// KeeperCores is what each of five keepers needs to run all samples of MaxClaims claims within the period.
+	KeeperCores uint32 `json:"keeper_cores"`
 }
 
-// advise sets the minimum score against dust. Half the network can split its work into claims
-// of that score and open them late, which leaves keepers half a window to run all their samples:
-//
-//	(cores × speedup × window / unit / 2) / minimum × Samples × sample  ≤  keeperCores × window / 2
-//
-// The window cancels out.
-func advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options) *Settings {
-	cores := float64(options.NetworkCores)
+// Advise gives the list a place for every claim that work can make, so that dust displaces nobody, and keepers the cores to check
+// a full list alone. At worst, half of all cores claim one by one, and the other half split their work into claims of the minimum.
+// journal/dust.md has the reasons.
+func Advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options) *Settings {
+	speedup := 1.0
 	if runner != nil {
-		cores *= max(runner.Factor, 1)
+		speedup = max(runner.Factor, 1)
 	}
-	least := uint64(min(max(math.Ceil(cores*puzzle.Samples*vote.MeanSample(unit.Seconds, sampleSeconds)/unit.Seconds/keeperCores), puzzle.Samples), puzzle.MaxScore))
+	coreScore, halfCores := options.Work.Seconds()/unit.Seconds, float64(options.NetworkCores)/2
+	dustUnits := halfCores * coreScore * speedup
+	// minimumFor returns the lowest minimum score at which there are no more than so many claims.
+	minimumFor := func(claims float64) float64 { return dustUnits / max(claims-halfCores, 1) }
+
+	claimSeconds := puzzle.Samples * vote.MeanSample(unit.Seconds/speedup, sampleSeconds)
+	usualClaims := math.Floor(keepers * (usualCores - 1) * checkingSeconds / claimSeconds)
+	least := min(powerOfTwoAbove(minimumFor(usualClaims)), math.Floor(highestMinimum*coreScore))
+	if halfCores < protocol.MaxClaims {
+		least = max(least, math.Ceil(minimumFor(protocol.MaxClaims)))
+	}
+
 	params := protocol.DefaultParams()
-	params.MinScore = 1 << bits.Len64(least-1)
+	params.MinScore = uint64(min(max(least, puzzle.Samples), puzzle.MaxScore))
+	claims := math.Ceil(halfCores + dustUnits/float64(params.GetMinScore()))
+	claims = min(max(claims, min(usualClaims, float64(params.GetMaxClaims()))), protocol.MaxClaims)
 	return &Settings{
-		Cost: unit.Cost, MinScore: params.GetMinScore(), Fee: protocol.DefaultFee(params),
-		CoreScore: uint64(options.Work.Seconds() / unit.Seconds),
+		Cost: unit.Cost, MinScore: params.GetMinScore(), MaxClaims: uint32(claims), Fee: protocol.DefaultFee(params), CoreScore: uint64(coreScore),
+		KeeperCores: max(uint32(math.Ceil(claims*claimSeconds/checkingSeconds/keepers))+1, usualCores),
 	}
 }
+
+func powerOfTwoAbove(x float64) float64 { return math.Exp2(math.Ceil(math.Log2(x))) }
 
 func (r *Report) warn(results []wasm.Result) {
 	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
-	if r.Unit.Seconds > slowestUnit.Seconds() {
-		warn("A unit takes over %v. With half the weight silent, five 8-core keepers then settle only %.0f claims within the default period.",
-			slowestUnit, settledClaims*slowestUnit.Seconds()/vote.MeanSample(r.Unit.Seconds, r.SampleSeconds))
+	if r.Advice.KeeperCores > usualCores {
+		warn("With keepers of fewer than %d cores, a cartel that splits its work and casts no vote can make epochs late.", r.Advice.KeeperCores)
+	}
+	if r.Advice.MaxClaims == protocol.MaxClaims && r.Advice.CoreScore >= r.Advice.MinScore {
+		warn("The list of claims is as long as it can be, so the smallest hosts may find no place.")
 	}
 	if power, known := growthPower(r.Growth); known && math.Abs(power-1) > 0.5 {
 		warn("Steps grow as the cost to the power %.1f. A change of cost scales weights as if they grew in proportion, so they will take some epochs to follow.", power)

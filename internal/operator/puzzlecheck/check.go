@@ -15,7 +15,7 @@ import (
 type Options struct {
 	// Cost is the cost to try. With 0, it is the one at which a unit takes about a millisecond.
 	Cost uint32
-	// Work is the length of each of an epoch's three windows.
+	// Work is the length of the work phase. The other windows are taken to have their default length.
 	Work time.Duration
 	// NetworkCores is how many cores like this machine's all hosts have together.
 	NetworkCores uint32
@@ -102,7 +102,7 @@ func (r *Report) fill(ctx context.Context, binary []byte, options Options) error
 			return err
 		}
 	}
-	r.Advice = advise(r.Unit, r.SampleSeconds, r.Runner, options)
+	r.Advice = Advise(r.Unit, r.SampleSeconds, r.Runner, options)
 	r.warn(results)
 	return nil
 }

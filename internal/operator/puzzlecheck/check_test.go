@@ -62,15 +62,23 @@ func TestTheCostIsTheHighestThatFitsAMillisecond(t *testing.T) {
 
 func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 	unit := Timing{Cost: 7, Seconds: 0.001}
-	small := Options{Work: time.Minute, NetworkCores: 100}
-	for want, got := range map[Settings]*Settings{
-		{Cost: 7, MinScore: 1 << 16, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, nil, usual),
-		{Cost: 7, MinScore: 1 << 17, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.064, nil, usual),
-		{Cost: 7, MinScore: 1 << 19, Fee: 16_000, CoreScore: 600_000}: advise(unit, 0.016, &Speedup{Factor: 8}, usual),
-		{Cost: 7, MinScore: 512, Fee: 500, CoreScore: 60_000}:         advise(unit, 0.016, nil, small),
+	small, large := Options{Work: time.Minute, NetworkCores: 100}, Options{Work: 10 * time.Minute, NetworkCores: 800_000}
+	largeAndBrief := Options{Work: time.Minute, NetworkCores: 800_000}
+	for _, c := range []struct {
+		got  *Settings
+		want Settings
+	}{
+		{Advise(unit, 0.025, nil, small), Settings{7, 128, 200_000, 125, 60_000, 8}},
+		{Advise(unit, 0.025, nil, usual), Settings{7, 1 << 14, 200_000, 16_000, 600_000, 8}},
+		{Advise(unit, 0.064, nil, usual), Settings{7, 1 << 15, 155_019, 16_000, 600_000, 8}},
+		{Advise(unit, 0.025, &Speedup{Factor: 8}, usual), Settings{7, 1 << 16, 371_211, 16_000, 600_000, 8}},
+		{Advise(unit, 0.025, nil, large), Settings{7, 400_000, 1_000_000, 16_000, 600_000, 33}},
+		{Advise(unit, 0.025, nil, largeAndBrief), Settings{7, 40_000, 1_000_000, 16_000, 60_000, 33}},
+		// One core reaches this with the runner.
+		{Advise(unit, 0.025, &Speedup{Factor: 8}, large), Settings{7, 2_960_332, 1 << 20, 16_000, 600_000, 14}},
 	} {
-		if *got != want {
-			t.Errorf("got %+v, want %+v", *got, want)
+		if *c.got != c.want {
+			t.Errorf("got %+v, want %+v", *c.got, c.want)
 		}
 	}
 }
@@ -78,14 +86,14 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 func TestWarningsComeOnlyWhenDue(t *testing.T) {
 	warnings := func(seconds float64, doubledSteps, otherSteps uint64) string {
 		r := Report{Unit: Timing{Cost: 10, Seconds: seconds, Steps: 100}, SampleSeconds: seconds * wasm.ConfirmEffort}
-		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, advise(r.Unit, r.SampleSeconds, nil, usual)
+		r.Growth, r.Advice = []Timing{r.Unit, {Cost: 20, Steps: doubledSteps}}, Advise(r.Unit, r.SampleSeconds, nil, usual)
 		r.warn([]wasm.Result{{Steps: otherSteps}})
 		return fmt.Sprint(r.Warnings)
 	}
 	for want, got := range map[string]string{
 		"[]":            warnings(0.001, 190, 110),
-		"only 81013":    warnings(0.0032, 190, 110),
-		"needs 11 core": warnings(0.1, 190, 110),
+		"than 37 cores": warnings(0.1, 190, 110),
+		"needs 3 cores": warnings(10, 190, 110),
 		"the power 3.0": warnings(0.001, 800, 110),
 		"100 to 900":    warnings(0.001, 190, 900),
 	} {

@@ -1,0 +1,115 @@
+package checks
+
+import (
+	"context"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// The seed says which units a claim's samples are, so a keeper can compute them before the claim is opened, and later
+// only compare. Opening late then takes no time from keepers. journal/dust.md has the reasons.
+
+const (
+	// Keepers work ahead once they have listened for this part of the validation window, by when running hosts have opened.
+	aheadDivisor = 16
+	// An opening at the last moment leaves half the escalation window. Keepers leave work for this part of it.
+	lastMomentDivisor = 4
+)
+
+// ahead is what a keeper has computed of a claim before its opening.
+type ahead struct {
+	// done is the part of begun that has its right outputs.
+	begun, done vote.Samples
+	right       vote.Outputs
+}
+
+// computed returns the samples that have their outputs. The receiver may be nil.
+func (a *ahead) computed() vote.Samples {
+	if a == nil {
+		return vote.Samples{}
+	}
+	return a.done
+}
+
+// foreseen returns those of a task's samples that need not run, as they were computed ahead and opened alike.
+func (e *epoch) foreseen(view *ledger.View, t task) vote.Samples {
+	a := e.claims[t.claim].ahead
+	if a == nil {
+		return vote.Samples{}
+	}
+	_, opened := view.Opened(t.claim)
+	samples := t.samples.Within(a.done).Without(t.disputed)
+	return samples.Without(vote.Differ(&a.right, opened, samples))
+}
+
+// mustWorkAhead reports whether the epoch could be late if the claims that are unopened were all opened at the last moment.
+func (e *epoch) mustWorkAhead(view *ledger.View) bool {
+	params := view.Summary().GetParams()
+	samples := e.unprepared * puzzle.Samples / len(view.Roster().GetKeepers())
+	needed := float64(samples) * float64(e.sampleTime) / float64(e.workers)
+	return e.listened >= millis(params.GetValidationMs())/aheadDivisor && needed > float64(millis(params.GetEscalationMs())/lastMomentDivisor)
+}
+
+func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// takeAhead takes this keeper's share of the next unopened claims, if the epoch needs that.
+func (p *Planner) takeAhead(view *ledger.View, now Moment) *Job {
+	e := p.epoch
+	if now.Behind || len(e.queue) > 0 || !e.mustWorkAhead(view) {
+		return nil
+	}
+	var tasks []task
+	for room := e.jobSamples(); room > 0 && int(e.nextAhead) < len(e.claims); {
+		c, cover := &e.claims[e.nextAhead], view.Cover(e.nextAhead, p.config.Keeper)
+		if cover.Final || cover.OpenedAt != 0 {
+			e.nextAhead++
+			continue
+		}
+		if c.ahead == nil {
+			c.ahead = new(ahead)
+		}
+		own, _ := p.share(view, now.Live, e.nextAhead, cover, 0)
+		samples := lowest(own.Without(c.ahead.begun), room)
+		c.ahead.begun = c.ahead.begun.Union(samples)
+		tasks = append(tasks, task{claim: e.nextAhead, samples: samples})
+		room -= samples.Len()
+		if own.Without(c.ahead.begun).Empty() {
+			e.nextAhead++
+			e.unprepared--
+		}
+	}
+	if len(tasks) == 0 {
+		return nil
+	}
+	return &Job{planner: p, epoch: e, view: view, tasks: tasks, isAhead: true}
+}
+
+// runAhead computes a job's samples, and keeps their outputs. Those that get none run as usual after the opening.
+func (j *Job) runAhead(ctx context.Context, clock func() time.Duration) error {
+	checks := make([]vote.Check, len(j.tasks))
+	for i, t := range j.tasks {
+		brief := j.view.Brief(t.claim, protocol.FirstRound)
+		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Into: new(vote.Outputs)}
+	}
+	_ = j.compute(ctx, clock, checks) // each check has its own error
+	if ended := ctx.Err(); ended != nil {
+		return ended
+	}
+	j.planner.mu.Lock()
+	defer j.planner.mu.Unlock()
+	for i, t := range j.tasks {
+		if checks[i].Err != nil {
+			continue
+		}
+		a := j.epoch.claims[t.claim].ahead
+		a.done = a.done.Union(t.samples)
+		for sample := range t.samples.Each() {
+			a.right.Set(sample, checks[i].Into.At(sample))
+		}
+	}
+	return nil
+}
