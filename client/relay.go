@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,32 +45,44 @@ func askKeeper(ctx context.Context, procedure string, request, response proto.Me
 
 var (
 	errKeeperGone = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the relay cannot reach that keeper, or the keeper is not ready")
-	errNoOpener   = errors.New("it reaches no keeper to which an opening can be sealed")
+	errNoAnswerer = errors.New("it reaches no keeper that may answer")
 )
 
-// askSealed seals a question to one keeper after another, in random order, until the relay reaches one.
+// askSealed seals a question to one keeper after another, until the relay reaches one.
 func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
-	keepers := a.client.Keepers()
-	only := cmp.Or(a.endpoint.keeper(), a.client.named)
-	for _, i := range rand.Perm(len(keepers)) {
-		if only != 0 && keepers[i].GetId() != only {
-			continue
-		}
-		sealed, err := envelope.Seal(a.client.cluster.networkID, question, keepers[i])
+	return a.askInTurn(ctx, response, func(k *pb.Keeper) (*pb.Question, error) {
+		return envelope.Seal(a.client.cluster.networkID, question, k)
+	})
+}
+
+// ask leaves the choice of a keeper to the relay, unless the client names one or shuns some.
+func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto.Message) error {
+	if a.client.named != 0 || len(a.client.route.shunnedKeepers()) == 0 {
+		question.Keeper = a.client.named
+		return a.send(ctx, question, response)
+	}
+	return a.askInTurn(ctx, response, func(k *pb.Keeper) (*pb.Question, error) {
+		question.Keeper = k.GetId()
+		return question, nil
+	})
+}
+
+func (a *attempt) askInTurn(ctx context.Context, response proto.Message, questionFor func(*pb.Keeper) (*pb.Question, error)) error {
+	for _, k := range a.answerers() {
+		question, err := questionFor(k)
 		if err != nil {
 			continue // the network file gives this keeper no identity
 		}
-		err = a.ask(ctx, sealed, response)
-		if only != 0 || !errors.Is(err, errKeeperGone) {
+		err = a.send(ctx, question, response)
+		if a.client.named != 0 || !errors.Is(err, errKeeperGone) {
 			return err
 		}
 	}
-	return errNoOpener
+	return errNoAnswerer
 }
 
-func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto.Message) error {
+func (a *attempt) send(ctx context.Context, question *pb.Question, response proto.Message) error {
 	c := a.client.cluster
-	question.Keeper = cmp.Or(question.GetKeeper(), a.client.named)
 	request := &pb.AskRequest{Question: question, KnownGeneration: c.knownGeneration(), KnownRelays: a.client.Relays().GetGeneration()}
 	start := time.Now()
 	reply, err := callRelay(ctx, sendQuestion, request)

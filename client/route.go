@@ -36,6 +36,8 @@ type route struct {
 	members *members
 	order   []*endpoint
 	home    *endpoint
+	// shunned are keepers that order leaves out.
+	shunned []uint64
 	// returnAt is when to try the first choice again, if that is not home.
 	returnAt time.Time
 	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
@@ -89,7 +91,7 @@ func (r *route) followRoster() {
 		rank[e] = binary.BigEndian.Uint64(sum[:])
 	}
 	r.members = members
-	r.order = slices.SortedFunc(slices.Values(members.endpoints), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
+	r.order = slices.SortedFunc(slices.Values(r.withoutShunned(members.endpoints)), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
 	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 	if !slices.Contains(r.order, r.home) {
 		r.setHome(r.order[0])

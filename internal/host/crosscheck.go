@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -27,12 +26,14 @@ type Keeper interface {
 type Network[K Keeper] interface {
 	Keeper
 	Keepers() []*pb.Keeper
+	Preferred() []uint64
 	Via(keeper uint64) K
+	Shun(keepers []uint64)
 }
 
 // CrossCheck returns an API for one host, on which no one keeper's word stands. Its checks end with life.
 func CrossCheck[K Keeper](life context.Context, network Network[K], log *slog.Logger) API {
-	x := &crossChecked{API: network, life: life, log: log, usual: network, roster: network.Keepers}
+	x := &crossChecked{API: network, life: life, log: log, usual: network, roster: network.Keepers, preferred: network.Preferred, shun: network.Shun}
 	x.via = func(keeper uint64) Keeper { return network.Via(keeper) }
 	x.polls, x.interruptPolls = context.WithCancel(context.Background())
 	return x
@@ -40,15 +41,19 @@ func CrossCheck[K Keeper](life context.Context, network Network[K], log *slog.Lo
 
 type crossChecked struct {
 	API
-	life   context.Context
-	log    *slog.Logger
-	usual  Keeper
-	via    func(uint64) Keeper
-	roster func() []*pb.Keeper
+	life      context.Context
+	log       *slog.Logger
+	usual     Keeper
+	via       func(uint64) Keeper
+	roster    func() []*pb.Keeper
+	preferred func() []uint64
+	shun      func([]uint64)
 
 	mu sync.Mutex
 	// order has the keepers to ask by name, with those that have failed last. It lacks those that are caught.
 	order, caught []uint64
+	// shunned are those of the caught that the client has been told of.
+	shunned []uint64
 	// pending are tested when the timer fires, at dueAt. That is zero while there is no timer.
 	pending []statement
 	timer   *time.Timer
@@ -82,14 +87,13 @@ var (
 
 // ask makes a call without some keepers, and returns who has answered.
 func ask[R any](ctx context.Context, x *crossChecked, without []uint64, call func(context.Context, Keeper) (R, error)) (answer R, by []uint64, err error) {
-	choices, anyWillDo := x.choices(without)
-	if anyWillDo {
+	if len(without) == 0 {
 		ctx, heard := speakers.With(ctx)
 		answer, err = call(ctx, x.usual)
 		return answer, heard.Keepers(), err
 	}
 	err = errNobodyToAsk
-	for _, keeper := range choices {
+	for _, keeper := range x.choices(without) {
 		answer, err = call(ctx, x.via(keeper))
 		if !client.Retryable(err) {
 			return answer, []uint64{keeper}, err
@@ -125,27 +129,31 @@ func isRefusal(err error) bool {
 	return pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED && !client.Retryable(err)
 }
 
-// choices returns the keepers to ask in turn, unless the client may choose as it likes.
-func (x *crossChecked) choices(without []uint64) (_ []uint64, anyWillDo bool) {
+// choices returns the keepers to ask by name, in turn.
+func (x *crossChecked) choices(without []uint64) []uint64 {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if len(without)+len(x.caught) == 0 {
-		return nil, true
-	}
-	var listed []uint64
-	for _, k := range x.roster() {
-		listed = append(listed, k.GetId())
-	}
-	// Any majority that serves then has a keeper that is not left out.
-	x.caught = slices.DeleteFunc(x.caught, func(id uint64) bool { return !slices.Contains(listed, id) })
-	x.caught = x.caught[max(len(x.caught)-(len(listed)-1)/2, 0):]
+	listed := x.listed()
 	x.order = slices.DeleteFunc(x.order, func(id uint64) bool { return !slices.Contains(listed, id) || slices.Contains(x.caught, id) })
-	for _, i := range rand.Perm(len(listed)) {
-		if id := listed[i]; !slices.Contains(x.order, id) && !slices.Contains(x.caught, id) {
+	// The client's next choice is also its standby, so one more connection serves for both.
+	for _, id := range listed {
+		if !slices.Contains(x.order, id) && !slices.Contains(x.caught, id) {
 			x.order = append(x.order, id)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(x.order), func(id uint64) bool { return slices.Contains(without, id) }), false
+	return slices.DeleteFunc(slices.Clone(x.order), func(id uint64) bool { return slices.Contains(without, id) })
+}
+
+// listed returns the roster's keepers, and shuns no more of them than leaves one in every majority. The caller holds the lock.
+func (x *crossChecked) listed() []uint64 {
+	ids := x.preferred()
+	caught := slices.DeleteFunc(slices.Clone(x.caught), func(id uint64) bool { return !slices.Contains(ids, id) })
+	caught = caught[max(len(caught)-(len(ids)-1)/2, 0):]
+	if !slices.Equal(caught, x.shunned) {
+		x.shun(caught)
+	}
+	x.caught, x.shunned = caught, caught
+	return ids
 }
 
 func (x *crossChecked) putLast(keeper uint64) {
@@ -161,12 +169,16 @@ func (x *crossChecked) leave(s statement, f finding) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, keeper := range s.by {
-		if !slices.Contains(x.caught, keeper) {
-			x.caught = append(x.caught, keeper)
+		if slices.Contains(x.caught, keeper) {
+			continue
+		}
+		x.caught = append(slices.Clip(x.caught), keeper)
+		if f != doubtful {
 			x.log.Warn("two keepers contradict a third, which this host now leaves", "keeper", keeper, "about", s.about,
 				"advice", "Tell the market's operator.")
 		}
 	}
+	x.listed()
 	x.misled = x.misled || f == misleading
 	x.interruptPolls()
 }

@@ -90,8 +90,11 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchRespons
 	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) {
 		return misleading
 	}
-	if falseTime(said, other) || withholds(said.WatchResponse, later.GetEpoch()) || poorer(said.WatchResponse, earlier) && poorer(said.WatchResponse, later) {
+	if falseTime(said, other) || withholds(said.WatchResponse, later.GetEpoch()) {
 		return untrue
+	}
+	if poorer(said.WatchResponse, earlier) && poorer(said.WatchResponse, later) {
+		return doubtful
 	}
 	x.mu.Lock()
 	x.lookedUp = later

@@ -28,6 +28,8 @@ type finding int
 
 const (
 	borneOut finding = iota
+	// A doubtful statement may have been true for a moment. Its keeper is left, and not accused.
+	doubtful
 	// An untrue statement needs at most its post sent again. After a misleading one the host must start its term again.
 	untrue
 	misleading
@@ -186,7 +188,7 @@ func unlessNobodyToAsk(err error) error {
 
 // putTo tests a statement with the first keeper that answers, other than its makers and some more. A keeper that refuses the look-up has not answered.
 func (p *pass) putTo(s statement, without []uint64, current bool) (finding, []uint64, error) {
-	choices, _ := p.choices(slices.Concat(s.by, without))
+	choices := p.choices(slices.Concat(s.by, without))
 	err := errNobodyToAsk
 	for _, keeper := range choices {
 		var f finding

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,8 +22,9 @@ type lie func(request proto.Message, truth func() (proto.Message, error)) (proto
 
 // fiveKeepers serve one record. A host calls the first unless it names another.
 type fiveKeepers struct {
-	*oneKeeper
-	all []*oneKeeper
+	*record
+	all  []*oneKeeper
+	home atomic.Pointer[oneKeeper]
 }
 
 type oneKeeper struct {
@@ -33,11 +35,11 @@ type oneKeeper struct {
 }
 
 func newFiveKeepers(r *record) *fiveKeepers {
-	n := new(fiveKeepers)
+	n := &fiveKeepers{record: r}
 	for id := range uint64(5) {
 		n.all = append(n.all, &oneKeeper{record: r, id: id + 1})
 	}
-	n.oneKeeper = n.all[0]
+	n.home.Store(n.all[0])
 	return n
 }
 
@@ -50,6 +52,36 @@ func (n *fiveKeepers) Keepers() (listed []*pb.Keeper) {
 		listed = append(listed, &pb.Keeper{Id: k.id})
 	}
 	return listed
+}
+
+func (n *fiveKeepers) Preferred() []uint64 { return []uint64{1, 2, 3, 4, 5} }
+
+func (n *fiveKeepers) Shun(keepers []uint64) {
+	n.home.Store(n.all[slices.IndexFunc(n.all, func(k *oneKeeper) bool { return !slices.Contains(keepers, k.id) })])
+}
+
+func (n *fiveKeepers) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return n.home.Load().Watch(ctx, r)
+}
+
+func (n *fiveKeepers) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	return n.home.Load().PostClaim(ctx, r)
+}
+
+func (n *fiveKeepers) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+	return n.home.Load().PostOpening(ctx, r)
+}
+
+func (n *fiveKeepers) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
+	return n.home.Load().PostBallot(ctx, r)
+}
+
+func (n *fiveKeepers) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
+	return n.home.Load().GetBriefs(ctx, r)
+}
+
+func (n *fiveKeepers) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	return n.home.Load().GetSettings(ctx, r)
 }
 
 func answerAs[Q, R proto.Message](ctx context.Context, k *oneKeeper, request Q, truth func(context.Context, Q) (R, error)) (R, error) {
@@ -152,6 +184,7 @@ func liesToHosts() map[string]lie {
 		"gives a false cost":      alteringNews(working, func(a *pb.WatchResponse) { a.Epoch.Params.Cost++ }),
 		"gives a false revision":  alteringNews(working, func(a *pb.WatchResponse) { a.Epoch.Revision, a.Epoch.Phase = 1<<40, pb.Phase_PHASE_SETTLED }),
 		"shows a claim":           alteringNews(working, func(a *pb.WatchResponse) { a.Standing.Score = testScore }),
+		"hides the funds":         alteringNews(working, func(a *pb.WatchResponse) { a.Standing.Account.Balance = 1 }),
 		"hides the claim":         alteringNews(sealed, func(a *pb.WatchResponse) { a.Standing.Score = 0 }),
 		"calls the claim opened":  alteringNews(sealed, func(a *pb.WatchResponse) { a.Standing.Opened = true }),
 		"hides the seat":          alteringNews(sealed, func(a *pb.WatchResponse) { a.Standing.Seat = nil }),
@@ -194,7 +227,7 @@ func TestOneFaultyKeeperGetsNoSoundOneLeft(t *testing.T) {
 				r := newRecord(t, equalWeights(2)...)
 				keepers := newFiveKeepers(r)
 				keepers.all[1].lie = lie
-				h := r.start(0, honest, keepers.install, func(c *Config) { c.API.(*crossChecked).order = []uint64{2} })
+				h := r.start(0, honest, keepers.install)
 				r.start(1, honest)
 				r.wantPaid(r.settle(), 0, testScore)
 				if text := h.log.String(); strings.Contains(text, "keeper=1") {
@@ -225,8 +258,8 @@ func TestOneFaultyKeepersChallengeIsNotWorkedOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
 		keepers := newFiveKeepers(r)
-		keepers.lie = liesToHosts()["gives a false challenge"]
-		h := r.start(0, honest, func(c *Config) { c.API = keepers })
+		keepers.all[0].lie = liesToHosts()["gives a false challenge"]
+		h := r.start(0, honest, func(c *Config) { c.API = keepers.all[0] })
 		r.sleepUntil(r.until(working).GetSealAt() - 1)
 		if units := h.counters.Units.Load(); units > 0 {
 			t.Errorf("the host computed %d units", units)
@@ -250,7 +283,7 @@ func TestSoundKeepersAreAskedSeldomAndNeverLeft(t *testing.T) {
 		for _, k := range keepers.all[1:] {
 			calls = append(calls, k.calls.Load())
 		}
-		t.Logf("%d calls at home, and %v elsewhere", keepers.calls.Load(), calls)
+		t.Logf("%d calls at home, and %v elsewhere", keepers.all[0].calls.Load(), calls)
 		if slices.Sort(calls); calls[len(calls)-2] > 0 || calls[len(calls)-1] > epochs*mostCallsAnEpoch {
 			t.Errorf("the other keepers got %v calls", calls)
 		}
@@ -260,5 +293,22 @@ func TestSoundKeepersAreAskedSeldomAndNeverLeft(t *testing.T) {
 		if strings.Contains(h.log.String(), "now leaves") {
 			t.Errorf("after an outage:\n%s", h.log.String())
 		}
+	})
+}
+
+func TestFundsThatGoAndComeBackAccuseNoKeeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		h := r.start(0, honest, newFiveKeepers(r).install)
+		e, own := r.until(working), r.net.Hosts[0].Public()
+		for i, transfer := range []*pb.Transfer{{Host: own, Debit: 1000}, {Host: own, Credit: 1000}} {
+			r.sleepUntil(e.GetWorkAt() + 5000 + 35_000*int64(i))
+			order := r.net.Operator.Order(&pb.Order{Id: fmt.Sprint("order ", i), Epoch: e.GetNumber(), Transfers: []*pb.Transfer{transfer}})
+			if err := r.post(t.Context(), &pb.Command{Kind: &pb.Command_Order{Order: order}}).Err; err != nil {
+				t.Fatal(err)
+			}
+		}
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.wantCalm(t)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -282,4 +284,19 @@ func (n *network) costlyQuestions(account *pb.Account) (calls []flood.Call) {
 		calls = append(calls, flood.Call{Method: http.MethodPost, Path: api.RelayServiceAskProcedure, ContentType: "application/proto", Body: body})
 	}
 	return calls
+}
+
+func TestOneFaultyKeeperThatIsShunnedAnswersNothingThroughARelay(t *testing.T) {
+	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
+	c := n.connect(n.file(), n.list.GetRelays()[0].GetAddress(), false)
+	for shunned := uint64(1); shunned <= 3; shunned++ {
+		c.Shun([]uint64{shunned})
+		for range 20 {
+			ctx, heard := speakers.With(t.Context())
+			keeper := get(c.GetStatus(ctx, new(pb.GetStatusRequest))).GetKeeper()
+			if keeper == shunned || !slices.Contains(heard.Keepers(), keeper) {
+				t.Fatalf("with keeper %d shunned, keeper %d answers, and the client has heard %v", shunned, keeper, heard.Keepers())
+			}
+		}
+	}
 }
