@@ -3,6 +3,7 @@ package vote
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
@@ -55,11 +56,15 @@ func ParseBriefs(encoded []byte, round uint32) ([]Brief, error) {
 	return briefs, nil
 }
 
+// joinedBriefs spares each ballot an allocation of nearly four times its size.
+var joinedBriefs = sync.Pool{New: func() any { return new([]byte) }}
+
 // BriefsHash commits to the briefs behind a ballot's votes: one for each run of votes on the same claim.
 func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byte {
-	count := len(votes) / Size
-	joined := make([]byte, 0, count*BriefSize(r.Number))
-	for i, last := 0, uint32(0); i < count; i++ {
+	room := joinedBriefs.Get().(*[]byte)
+	defer joinedBriefs.Put(room)
+	joined := (*room)[:0]
+	for i, last := 0, uint32(0); i < len(votes)/Size; i++ {
 		claim := r.PlaceAt(votes, i).Claim
 		if i == 0 || claim != last {
 			brief := briefOf(claim)
@@ -67,6 +72,7 @@ func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byt
 		}
 		last = claim
 	}
+	*room = joined
 	sum := canon.New("briefs").SumAfter(joined)
 	return sum[:]
 }

@@ -18,6 +18,15 @@ const Size = 4 + len(Tag{})
 // Tag is a slot's proof that it has the outputs of its samples. The zero tag says that the claim is false.
 type Tag [8]byte
 
+// Number returns a tag as a number, which is 0 for the zero tag.
+func (t Tag) Number() uint64 { return binary.BigEndian.Uint64(t[:]) }
+
+// TagOfNumber undoes Tag.Number.
+func TagOfNumber(number uint64) (tag Tag) {
+	binary.BigEndian.PutUint64(tag[:], number)
+	return tag
+}
+
 // Key makes tags one validator's own, in one round. It is no secret. Its
 // length lets a first committee's tag be made from one block of SHA-256.
 type Key [15]byte
@@ -153,10 +162,7 @@ func (t *Tagger) Tags() []Tag {
 }
 
 // tagOf sets the last bit, so that no hash is the zero tag.
-func tagOf(sum []byte) (tag Tag) {
-	binary.BigEndian.PutUint64(tag[:], binary.BigEndian.Uint64(sum)|1)
-	return tag
-}
+func tagOf(sum []byte) Tag { return TagOfNumber(Tag(sum).Number() | 1) }
 
 // Sorted reports whether a ballot's votes are in rising order of claim and slot, with none twice.
 func Sorted(votes []byte) bool {

@@ -31,8 +31,7 @@ type Ledger struct {
 	// orders lists the orders that are remembered, as they were carried out.
 	orders []*pb.PastOrder
 	// cutoffs lists those that have been set, in order. A subject's last is the one in force.
-	cutoffs   []*pb.Cutoff
-	factsHash []byte
+	cutoffs []*pb.Cutoff
 	// fault is set if the entry being applied shows that the ledger cannot go on.
 	fault error
 }
@@ -161,7 +160,7 @@ func (l *Ledger) run(entry *Reading) []Result {
 	commands := entry.GetBatch().GetCommands()
 	results := make([]Result, len(commands))
 	if l.court != nil && l.court == entry.court {
-		l.court.Fetch(entry.opened, entry.ballots)
+		l.court.Fetch(entry.openings, entry.claims, entry.ballots)
 	}
 	var ballots []int
 	for i, cmd := range commands {
@@ -201,7 +200,7 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 	case *pb.Command_Claim:
 		return s.planClaim(kind.Claim)
 	case *pb.Command_Opening:
-		return s.planOpening(kind.Opening, read.opener)
+		return s.planOpening(kind.Opening, read)
 	case *pb.Command_Ruling:
 		return s.planRuling(kind.Ruling)
 	case *pb.Command_Call:

@@ -5,8 +5,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// readOpening checks an opening against the seal, and returns its host's account.
-func (s *state) readOpening(o *pb.Opening) (*account, error) {
+// openerOf checks an opening against the seal, and returns its host's account.
+func (s *state) openerOf(o *pb.Opening) (*account, error) {
 	if err := checkOpeningShape(o); err != nil {
 		return nil, err
 	}
@@ -26,17 +26,18 @@ func (s *state) readOpening(o *pb.Opening) (*account, error) {
 	return a, nil
 }
 
-// planOpening takes the host's account if readOpening has found it already, and otherwise nil.
-func (s *state) planOpening(o *pb.Opening, a *account) (_ change, err error) {
-	if a == nil {
-		a, err = s.readOpening(o)
+// planOpening takes what reading has found of the opening, which may be nothing.
+func (s *state) planOpening(o *pb.Opening, read found) (change, error) {
+	if read.opening == nil {
+		a, err := s.openerOf(o)
+		if err != nil {
+			return nil, err
+		}
+		read = found{opener: a, opening: s.sitting().NewOpening(uint32(a.claim), o.GetOutputs())}
 	}
-	if err != nil {
+	if err := read.opener.checkSigner(o.GetSigner()); err != nil {
 		return nil, err
 	}
-	if err := a.checkSigner(o.GetSigner()); err != nil {
-		return nil, err
-	}
-	planned, err := s.sitting().PlanOpening(uint32(a.claim), o.GetOutputs())
+	planned, err := s.sitting().PlanOpening(read.opening)
 	return inCourt(planned), err
 }

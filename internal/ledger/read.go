@@ -17,9 +17,10 @@ type Reading struct {
 	court *court.Court
 	// found has an item for each command, unless court is nil.
 	found []found
-	// These are the claims that it opens, and its ballots, as far as they were found.
-	opened  []uint32
-	ballots []*court.Ballot
+	// These are its openings and ballots, as far as they were found, and the claims that it opens or rules on.
+	openings []*court.Opening
+	ballots  []*court.Ballot
+	claims   []uint32
 	// skip is set if the batch is unsound under signers. Those are nil if it is taken on trust.
 	skip    *Skip
 	signers *signers
@@ -27,7 +28,8 @@ type Reading struct {
 
 // found is what reading has shown of a command. It is empty if the command was refused, or is of another kind.
 type found struct {
-	ballot *court.Ballot
+	ballot  *court.Ballot
+	opening *court.Opening
 	// These are the accounts of a ballot's validator, and of an opening's host.
 	validator, opener *account
 }
@@ -53,31 +55,37 @@ func (v *View) ReadUnchecked(entry *pb.Entry) *Reading {
 		for i := from; i < to; i++ {
 			r.found[i] = v.readCommand(commands[i])
 		}
-		_, ballots := split(r.found[from:to])
-		v.court.MarkAhead(ballots)
+		v.sitting().MarkAhead(ballotsAmong(r.found[from:to]))
 	})
-	r.opened, r.ballots = split(r.found)
+	r.ballots = ballotsAmong(r.found)
+	for i, f := range r.found {
+		switch ruling := commands[i].GetRuling(); {
+		case f.opening != nil:
+			r.openings, r.claims = append(r.openings, f.opening), append(r.claims, uint32(f.opener.claim))
+		case ruling != nil && int(ruling.GetClaim()) < len(v.snapshot.claims):
+			r.claims = append(r.claims, ruling.GetClaim())
+		}
+	}
 	return r
 }
 
-// split returns the claims of the openings that were found, and the ballots.
-func split(all []found) (opened []uint32, ballots []*court.Ballot) {
+func ballotsAmong(all []found) (ballots []*court.Ballot) {
 	for _, f := range all {
-		if f.opener != nil {
-			opened = append(opened, uint32(f.opener.claim))
-		}
 		if f.ballot != nil {
 			ballots = append(ballots, f.ballot)
 		}
 	}
-	return opened, ballots
+	return ballots
 }
 
 // readCommand drops refusals, because only the state in which the entry is applied can give the right one.
 func (v *View) readCommand(cmd *pb.Command) (f found) {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Opening:
-		f.opener, _ = v.readOpening(kind.Opening)
+		f.opener, _ = v.openerOf(kind.Opening)
+		if f.opener != nil {
+			f.opening = v.sitting().ReadOpening(uint32(f.opener.claim), kind.Opening.GetOutputs())
+		}
 	case *pb.Command_Ballot:
 		f, _ = v.readBallot(kind.Ballot)
 	}

@@ -71,7 +71,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	if err := l.load(from); err != nil {
 		return err
 	}
-	l.index, l.now, l.factsHash = from.GetIndex(), from.GetStamp(), from.GetFactsHash()
+	l.index, l.now = from.GetIndex(), from.GetStamp()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
@@ -127,8 +127,16 @@ func (l *Ledger) revise() { l.summary.Revision = max(l.index, 1) }
 func (l *Ledger) addFact(f *pb.Fact) *pb.Fact {
 	f.Seq, f.Epoch, f.Stamp = l.nextFact(), l.number(), l.now
 	l.facts = append(l.facts, f)
-	l.factsHash = protocol.ChainFact(l.network, l.factsHash, f)
 	return f
+}
+
+// factsHash returns the hash chain over all facts so far. Only a checkpoint needs it, so no verdict waits for it.
+func (s *state) factsHash() []byte {
+	chain := s.before.GetFactsHash()
+	for _, f := range s.facts {
+		chain = protocol.ChainFact(s.network, chain, f)
+	}
+	return chain
 }
 
 func (s *state) number() uint64 { return s.summary.GetNumber() }

@@ -60,14 +60,13 @@ type Ballot struct {
 	round   *vote.Round
 	holding committee.Holding
 	key     vote.Key
-	// votes is the ballot's own, kept here to spare each shard a miss of the cache.
+	// votes is the ballot's own, kept here to spare a miss of the cache.
 	votes []byte
-	// starts has the first vote on each range of claims or a later one, and then the first on no claim.
-	starts [claimRanges + 1]uint16
-	// fates has an item for each vote. They are filled in as the votes are judged.
+	// These two have an item for each vote. The fates are filled in as the votes are judged.
 	fates []pb.Fate
-	// marks has an item for each vote too, which is unmarked until its tag has been checked.
-	marks []mark
+	read  []readVote
+	// plain is set if it is of the first round, the seal refuses none of its votes, and no tag is zero.
+	plain bool
 	// rightBriefs is set once its briefs are known to be the record's for good.
 	rightBriefs bool
 }
@@ -99,43 +98,16 @@ func (s *Sitting) readBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	votes := len(posted.GetVotes()) / vote.Size
 	return &Ballot{
 		Ballot: posted, hash: [32]byte(protocol.BallotHash(s.network, posted)), row: row, round: round,
-		holding: round.Holding(seat), key: round.Key(posted.GetValidator()),
-		votes: posted.GetVotes(), fates: make([]pb.Fate, votes), marks: make([]mark, votes),
+		holding: round.Holding(seat), key: s.keyOf(round, row),
+		votes: posted.GetVotes(), fates: make([]pb.Fate, votes), read: make([]readVote, votes),
 	}, nil
 }
 
-// ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal,
-// and finds where each range of claims starts among them.
-func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
-	b, err := s.readBallot(posted, row)
-	if err != nil {
-		return nil, err
+func (c *Court) keyOf(round *vote.Round, row int32) vote.Key {
+	if round.Number == protocol.FirstRound {
+		return c.keys[row]
 	}
-	next := 0
-	for i := range b.fates {
-		p := b.place(i)
-		b.fates[i] = s.fateBySeal(b, p)
-		for ; next <= claimRanges && s.rangeStart(next) <= p.Claim; next++ {
-			b.starts[next] = uint16(i)
-		}
-	}
-	for ; next <= claimRanges; next++ {
-		b.starts[next] = uint16(len(b.fates))
-	}
-	// A brief of the second round changes with a call, which may be yet to come.
-	b.rightBriefs = b.round.Number == protocol.FirstRound && s.restsOnRecord(b)
-	return b, nil
-}
-
-// fateBySeal judges a ballot's vote on a place as far as the seal alone can.
-func (c *Court) fateBySeal(b *Ballot, p committee.Place) pb.Fate {
-	switch {
-	case int(p.Claim) >= len(c.claims):
-		return pb.Fate_FATE_NO_SUCH_CLAIM
-	case !b.holding.Has(p): // guard: outsider-vote
-		return pb.Fate_FATE_NOT_IN_COMMITTEE
-	}
-	return pb.Fate_FATE_COUNTED
+	return round.Key(c.table.Row(int(row)).ID)
 }
 
 // fateNow judges the i-th vote of a ballot, which is on the given place, and which fateBySeal would count.
@@ -214,10 +186,11 @@ func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
 		s.ballots.arriving.Store(&fresh)
 		defer s.ballots.arriving.Store(nil)
 	}
-	s.countVotes(fresh)
+	s.markTheRest(fresh)
 	for n, b := range fresh {
-		answers[from[n]] = s.logBallot(b, held)
+		answers[from[n]] = s.logBallot(b, s.countVotes(b), held)
 	}
+	s.reviewTouched()
 	return answers
 }
 
@@ -247,8 +220,11 @@ func (s *Sitting) notWorthLogging(b *Ballot) *pb.Receipt {
 }
 
 // logBallot notes a ballot whose votes have been judged and counted.
-func (s *Sitting) logBallot(b *Ballot, held bool) Answer {
-	counted, late := b.counted(), s.noteLate(b, held)
+func (s *Sitting) logBallot(b *Ballot, counted int, held bool) Answer {
+	late := 0
+	if counted < len(b.fates) {
+		late = s.noteLate(b, held)
+	}
 	if counted+late == 0 {
 		if receipt := s.notWorthLogging(b); receipt != nil {
 			return Answer{Receipt: receipt}
@@ -315,7 +291,7 @@ func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 func (s *Sitting) restsOnRecord(b *Ballot) bool {
 	s.fetchSealed(b)
 	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
-		if int(claim) >= len(s.sealed) {
+		if int(claim) >= len(s.dockets) {
 			return vote.Brief{Claim: claim}
 		}
 		listed := s.listed(claim, b.round.Number)

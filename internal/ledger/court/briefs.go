@@ -45,11 +45,11 @@ func (s *Sitting) Need(claim, round uint32) Need {
 		return NeedNothing
 	case known.ruledFalse:
 		return NeedZeroVotes
-	case openedAt == 0 && s.sealed[claim].Expected:
+	case openedAt == 0 && s.dockets[claim].Expected:
 		return NeedEarlyVotes
 	case openedAt == 0:
 		return NeedWait
-	case s.sealed[claim].Expected || vote.Spot().Without(known.byKeepers).Empty():
+	case s.dockets[claim].Expected || vote.Spot().Without(known.byKeepers).Empty():
 		return NeedVotes
 	case s.Stamp-openedAt >= s.ValidationMs/spotPatienceDivisor:
 		return NeedVotes
@@ -114,7 +114,7 @@ func (s *Sitting) hasVoted(row int32, number uint32) func(claim uint32) bool {
 
 // Progress says which claims are opened, which have a verdict, and which are before their second committee.
 func (s *Sitting) Progress() *pb.GetProgressResponse {
-	claims := len(s.sealed)
+	claims := len(s.dockets)
 	opened, decided, called := protocol.NewBitmap(claims), protocol.NewBitmap(claims), protocol.NewBitmap(claims)
 	for claim := range uint32(claims) {
 		if s.IsOpened(claim) {

@@ -31,7 +31,7 @@ func (s *Sitting) listable(claim uint32) vote.Samples {
 		return vote.Samples{}
 	}
 	known := s.status(claim)
-	// A claim that was opened in this very entry has votes that are not marked yet.
+	// A claim that was opened in this very entry may have votes in it too.
 	if known.second != nil || s.claims[claim].openedAt.Load() >= s.Stamp {
 		return vote.Samples{}
 	}

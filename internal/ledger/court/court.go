@@ -6,10 +6,10 @@
 package court
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -21,6 +21,15 @@ type Claim struct {
 	Score uint64
 	// Expected is set if its host was accepted in the last epoch, so that validators need not wait for its opening.
 	Expected bool
+}
+
+// docket is the part of a claim that reading a vote touches. It fills one cache line.
+type docket struct {
+	Claim
+	// outputs is written before the claim's openedAt, and read only after that.
+	outputs *vote.Outputs
+	// early is nil if no tag waits for the opening.
+	early atomic.Pointer[earlyTags]
 }
 
 // Config is what a court starts from.
@@ -38,44 +47,60 @@ type Config struct {
 type Court struct {
 	network []byte
 	table   *committee.Table
-	sealed  []Claim
 	publish func(*pb.Fact) *pb.Fact
 
 	// rounds has no second item if the epoch has no second committees.
 	rounds [2]*vote.Round
-	// These three are by claim. A claim's outputs are written before its openedAt, and read only after it.
+	// These are by claim. Counting a valid vote touches only cast and patience, which nearly fit the nearest caches.
+	dockets  []docket
 	claims   []claim
-	outputs  []*vote.Outputs
 	statuses []atomic.Pointer[status]
+	// cast has the positions of its first committee that have voted.
+	cast []firstBits
+	// patience is how many more votes can come before one of them could change its outcome. It is for Apply alone.
+	patience []uint8
 	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
 	openedBits []atomic.Uint64
-	early      earlyVotes
-	// voters is by row of the weight table.
+	// keys has each validator's key for the first round.
+	keys []vote.Key
+	// Like keys, voters is by row of the weight table.
 	voters  []voter
 	ballots loggedBallots
 	// late is by claim.
 	late []lateVotes
 	// complete is how many of the first claims are known to lack no owed vote. It is for Apply alone.
 	complete uint32
-	// touched lists the claims that commands other than ballots have changed in the entry being applied.
+	// touched lists the claims that the entry being applied may have changed.
 	touched []uint32
 }
 
 // New returns a court in which nothing has happened yet.
 func New(config Config) *Court {
 	claims, validators := len(config.Claims), config.Table.Len()
-	return &Court{
-		network: config.Network, table: config.Table, sealed: config.Claims, publish: config.Publish,
+	c := &Court{
+		network: config.Network, table: config.Table, publish: config.Publish,
 		rounds:     [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
 		claims:     makeWritten[claim](claims),
-		outputs:    slices.Repeat([]*vote.Outputs{new(vote.Outputs)}, claims),
+		dockets:    make([]docket, claims),
+		cast:       makeWritten[firstBits](claims),
+		patience:   make([]uint8, claims),
 		statuses:   makeWritten[atomic.Pointer[status]](claims),
 		openedBits: make([]atomic.Uint64, claims/64+1),
-		early:      earlyVotes{byClaim: makeWritten[atomic.Pointer[earlyPanel]](claims), keys: makeWritten[vote.Key](validators)},
+		keys:       make([]vote.Key, validators),
 		voters:     makeWritten[voter](validators),
 		ballots:    newLoggedBallots(validators),
 		late:       make([]lateVotes, claims),
 	}
+	unopened := new(vote.Outputs)
+	for i, sealed := range config.Claims {
+		c.dockets[i].Claim, c.dockets[i].outputs = sealed, unopened
+	}
+	parallel.Runs(validators, validatorsAWorker, func(from, to int) {
+		for row := from; row < to; row++ {
+			c.keys[row] = c.rounds[0].Key(c.table.Row(row).ID)
+		}
+	})
+	return c
 }
 
 // Moment is what a court is told of its epoch at one entry of the log.
@@ -102,10 +127,10 @@ type Sitting struct {
 type Change func()
 
 // HasRound reports whether the epoch has committees in a round.
-func (c *Court) HasRound(round uint32) bool { return c.rounds[round-1] != nil && len(c.sealed) > 0 }
+func (c *Court) HasRound(round uint32) bool { return c.rounds[round-1] != nil && len(c.dockets) > 0 }
 
 func (c *Court) brief(claim uint32, listed vote.Samples) vote.Brief {
-	sealed := &c.sealed[claim]
+	sealed := &c.dockets[claim]
 	return vote.Brief{Claim: claim, Host: sealed.Host, Score: sealed.Score, Listed: listed}
 }
 

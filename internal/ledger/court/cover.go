@@ -67,5 +67,5 @@ func (s *Sitting) SecondReach(claim uint32) vote.Samples {
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
 func (s *Sitting) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
-	return s.brief(claim, vote.All()), s.outputs[claim]
+	return s.brief(claim, vote.All()), s.dockets[claim].outputs
 }

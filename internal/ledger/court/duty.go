@@ -59,7 +59,7 @@ func (s *Sitting) assessVotes(p *Conduct, round *vote.Round, places []committee.
 			continue
 		}
 		votes, listed := s.panel(place.Claim, round.Number)
-		checks, isValid := round.Checks(place.Slot, listed), votes.has(round.Position(place.Slot), valid)
+		checks, isValid := round.Checks(place.Slot, listed), votes.record(round.Position(place.Slot)) == protocol.SlotValid
 		switch {
 		case checks.Empty():
 		case dues[place.Claim] != honestyDue && (isValid || s.paidLate(round.Number, place)):

@@ -1,82 +1,120 @@
 package court
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/vote"
 )
 
-// earlyVotes holds the votes that came before their claims' openings. Read makes the panels, so that Apply
-// does not wait for the kernel to find their memory. All else is for Apply alone.
-type earlyVotes struct {
-	byClaim []atomic.Pointer[earlyPanel]
-	// keys has the key of each row of the weight table that has voted in the first round.
-	keys []vote.Key
+// earlyTags holds the tags that came for a claim before its opening, by slot, and 0 for the others.
+//
+// Readers file them ahead of the log, so a tag may be of a vote that never counts. A slot's
+// first tag stays, unless another is the first to count: only Apply replaces one.
+type earlyTags struct {
+	tags [committee.Slots]atomic.Uint64
+	// rows has the row in the weight table of each slot's validator. It is written before the tag.
+	rows [committee.Slots]atomic.Int32
 }
 
-// earlyVote is a slot's tag and its validator's row. The tag is zero if the slot has not voted.
-type earlyVote struct {
-	tag vote.Tag
-	row int32
-}
+// positions has a bit for each position of a first committee.
+type positions [committee.Slots / 64]uint64
 
-type earlyPanel [committee.Slots]earlyVote
+func (p *positions) add(position int) { p[position/64] |= 1 << (position % 64) }
 
-// earlyPanels holds panels that are out of use. They are not empty.
-var earlyPanels = sync.Pool{New: func() any { return new(earlyPanel) }}
+func (p *positions) has(position int) bool { return p[position/64]&(1<<(position%64)) != 0 }
 
-// panel returns a claim's panel, and makes it if need be. Any goroutine may call it.
-func (e *earlyVotes) panel(claim uint32) *earlyPanel {
-	if early := e.byClaim[claim].Load(); early != nil {
-		return early
+// earlyTagsOf returns a claim's early tags, and makes room for them if need be. Any goroutine may call it.
+func (c *Court) earlyTagsOf(claim uint32) *earlyTags {
+	tags := c.dockets[claim].early.Load()
+	for tags == nil {
+		c.dockets[claim].early.CompareAndSwap(nil, new(earlyTags))
+		tags = c.dockets[claim].early.Load()
 	}
-	fresh := earlyPanels.Get().(*earlyPanel)
-	clear(fresh[:])
-	e.byClaim[claim].CompareAndSwap(nil, fresh)
-	return e.byClaim[claim].Load()
+	return tags
 }
 
-func (e *earlyVotes) keep(p committee.Place, v earlyVote) {
-	// Without the test for nil, Go makes its own by reading the first slot, which misses the cache.
-	if early := e.panel(p.Claim); early != nil {
-		early[p.Slot] = v
+// file takes the i-th vote of a ballot, and reports whether its slot has that tag now.
+func (e *earlyTags) file(b *Ballot, i int) bool {
+	slot, tag := b.place(i).Slot, b.tag(i).Number()
+	e.rows[slot].Store(b.row)
+	return e.tags[slot].CompareAndSwap(0, tag) || e.tags[slot].Load() == tag
+}
+
+// refile keeps the tag of an early vote that counts, in place of any that its slot has.
+func (c *Court) refile(b *Ballot, i int) {
+	p := b.place(i)
+	early := c.earlyTagsOf(p.Claim)
+	early.rows[p.Slot].Store(b.row)
+	early.tags[p.Slot].Store(b.tag(i).Number())
+	c.claims[p.Claim].refiled = true
+}
+
+func (c *Court) dropEarlyTags() {
+	for claim := range c.dockets {
+		c.dockets[claim].early.Store(nil)
 	}
 }
 
-func (e *earlyVotes) drop() {
-	for claim := range e.byClaim {
-		e.byClaim[claim].Store(nil)
-	}
+// Opening is a claim's opening, with the marks of the early tags that were filed when it was read.
+type Opening struct {
+	claim   uint32
+	outputs *vote.Outputs
+	// hasFailedSample is set if the module failed on one of them.
+	hasFailedSample bool
+	valid, invalid  positions
 }
 
-// markEarlyVotes marks the votes that were waiting for a claim, if it is now opened. It returns how many.
-func (s *Sitting) markEarlyVotes(index uint32, tagger *vote.Tagger) int {
-	early, round := s.early.byClaim[index].Load(), s.rounds[0]
-	if early == nil || !s.IsOpened(index) {
-		return 0
+// markEarlyTags adds to an opening's marks those of the filed tags at some positions.
+func (c *Court) markEarlyTags(o *Opening, wanted positions) {
+	early := c.dockets[o.claim].early.Load()
+	if early == nil {
+		return
 	}
-	s.early.fetchKeys(early)
-	for slot := range early {
-		if v := &early[slot]; v.tag != (vote.Tag{}) {
-			tagger.Add(round, &s.early.keys[v.row], committee.Place{Claim: index, Slot: uint16(slot)}, vote.All(), s.outputs[index])
+	round := c.rounds[0]
+	slots, rows, given := make([]uint16, 0, committee.Slots), make([]int32, 0, committee.Slots), make([]uint64, 0, committee.Slots)
+	for slot := range uint16(committee.Slots) {
+		if !wanted.has(round.Position(slot)) {
+			continue
+		}
+		if tag := early.tags[slot].Load(); tag != 0 {
+			slots, rows, given = append(slots, slot), append(rows, early.rows[slot].Load()), append(given, tag)
 		}
 	}
-	// The marks are gathered first, as each change to the claim's own takes a locked instruction.
-	var marks [len(claim{}.first)]uint64
-	tags, marked := tagger.Tags(), 0
-	for slot := range early {
-		if v := &early[slot]; v.tag != (vote.Tag{}) {
-			word, bit := bitOf(round.Position(uint16(slot)), markOf(v.tag, tags[marked]))
-			marks[word] |= bit
-			marked++
+	m := markerPool.Get().(*marker)
+	defer markerPool.Put(m)
+	c.fetchKeys(rows)
+	for n, slot := range slots {
+		m.tagger.Add(round, &c.keys[rows[n]], committee.Place{Claim: o.claim, Slot: slot}, vote.All(), o.outputs)
+	}
+	for n, right := range m.tagger.Tags() {
+		if markOf(vote.TagOfNumber(given[n]), right) == valid {
+			o.valid.add(round.Position(slots[n]))
+		} else {
+			o.invalid.add(round.Position(slots[n]))
 		}
 	}
-	for word, bits := range marks {
-		s.claims[index].first[word].Or(bits)
+}
+
+// countEarlyVotes marks the votes that were waiting for an opening. As a rule, its reader has checked their tags.
+func (s *Sitting) countEarlyVotes(read *Opening) {
+	c, o := &s.claims[read.claim], *read
+	if c.refiled {
+		o.valid, o.invalid = positions{}, positions{}
 	}
-	s.early.byClaim[index].Store(nil)
-	earlyPanels.Put(early)
-	return marked
+	cast := &s.cast[o.claim]
+	var unchecked positions
+	for half := range unchecked {
+		unchecked[half] = cast[half].Load() &^ (o.valid[half] | o.invalid[half])
+	}
+	if unchecked != (positions{}) {
+		s.markEarlyTags(&o, unchecked)
+	}
+	for half := range o.invalid {
+		if wrong := o.invalid[half] & cast[half].Load(); wrong != 0 {
+			c.invalid[half].Or(wrong)
+		}
+	}
+	c.marked.Store(true)
+	s.counts().SlotsVoted += uint64(bitSet(cast[:]).len())
 }

@@ -12,21 +12,13 @@ import (
 // loops only read what the next one will need. They do nothing else, so their misses overlap: even the
 // copying of a struct would make each wait for the last. journal/ledger-speed.md has the gains.
 
-func (c *Court) fetchClaims(places []committee.Place) {
-	var sum int64
-	for i := range places {
-		sum += c.claims[places[i].Claim].openedAt.Load()
-	}
-	runtime.KeepAlive(sum)
-}
+// votesALine is how many read votes fill a cache line.
+const votesALine = 16
 
-// fetchVotes reads the start, the middle and the end of each ballot's votes on some ranges of claims.
-func fetchVotes(ballots []*Ballot, from, to int) {
-	var sum byte
-	for _, b := range ballots {
-		if first, last := int(b.starts[from]), int(b.starts[to])-1; first <= last {
-			sum += b.votes[first*vote.Size] + b.votes[last*vote.Size] + b.votes[(first+last)/2*vote.Size]
-		}
+func (c *Court) fetchCast(b *Ballot) {
+	var sum uint64
+	for _, v := range b.read {
+		sum += c.cast[v.claim()][0].Load()
 	}
 	runtime.KeepAlive(sum)
 }
@@ -36,7 +28,7 @@ func (c *Court) fetchOutputs(places []committee.Place) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
 	var found [votesAStep]*vote.Outputs
 	for i := range places {
-		found[i] = c.outputs[places[i].Claim]
+		found[i] = c.dockets[places[i].Claim].outputs
 	}
 	var sum byte
 	for i := range places {
@@ -48,16 +40,16 @@ func (c *Court) fetchOutputs(places []committee.Place) {
 	runtime.KeepAlive(sum)
 }
 
-// fetchPlaces reads the place where each early vote will go. Its first loop finds the panels.
-func (e *earlyVotes) fetchPlaces(places []committee.Place) {
-	var panels [votesAStep]*earlyPanel
+// fetchEarlyTags reads the place where each early tag will go. Its first loop finds the claims' tags.
+func (c *Court) fetchEarlyTags(places []committee.Place) {
+	var found [votesAStep]*earlyTags
 	for i := range places {
-		panels[i] = e.byClaim[places[i].Claim].Load()
+		found[i] = c.dockets[places[i].Claim].early.Load()
 	}
-	var sum byte
+	var sum uint64
 	for i := range places {
-		if early, slot := panels[i], places[i].Slot%committee.Slots; early != nil {
-			sum += early[slot].tag[0] + byte(early[slot].row)
+		if early, slot := found[i], places[i].Slot%committee.Slots; early != nil {
+			sum += early.tags[slot].Load() + uint64(early.rows[slot].Load())
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -68,7 +60,7 @@ func (c *Court) fetchStatuses(claims []uint32) {
 	var sum int
 	for _, claim := range claims {
 		s := c.status(claim)
-		sum += len(s.rulings) + len(s.disputes)
+		sum += len(s.rulings) + len(s.disputes) + int(c.claims[claim].openedAt.Load())
 		if s.verdict != nil {
 			sum++
 		}
@@ -79,35 +71,44 @@ func (c *Court) fetchStatuses(claims []uint32) {
 func (c *Court) fetchSealed(b *Ballot) {
 	var sum uint64
 	for i := range b.fates {
-		if claim := b.place(i).Claim; int(claim) < len(c.sealed) {
-			sum += uint64(c.sealed[claim].Host[0]) + c.sealed[claim].Score
+		if claim := b.place(i).Claim; int(claim) < len(c.dockets) {
+			sum += c.dockets[claim].Score
 		}
 	}
 	runtime.KeepAlive(sum)
 }
 
-// Fetch reads what an entry's openings, of the given claims, and its ballots will need on the applying goroutine. Its first loop finds their places.
-func (c *Court) Fetch(opened []uint32, ballots []*Ballot) {
+// Fetch reads what an entry's openings, its other commands on the given claims, and its ballots will need on the applying goroutine.
+// Its first loop finds their places.
+func (c *Court) Fetch(openings []*Opening, claims []uint32, ballots []*Ballot) {
 	var sum int64
 	for _, b := range ballots {
 		sum += int64(b.hash[0]) + int64(b.row)
 	}
-	for _, claim := range opened {
-		runtime.KeepAlive(c.status(claim))
-		runtime.KeepAlive(c.outputs[claim])
-		sum += c.claims[claim].openedAt.Load()
+	for _, o := range openings {
+		sum += int64(o.claim)
 	}
+	for _, claim := range claims {
+		runtime.KeepAlive(c.status(claim))
+		runtime.KeepAlive(c.dockets[claim].outputs)
+		runtime.KeepAlive(c.dockets[claim].early.Load())
+		sum += int64(c.cast[claim][0].Load())
+	}
+	c.fetchStatuses(claims)
 	for _, b := range ballots {
 		runtime.KeepAlive(c.ballots.chain(&b.hash).Load())
-		sum += c.voters[b.row].junk.Load() + int64(c.early.keys[b.row][0])
+		sum += c.voters[b.row].junk.Load()
+		for i := 0; i < len(b.read); i += votesALine {
+			sum += int64(b.read[i])
+		}
 	}
 	runtime.KeepAlive(sum)
 }
 
-func (e *earlyVotes) fetchKeys(p *earlyPanel) {
+func (c *Court) fetchKeys(rows []int32) {
 	var sum byte
-	for slot := range p {
-		sum += e.keys[p[slot].row][0]
+	for _, row := range rows {
+		sum += c.keys[row][0]
 	}
 	runtime.KeepAlive(sum)
 }

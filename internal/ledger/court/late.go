@@ -2,8 +2,6 @@ package court
 
 import (
 	"iter"
-	"math/bits"
-	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -12,28 +10,14 @@ import (
 
 // A late vote never counts, but a valid one shows that its check was made, and is paid. journal/late-votes.md has the reasons.
 
-// slotSet has a bit for each slot of one committee. Bits are only ever set.
-type slotSet []atomic.Uint64
-
-func (s slotSet) add(slot uint16) { s[slot/64].Or(1 << (slot % 64)) }
-
-func (s slotSet) has(slot uint16) bool { return s[slot/64].Load()&(1<<(slot%64)) != 0 }
-
-func (s slotSet) len() (slots int) {
-	for i := range s {
-		slots += bits.OnesCount64(s[i].Load())
-	}
-	return slots
-}
-
 // lateVotes says which slots of a first committee have cast a late and valid vote.
 // held has those that came through a keeper which had not served at the deadline, and may itself have delayed them.
 type lateVotes struct {
-	valid, held [committee.Slots / 64]atomic.Uint64
+	valid, held firstBits
 }
 
 // lateValid returns the slots of a committee that have cast a late and valid vote. A second committee must have been called.
-func (c *Court) lateValid(claim, round uint32) slotSet {
+func (c *Court) lateValid(claim, round uint32) bitSet {
 	if round == protocol.FirstRound {
 		return c.late[claim].valid[:]
 	}
@@ -44,7 +28,7 @@ func (c *Court) lateValid(claim, round uint32) slotSet {
 func (s *Sitting) newlyLate(b *Ballot) iter.Seq[committee.Place] {
 	return func(yield func(committee.Place) bool) {
 		for i, fate := range b.fates {
-			if fate != pb.Fate_FATE_LATE || b.marks[i] != valid { // guard: late-and-valid
+			if fate != pb.Fate_FATE_LATE || b.read[i].mark() != valid { // guard: late-and-valid
 				continue
 			}
 			if p := b.place(i); !s.lateValid(p.Claim, b.round.Number).has(p.Slot) && !yield(p) {
@@ -59,7 +43,7 @@ func (s *Sitting) noteLate(b *Ballot, held bool) (votes int) {
 	for p := range s.newlyLate(b) {
 		s.lateValid(p.Claim, b.round.Number).add(p.Slot)
 		if held && b.round.Number == protocol.FirstRound {
-			slotSet(s.late[p.Claim].held[:]).add(p.Slot)
+			s.late[p.Claim].held.add(p.Slot)
 		}
 		votes++
 	}
@@ -72,10 +56,7 @@ func (s *Sitting) previewLate(b *Ballot) (votes int) {
 	defer markerPool.Put(m)
 	for i, fate := range b.fates {
 		if fate == pb.Fate_FATE_LATE {
-			m.add(voteRef{b, i}, b.place(i))
-		}
-		if m.full() {
-			m.flush(s.Court)
+			m.add(s.Court, b, i)
 		}
 	}
 	m.flush(s.Court)
@@ -92,7 +73,7 @@ func (s *Sitting) paidLate(round uint32, p committee.Place) bool {
 	switch {
 	case !late.has(p.Slot):
 		return false
-	case round == protocol.SecondRound, slotSet(s.late[p.Claim].held[:]).has(p.Slot):
+	case round == protocol.SecondRound, s.late[p.Claim].held.has(p.Slot):
 		return true
 	}
 	timely := s.tally(p.Claim, round).valid

@@ -4,6 +4,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // IsOpened reports whether a sealed claim has been opened.
@@ -11,8 +12,14 @@ func (c *Court) IsOpened(claim uint32) bool {
 	return c.openedBits[claim/64].Load()&(1<<(claim%64)) != 0
 }
 
+// NewOpening is ReadOpening with none of the work that can be done ahead.
+func (s *Sitting) NewOpening(claim uint32, outputs []byte) *Opening {
+	return &Opening{claim: claim, outputs: vote.Opened(outputs), hasFailedSample: protocol.FailedSamples(s.Epoch, outputs) > 0}
+}
+
 // PlanOpening returns what a claim's valid opening changes.
-func (s *Sitting) PlanOpening(claim uint32, outputs []byte) (Change, error) {
+func (s *Sitting) PlanOpening(o *Opening) (Change, error) {
+	claim := o.claim
 	switch {
 	case s.IsOpened(claim):
 		return nil, nil
@@ -20,14 +27,16 @@ func (s *Sitting) PlanOpening(claim uint32, outputs []byte) (Change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the claim stayed unopened for too long, and is abandoned")
 	}
 	return func() {
-		s.open(claim, outputs, s.Stamp)
-		if protocol.FailedSamples(s.Epoch, outputs) > 0 {
+		s.open(claim, o.outputs, s.Stamp)
+		if o.hasFailedSample {
 			s.change(claim, func(to *status) { to.hasFailedSample = true })
 		}
 		s.counts().Opened++
 		if s.hasCommittee(claim) {
 			s.counts().Slots += committee.Slots
+			s.countEarlyVotes(o)
 		}
+		s.dockets[claim].early.Store(nil)
 		s.touch(claim)
 	}, nil
 }

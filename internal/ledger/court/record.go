@@ -2,7 +2,6 @@ package court
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // ClaimRecord returns all that has happened to a claim since the seal.
@@ -10,7 +9,7 @@ func (s *Sitting) ClaimRecord(index uint32) *pb.ClaimRecord {
 	// The status comes first, so that the votes are no older than the facts that rest on them.
 	known := s.status(index)
 	record := &pb.ClaimRecord{
-		Index: index, Score: s.sealed[index].Score,
+		Index: index, Score: s.dockets[index].Score,
 		OpenedAt: s.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
 		Acceptance: s.published(known.acceptance), Verdict: s.published(known.verdict), Resolution: s.published(known.resolution),
 		Finding: s.finding(index, known), // guard: claim-record
@@ -18,12 +17,12 @@ func (s *Sitting) ClaimRecord(index uint32) *pb.ClaimRecord {
 	if lacking := known.lacksSecond(); !lacking.Empty() {
 		record.Unseconded = lacking.Append(nil)
 	}
-	if first, _ := s.panel(index, protocol.FirstRound); s.hasCommittee(index) || first.count(unmarked) > 0 {
+	if first := s.firstPanel(index); s.hasCommittee(index) || first.cast.len() > 0 {
 		record.FirstVotes = first.recorded(s.rounds[0])
 	}
 	if second := known.second; second != nil {
 		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
-		record.SecondVotes = panel(second.votes[:]).recorded(s.rounds[1])
+		record.SecondVotes = second.panel().recorded(s.rounds[1])
 	}
 	return record
 }
@@ -41,5 +40,5 @@ func (s *Sitting) finding(index uint32, known *status) *pb.Finding {
 	if !known.ruledFalse {
 		return nil
 	}
-	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: s.outputs[index].At(int(known.wrongSample))}
+	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: s.dockets[index].outputs.At(int(known.wrongSample))}
 }

@@ -1,8 +1,6 @@
 package court
 
 import (
-	"math"
-
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -12,12 +10,12 @@ import (
 // quorum is how many of a first committee's slots a verdict needs.
 var quorum = committee.Quorum(committee.Slots) // guard: quorum
 
-// touch has a claim reviewed at the end of the entry.
-func (s *Sitting) touch(index uint32) { s.touched = append(s.touched, index) }
+// blocking returns how many votes of one kind rule out a quorum of the other.
+func blocking() int { return committee.Slots - quorum + 1 }
 
 // PassMilestone reviews every claim, once the midpoint or a deadline has passed. The early votes that are left are void.
 func (s *Sitting) PassMilestone() {
-	s.early.drop()
+	s.dropEarlyTags()
 	for index := range uint32(len(s.claims)) {
 		if s.hasNews(index) {
 			s.review(index)
@@ -27,7 +25,7 @@ func (s *Sitting) PassMilestone() {
 
 // uncovered returns the samples of a claim that nobody has vouched for.
 func (s *Sitting) uncovered(index uint32, known *status) vote.Samples {
-	byVotes := panel(s.claims[index].first[:]).covered(vote.All())
+	byVotes := s.firstPanel(index).covered(vote.All())
 	return byVotes.Union(known.bySecond()).Without(known.disputed).Union(known.byKeepers).Complement()
 }
 
@@ -36,7 +34,7 @@ func (s *status) bySecond() vote.Samples {
 	if s.second == nil {
 		return vote.Samples{}
 	}
-	return panel(s.second.votes[:]).covered(s.second.listed)
+	return s.second.panel().covered(s.second.listed)
 }
 
 // tally is a committee's count at one moment.
@@ -48,7 +46,8 @@ type tally struct {
 
 func (s *Sitting) tally(index, round uint32) tally {
 	votes, _ := s.panel(index, round)
-	t := tally{valid: votes.count(valid), invalid: votes.count(invalid)}
+	var t tally
+	t.valid, t.invalid = votes.count()
 	if round == protocol.FirstRound && !s.votingClosed(round) {
 		t.toCome = committee.Slots - t.valid - t.invalid
 	}
@@ -72,15 +71,15 @@ func (s *Sitting) outlook(index uint32, was *status) outlook {
 	return o
 }
 
-// hasNews reports whether a review would change a claim. If not, it sets the claim's patience. Any core may call it.
+// hasNews reports whether a review would change a claim. If not, it sets the claim's patience.
 func (s *Sitting) hasNews(index uint32) bool {
 	was := s.status(index)
 	if was.closed() {
-		s.claims[index].patience = math.MaxInt32
+		s.patience[index] = mostPatience
 		return false
 	}
 	is := s.outlook(index, was)
-	s.claims[index].patience = int32(is.patience(is.first, is.uncovered))
+	s.patience[index] = is.patience(is.first, is.uncovered)
 	if is.verdict == nil {
 		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
 	}
@@ -105,25 +104,34 @@ func (s *Sitting) review(index uint32) {
 		}
 	}
 	s.statuses[index].Store(&is)
-	s.claims[index].patience = int32(is.patience(first, o.uncovered))
+	s.patience[index] = is.patience(first, o.uncovered)
 }
 
 // patience returns a number of valid votes, such that fewer cannot change a claim's outcome.
 // It spares most votes a review, and is no part of the rules.
-func (s *status) patience(first tally, uncovered vote.Samples) int {
+func (s *status) patience(first tally, uncovered vote.Samples) uint8 {
+	votes := s.votesToCover(first, uncovered)
 	switch {
 	case s.closed():
-		return math.MaxInt32
-	case s.ruledFalse || first.invalid > 0:
-		return 1
+	case first.valid < blocking() && (s.ruledFalse || first.invalid >= blocking()):
+		votes = min(votes, blocking()-first.valid)
 	case s.accepted:
-		return quorum - first.valid
+		votes = quorum - first.valid
+	}
+	return uint8(max(votes, 0))
+}
+
+// votesToCover returns a number of votes, such that fewer leave some sample uncovered.
+func (s *status) votesToCover(first tally, uncovered vote.Samples) int {
+	switch {
+	case s.final(), !uncovered.Within(vote.Spot().Union(s.disputed)).Empty():
+		return mostPatience // only keepers can change that
 	case s.second != nil:
-		return uncovered.Len() / vote.SecondWindow
+		return (uncovered.Len() + vote.SecondWindow - 1) / vote.SecondWindow
 	}
 	// Each sample that is left to the votes needs vote.Need of them, and one vote serves vote.Window samples.
 	leftToVotes := s.byKeepers.Complement().Len()
-	return max(uncovered.Len()/vote.Window, leftToVotes*vote.Need/vote.Window-first.valid)
+	return max((uncovered.Len()+vote.Window-1)/vote.Window, leftToVotes*vote.Need/vote.Window-first.valid)
 }
 
 // conclusion is the substance of a fact. Its zero value means that there is none yet.
@@ -179,7 +187,7 @@ func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	if c == (conclusion{}) {
 		return nil
 	}
-	counts, sealed := s.counts(), &s.sealed[index]
+	counts, sealed := s.counts(), &s.dockets[index]
 	switch c.outcome {
 	case pb.Outcome_OUTCOME_PASSED:
 		counts.Passed++

@@ -1,23 +1,21 @@
 package court
 
 import (
-	"math/bits"
 	"sync/atomic"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
-// claim is the part of a claim that votes touch. It fills one cache line.
+// claim is the part of a claim that most reviews need, beside its valid votes.
 type claim struct {
-	first    [marks * committee.Slots / 64]atomic.Uint64
+	invalid  firstBits
 	openedAt atomic.Int64
-	// patience is how many more valid votes can come before one of them could
-	// change the claim's outcome. Unlike the rest, it is for Apply alone.
-	patience int32
+	// marked is set as it is opened, if that is in time for its first committee.
+	marked atomic.Bool
+	// refiled is set once one of its early tags has been replaced. It is for Apply alone.
+	refiled bool
 }
 
 // status is the rest of what is known of a claim. It is replaced whole.
@@ -38,9 +36,8 @@ type secondCommittee struct {
 	// calledIn is the index of the entry.
 	calledIn uint64
 	listed   vote.Samples
-	votes    [marks * committee.SecondSlots / 64]atomic.Uint64
-	// lateValid is a slotSet.
-	lateValid [committee.SecondSlots / 64]atomic.Uint64
+	// cast and invalid are by position, and lateValid by slot.
+	cast, invalid, lateValid secondBits
 }
 
 // untouched is the status of a claim to which nothing has happened.
@@ -59,8 +56,8 @@ func (c *Court) change(claim uint32, edit func(*status)) {
 	c.statuses[claim].Store(&s)
 }
 
-func (c *Court) open(claim uint32, outputs []byte, stamp int64) {
-	c.outputs[claim] = vote.Opened(outputs)
+func (c *Court) open(claim uint32, outputs *vote.Outputs, stamp int64) {
+	c.dockets[claim].outputs = outputs
 	c.claims[claim].openedAt.Store(stamp) // guard: opening-time
 	c.openedBits[claim/64].Or(1 << (claim % 64))
 }
@@ -77,92 +74,6 @@ func (s *status) closed() bool {
 func (s *Sitting) hasCommittee(claim uint32) bool {
 	openedAt := s.claims[claim].openedAt.Load()
 	return openedAt != 0 && openedAt <= s.Epoch.GetMidpoint()
-}
-
-// mark is what a slot's vote turned out to be.
-type mark uint8
-
-const (
-	// unmarked is a vote that came before its claim's opening.
-	unmarked mark = iota
-	valid
-	invalid
-	marks = iota
-)
-
-// panel holds one committee's votes: for each mark, a bit for each position. Bits are only ever set.
-type panel []atomic.Uint64
-
-// panel returns the votes of a claim's committee and the samples that it is asked for, or nil if it is not called.
-func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
-	if round == protocol.FirstRound {
-		return c.claims[claim].first[:], vote.All()
-	}
-	if second := c.status(claim).second; second != nil {
-		return second.votes[:], second.listed
-	}
-	return nil, vote.Samples{}
-}
-
-// listed returns the samples that a claim's committee is asked for.
-func (c *Court) listed(claim, round uint32) vote.Samples {
-	if round == protocol.FirstRound {
-		return vote.All()
-	}
-	_, listed := c.panel(claim, round)
-	return listed
-}
-
-// bitOf returns where a panel keeps a position's mark.
-func bitOf(position int, m mark) (word uint, bit uint64) {
-	return uint(position)/64*marks + uint(m), 1 << (uint(position) % 64)
-}
-
-func (p panel) set(position int, m mark) {
-	word, bit := bitOf(position, m)
-	p[word].Or(bit)
-}
-
-func (p panel) has(position int, m mark) bool {
-	word, bit := bitOf(position, m)
-	return p[word].Load()&bit != 0
-}
-
-func (p panel) voted(position int) bool {
-	return p.has(position, unmarked) || p.has(position, valid) || p.has(position, invalid)
-}
-
-func (p panel) count(m mark) (slots int) {
-	for word := int(m); word < len(p); word += marks {
-		slots += bits.OnesCount64(p[word].Load())
-	}
-	return slots
-}
-
-// covered returns the listed samples that the valid votes cover.
-func (p panel) covered(listed vote.Samples) vote.Samples {
-	var words [committee.SecondSlots / 64]uint64
-	count := len(p) / marks
-	for i := range count {
-		words[i] = p[i*marks+int(valid)].Load()
-	}
-	return vote.Covered(words[:count], listed)
-}
-
-// recorded returns the votes as the record keeps them, in order of slot.
-func (p panel) recorded(round *vote.Round) []byte {
-	votes := make([]byte, round.Size())
-	for slot := range votes {
-		switch position := round.Position(uint16(slot)); {
-		case p.has(position, valid):
-			votes[slot] = protocol.SlotValid
-		case p.has(position, invalid):
-			votes[slot] = protocol.SlotInvalid
-		case p.has(position, unmarked):
-			votes[slot] = protocol.SlotEarly
-		}
-	}
-	return votes
 }
 
 // makeWritten makes a slice and writes to all of it, on all cores. Otherwise the applying goroutine would

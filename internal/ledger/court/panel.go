@@ -1,0 +1,129 @@
+package court
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// mark is what a slot's vote turned out to be.
+type mark uint8
+
+const (
+	// unmarked is a vote that came before its claim's opening.
+	unmarked mark = iota
+	valid
+	invalid
+)
+
+// bitSet has a bit for each slot or position of one committee. Bits are only ever set.
+type bitSet []atomic.Uint64
+
+// firstBits is the room for a bitSet of a first committee, and secondBits for one of a second.
+type (
+	firstBits  [committee.Slots / 64]atomic.Uint64
+	secondBits [committee.SecondSlots / 64]atomic.Uint64
+)
+
+func (s bitSet) add(n uint16) { s[n/64].Or(1 << (n % 64)) }
+
+func (s bitSet) has(n uint16) bool { return s[n/64].Load()&(1<<(n%64)) != 0 }
+
+func (f *firstBits) add(n uint16) { bitSet(f[:]).add(n) }
+
+func (f *firstBits) has(n uint16) bool { return bitSet(f[:]).has(n) }
+
+func (s bitSet) len() (count int) {
+	for i := range s {
+		count += bits.OnesCount64(s[i].Load())
+	}
+	return count
+}
+
+// panel is one committee's votes, by position. A vote is valid if its claim is marked and it is not invalid.
+// So Apply sets a bit of invalid before either of the others, and readers look at it after them.
+type panel struct {
+	cast, invalid bitSet
+	// claim is nil for a second committee, which only an opened claim has.
+	claim *claim
+}
+
+func (c *Court) firstPanel(claim uint32) panel {
+	return panel{c.cast[claim][:], c.claims[claim].invalid[:], &c.claims[claim]}
+}
+
+// panel returns the votes of a claim's committee and the samples that it is asked for. Both are empty if it is not called.
+func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
+	if round == protocol.FirstRound {
+		return c.firstPanel(claim), vote.All()
+	}
+	if second := c.status(claim).second; second != nil {
+		return second.panel(), second.listed
+	}
+	return panel{}, vote.Samples{}
+}
+
+func (s *secondCommittee) panel() panel { return panel{cast: s.cast[:], invalid: s.invalid[:]} }
+
+// listed returns the samples that a claim's committee is asked for.
+func (c *Court) listed(claim, round uint32) vote.Samples {
+	if round == protocol.FirstRound {
+		return vote.All()
+	}
+	_, listed := c.panel(claim, round)
+	return listed
+}
+
+func (p panel) marked() bool { return p.claim == nil || p.claim.marked.Load() }
+
+func (p panel) voted(position int) bool { return p.cast.has(uint16(position)) }
+
+// record returns the vote at a position as the record keeps it.
+func (p panel) record(position int) byte {
+	switch {
+	case !p.voted(position):
+		return 0
+	case !p.marked():
+		return protocol.SlotEarly
+	case p.invalid.has(uint16(position)):
+		return protocol.SlotInvalid
+	}
+	return protocol.SlotValid
+}
+
+// recorded returns the votes as the record keeps them, in order of slot.
+func (p panel) recorded(round *vote.Round) []byte {
+	votes := make([]byte, round.Size())
+	for slot := range votes {
+		votes[slot] = p.record(round.Position(uint16(slot)))
+	}
+	return votes
+}
+
+// count returns how many votes are valid, and how many invalid.
+func (p panel) count() (valid, invalid int) {
+	if !p.marked() {
+		return 0, 0
+	}
+	for i := range p.cast {
+		cast := p.cast[i].Load()
+		wrong := cast & p.invalid[i].Load()
+		valid, invalid = valid+bits.OnesCount64(cast&^wrong), invalid+bits.OnesCount64(wrong)
+	}
+	return valid, invalid
+}
+
+// covered returns the listed samples that the valid votes cover.
+func (p panel) covered(listed vote.Samples) vote.Samples {
+	if !p.marked() {
+		return vote.Samples{}
+	}
+	var words [len(secondBits{})]uint64
+	for i := range p.cast {
+		words[i] = p.cast[i].Load() &^ p.invalid[i].Load()
+	}
+	return vote.Covered(words[:len(p.cast)], listed)
+}

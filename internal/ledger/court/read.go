@@ -1,0 +1,118 @@
+package court
+
+import (
+	"math"
+
+	"kestrelgrid.example/assay/committee"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// Reading does all the hashing of an entry, on any goroutine and ahead of the log. What it finds
+// holds whatever the entries before it do, so it changes no outcome. journal/counting.md has the reasons.
+
+// readVote is all that counting a vote takes, unless something is amiss with it. From its
+// highest bit down, it has the claim, the position, whether the tag is filed, and the mark.
+type readVote uint32
+
+const (
+	markBits, positionBits = 2, 9
+	filedBit               = 1 << markBits
+	positionShift          = markBits + 1
+	claimShift             = positionShift + positionBits
+
+	_ readVote = (protocol.MaxClaims-1)<<claimShift | (committee.SecondSlots-1)<<positionShift // both fit
+)
+
+func (v readVote) claim() uint32 { return uint32(v >> claimShift) }
+
+func (v readVote) position() uint16 { return uint16(v>>positionShift) % (1 << positionBits) }
+
+// mark is unmarked until its tag has been checked.
+func (v readVote) mark() mark { return mark(v % (1 << markBits)) }
+
+// filed reports whether its tag is among its claim's early ones.
+func (v readVote) filed() bool { return v&filedBit != 0 }
+
+// usual reports whether it is valid, or else early and filed.
+func (v readVote) usual() bool { return v.mark() == valid || v.mark() == unmarked && v.filed() }
+
+// ReadOpening takes the outputs of a sealed claim's valid opening.
+func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
+	o := s.NewOpening(claim, outputs)
+	s.markEarlyTags(o, positions{math.MaxUint64, math.MaxUint64})
+	return o
+}
+
+// ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal.
+func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
+	b, err := s.readBallot(posted, row)
+	if err != nil {
+		return nil, err
+	}
+	first := b.round.Number == protocol.FirstRound
+	b.plain = first
+	for i := range b.fates {
+		p := b.place(i)
+		b.fates[i] = s.fateBySeal(b, p)
+		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM {
+			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
+		}
+		if b.fates[i] != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
+			b.plain = false
+		}
+	}
+	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
+	return b, nil
+}
+
+// allCalled reports whether the briefs of a ballot of the second round can no longer change.
+func (s *Sitting) allCalled(b *Ballot) bool {
+	for i, v := range b.read {
+		if b.fates[i] == pb.Fate_FATE_NO_SUCH_CLAIM {
+			continue
+		}
+		if second := s.status(v.claim()).second; second == nil || second.calledIn > s.Index {
+			return false
+		}
+	}
+	return true
+}
+
+// MarkAhead checks the tags of the votes whose claims are ready for that, and files those of early votes.
+func (s *Sitting) MarkAhead(ballots []*Ballot) {
+	m := markerPool.Get().(*marker)
+	defer markerPool.Put(m)
+	for _, b := range ballots {
+		for i, v := range b.read {
+			switch {
+			case b.fates[i] != pb.Fate_FATE_COUNTED:
+			case s.canMark(v.claim(), b.round.Number):
+				m.add(s.Court, b, i)
+			case b.round.Number == protocol.FirstRound && !s.PastMidpoint:
+				m.addEarly(s.Court, b, i)
+			}
+		}
+	}
+	m.flush(s.Court)
+}
+
+// canMark reports whether it is known for good which outputs a committee's tags are made of.
+func (c *Court) canMark(claim, round uint32) bool {
+	if round == protocol.FirstRound {
+		return c.IsOpened(claim)
+	}
+	return c.status(claim).second != nil
+}
+
+// fateBySeal judges a ballot's vote on a place as far as the seal alone can.
+func (c *Court) fateBySeal(b *Ballot, p committee.Place) pb.Fate {
+	switch {
+	case int(p.Claim) >= len(c.claims):
+		return pb.Fate_FATE_NO_SUCH_CLAIM
+	case !b.holding.Has(p): // guard: outsider-vote
+		return pb.Fate_FATE_NOT_IN_COMMITTEE
+	}
+	return pb.Fate_FATE_COUNTED
+}
