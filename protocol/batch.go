@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,9 @@ import (
 // MaxBatchOpenings bounds a batch's openings, repeats included. An export adds a proof to each, and must fit the batch in one item.
 const MaxBatchOpenings = 512
 
+// encodings spares every keeper a copy of each batch for the collector.
+var encodings = sync.Pool{New: func() any { return new([]byte) }}
+
 // BatchHash returns what a keeper signs to propose a batch. It covers every field but the signature and
 // openings' proofs, which only an export has. It fails if the batch cannot be encoded.
 func BatchHash(network []byte, b *pb.Batch) ([]byte, error) {
@@ -21,10 +25,13 @@ func BatchHash(network []byte, b *pb.Batch) ([]byte, error) {
 			signed.Commands[i] = &pb.Command{Kind: &pb.Command_Opening{Opening: WithoutProof(o)}}
 		}
 	}
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(signed)
+	room := encodings.Get().(*[]byte)
+	defer encodings.Put(room)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend((*room)[:0], signed)
 	if err != nil {
 		return nil, err
 	}
+	*room = encoded
 	sum := canon.New("batch").Bytes(network).SumAfter(encoded)
 	return sum[:], nil
 }

@@ -70,6 +70,26 @@ func TestOneFaultyBatchOfRulingsBurnsNoBond(t *testing.T) {
 	}
 }
 
+func TestAPostThatWasCheckedVouchesForNoOtherInTheLog(t *testing.T) {
+	tr := newTrial(t, ledgertest.Config{})
+	posted := tr.claimant.ClaimCommand(tr.claimant.Work(score, score))
+	for _, forge := range []func(*pb.Claim){
+		func(c *pb.Claim) { c.Score++ },
+		func(c *pb.Claim) { c.Signature[0]++ },
+		func(c *pb.Claim) { c.Host = tr.validators[0].Public() },
+		func(c *pb.Claim) { c.Signature = append(c.Signature, 0) },
+	} {
+		_, err := tr.Open().Verifier().Verify(posted)
+		accept(t, ledger.Result{Err: err})
+		forged := proto.CloneOf(posted)
+		forge(forged.GetClaim())
+		_, err = tr.Open().Verifier().Verify(forged)
+		equal(t, "the forged post is refused", err != nil, true)
+		wantSkipped(t, tr.Net, faultyBatch(t, tr.Net, nil, forged), faultyKeeper)
+	}
+	accept(t, tr.Log(posted)[0])
+}
+
 func TestOneFaultyKeeperForgesNoClaimOrBallot(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	raise := tr.claimant.ClaimCommand(tr.claimant.Work(score, score))

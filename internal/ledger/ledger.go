@@ -144,6 +144,9 @@ func (l *Ledger) checkEntry(entry *Reading) *Skip {
 }
 
 func (l *Ledger) apply(entry *Reading) (Applied, error) {
+	if entry.court != l.court {
+		entry = l.View().ReadUnchecked(entry.Entry) // it was read before the seed
+	}
 	l.advance(entry.GetStamp())
 	applied := Applied{Results: l.run(entry)}
 	l.hear(entry.GetBatch(), applied.Results)

@@ -28,10 +28,16 @@ func (v Verified) Proof() []byte { return v.proof }
 type Verifier struct {
 	network *pb.Network
 	id      []byte
+	checked *checkedSignatures
 }
 
 // NewVerifier returns the verifier of a network.
-func NewVerifier(network *pb.Network) Verifier { return Verifier{network, protocol.NetworkID(network)} }
+func NewVerifier(network *pb.Network) Verifier {
+	return Verifier{network, protocol.NetworkID(network), new(checkedSignatures)}
+}
+
+// Verifier returns the ledger's own verifier. What that has checked as a post is not checked again in the log.
+func (v *View) Verifier() Verifier { return v.verifier }
 
 // Verify checks a command that has been posted.
 func (v Verifier) Verify(cmd *pb.Command) (Verified, error) {
@@ -41,34 +47,43 @@ func (v Verifier) Verify(cmd *pb.Command) (Verified, error) {
 
 // VerifyAll is Verify for each of several commands. Their signatures cost about half as much together.
 func (v Verifier) VerifyAll(commands []*pb.Command) ([]Verified, []error) {
-	verified, errs := make([]Verified, len(commands)), v.VerifyAllSigned(commands)
+	verified := make([]Verified, len(commands))
+	signatures, errs := v.verifySigned(commands)
 	for i, cmd := range commands {
 		if errs[i] == nil {
 			errs[i] = v.verifyContent(cmd)
 		}
-		if errs[i] == nil {
-			verified[i] = forLog(cmd)
+		if errs[i] != nil {
+			continue
+		}
+		verified[i] = forLog(cmd)
+		if signatures[i].Hash != nil && cmd.GetOpening() == nil {
+			v.checked.add(signatures[i])
 		}
 	}
 	return verified, errs
 }
 
-// VerifyAllSigned is the part of VerifyAll that needs no proof: each command's form and its signature.
-func (v Verifier) VerifyAllSigned(commands []*pb.Command) []error {
-	errs := make([]error, len(commands))
-	signed, signers := make([]protocol.Signed, 0, len(commands)), make([]int, 0, len(commands))
+// verifySigned checks each command's form and its signature. It also returns those signatures, where there are any.
+func (v Verifier) verifySigned(commands []*pb.Command) ([]protocol.Signed, []error) {
+	signatures, errs := make([]protocol.Signed, len(commands)), make([]error, len(commands))
+	var unchecked []protocol.Signed
+	var places []int
 	for i, cmd := range commands {
-		if errs[i] = checkShape(cmd); errs[i] != nil {
+		errs[i] = checkShape(cmd)
+		if errs[i] != nil {
 			continue
 		}
-		if message, ok := v.signed(cmd); ok {
-			signed, signers = append(signed, message), append(signers, i)
+		signed, has := v.signed(cmd)
+		signatures[i] = signed
+		if has && !v.checked.take(signed) {
+			unchecked, places = append(unchecked, signed), append(places, i)
 		}
 	}
-	for n, err := range protocol.CheckSignatures(signed) {
-		errs[signers[n]] = err
+	for n, err := range protocol.CheckSignatures(unchecked) {
+		errs[places[n]] = err
 	}
-	return errs
+	return signatures, errs
 }
 
 // VerifyOpenings is a witness's check of openings with their proofs. It returns the first error.
@@ -100,7 +115,8 @@ func (v Verifier) verifyLogged(commands []*pb.Command) error {
 }
 
 func (v Verifier) verifyTogether(commands []*pb.Command) error {
-	err := cmp.Or(v.VerifyAllSigned(commands)...)
+	_, errs := v.verifySigned(commands)
+	err := cmp.Or(errs...)
 	for i := 0; i < len(commands) && err == nil; i++ {
 		err = v.verifyContent(commands[i])
 	}
@@ -121,7 +137,8 @@ func (v Verifier) VerifyStored(cmd *pb.Command) error {
 
 // VerifySigned is the part of VerifyStored that needs no proof: the command's form and its signature.
 func (v Verifier) VerifySigned(cmd *pb.Command) error {
-	return v.VerifyAllSigned([]*pb.Command{cmd})[0]
+	_, errs := v.verifySigned([]*pb.Command{cmd})
+	return errs[0]
 }
 
 // signed returns the signature that a command must carry, if any.

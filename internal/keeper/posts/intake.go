@@ -73,7 +73,6 @@ type Config struct {
 // Intake takes clients' posts to the log. It is the one place that sets their pace.
 type Intake struct {
 	Config
-	verifier ledger.Verifier
 	queue    *admit.Queue[*post]
 	underWay admit.Quota[poster]
 	// readers bounds the ballots of settled epochs that are looked up at once.
@@ -92,7 +91,7 @@ type poster struct {
 
 // New returns an intake, which takes posts while Run runs.
 func New(config Config) *Intake {
-	return &Intake{Config: config, verifier: ledger.NewVerifier(config.Network), queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders)}
+	return &Intake{Config: config, queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders)}
 }
 
 // Waiting returns how many posts wait for their turn at the log.
@@ -131,7 +130,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		}
 		worthy, commands = append(worthy, ticket), append(commands, ticket.Item.command)
 	}
-	verified, failures := s.verifier.VerifyAll(commands)
+	verified, failures := view.Verifier().VerifyAll(commands)
 	for i, ticket := range worthy {
 		p := ticket.Item
 		if failures[i] == nil && p.result.Changes {

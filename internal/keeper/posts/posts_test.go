@@ -32,7 +32,7 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 	core := &instantCore{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})}
 	s, h, before := New(Config{Network: core.Network, Core: core}), core.Hosts[0], core.View()
 	command := h.ClaimCommand(h.Work(256, 256))
-	verified, err := s.verifier.Verify(command)
+	verified, err := s.Core.View().Verifier().Verify(command)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -35,7 +35,7 @@ func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
 	if logged == nil {
 		return p.result
 	}
-	if _, err := s.verifier.Verify(p.command); err != nil {
+	if _, err := s.Core.View().Verifier().Verify(p.command); err != nil {
 		return ledger.Result{Err: err}
 	}
 	return ledger.Result{Receipt: court.ReceiptOf(b, hash, logged)}

@@ -58,9 +58,8 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	r := &replay{
 		Options: options, combine: combine, export: x, id: protocol.NetworkID(options.Network), tally: Epoch{Number: x.epoch, File: x.name},
 		challenges: map[string]bool{}, logged: map[string]*pb.Receipt{}, openings: map[string]*opened{},
-		verifier: ledger.NewVerifier(options.Network),
-		briefs:   briefs{calledIn: map[uint32]uint64{}},
-		keepers:  slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers(), before.GetNextRoster().GetKeepers()),
+		briefs:  briefs{calledIn: map[uint32]uint64{}},
+		keepers: slices.Concat(options.Network.GetKeepers(), before.GetRoster().GetKeepers(), before.GetNextRoster().GetKeepers()),
 	}
 	for _, receipt := range options.Receipts {
 		r.logged[string(receipt.GetBallotHash())] = nil
@@ -68,6 +67,7 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if r.ledger, err = ledger.New(options.Network, before, r.combineShares); err != nil {
 		return nil, discrepancy("the rules cannot run from its first checkpoint: %v", err)
 	}
+	r.verifier = r.ledger.View().Verifier()
 	if earlier := r.ledger.Earlier(); earlier != nil && options.WithoutOpenings && x.network.GetVersion() < protocol.Version3 {
 		if r.standIns, err = findStandIns(x); err != nil {
 			return nil, err
