@@ -17,6 +17,9 @@ func (v *View) Cover(claim uint32, keeper uint64) court.Cover {
 	return v.sitting().Cover(claim, keeper)
 }
 
+// Glance shows cheaply whether a sealed claim's cover may have changed.
+func (v *View) Glance(claim uint32) court.Glance { return v.court.Glance(claim) }
+
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
 func (v *View) SecondReach(claim uint32) vote.Samples { return v.sitting().SecondReach(claim) }
 

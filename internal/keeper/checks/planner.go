@@ -66,6 +66,8 @@ func New(config Config) *Planner { return &Planner{config: config} }
 type epoch struct {
 	sealID  []byte
 	checker *vote.Checker
+	// window is the length of the validation window.
+	window time.Duration
 	// workers is how many jobs run at once.
 	workers int
 	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
@@ -103,14 +105,7 @@ type epoch struct {
 
 // claim is what a planner has seen of one claim.
 type claim struct {
-	opened bool
-	votes  uint8
-	// openedSeen is the epoch's listened time at its opening.
-	openedSeen time.Duration
-	// lastVote is the time from the seed to its latest vote.
-	lastVote time.Duration
-	// silentSince is the epoch's listened time at its opening or its last vote.
-	silentSince time.Duration
+	waiting
 	// due holds the samples that it needs of keepers, and dueSince is when one was last added.
 	due      vote.Samples
 	dueSince time.Duration
@@ -119,8 +114,6 @@ type claim struct {
 	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
 	called bool
 	reach  vote.Samples
-	// uncovered is how many samples were uncovered when it was last looked at.
-	uncovered uint8
 	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
 	failed, noResult vote.Samples
 	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.
@@ -179,6 +172,7 @@ func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
 	checker := vote.CheckerOf(work, p.config.Network, view.Summary()).With(p.config.Runner)
 	seal := view.Summary().GetSeal()
 	e := &epoch{sealID: seal.GetId(), checker: checker, workers: 1, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
+	e.window = millis(params.GetValidationMs())
 	if p.config.Workers != nil {
 		e.workers = p.config.Workers(params)
 	}

@@ -46,15 +46,19 @@ func (p *Planner) listen(view *ledger.View, now Moment) {
 	e.lastAsked, e.counted = now.Now, counts
 }
 
-// stalled reports whether keepers should stop waiting for a claim's first committee. The fewer have voted, the
-// longer the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
-func (e *epoch) stalled(view *ledger.View, c *claim, cover court.Cover) bool {
-	window := millis(view.Summary().GetParams().GetValidationMs())
+// stalled reports whether keepers should stop waiting for a claim's first committee.
+func (e *epoch) stalled(c *claim, cover court.Cover) bool {
+	return cover.ToCome == 0 || cover.Called || e.fewAreLeft(cover.Uncovered.Without(vote.Spot()).Len()) || e.quietForLong(&c.waiting)
+}
+
+func (e *epoch) fewAreLeft(uncovered int) bool { return uncovered <= max(fewSamples, e.allowance) }
+
+// quietForLong reports whether a claim's votes have stopped coming. The fewer have voted, the longer
+// the silence must last: a pause after a few quick validators says little, and would cost keepers the most.
+func (e *epoch) quietForLong(c *waiting) bool {
 	quiet := e.listened - c.silentSince
 	switch {
-	case cover.ToCome == 0, cover.Called, cover.Uncovered.Without(vote.Spot()).Len() <= max(fewSamples, e.allowance):
-		return true
-	case e.listened-c.openedSeen >= window/longestWaitDivisor, quiet >= window/longestQuietDivisor:
+	case e.listened-c.openedSeen >= e.window/longestWaitDivisor, quiet >= e.window/longestQuietDivisor:
 		return true
 	case c.votes == 0:
 		return false

@@ -39,19 +39,16 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 	e := p.epoch
 	e.queue, e.idleAt, e.unprepared = e.queue[:0], view.Index(), 0
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
-		cover := view.Cover(index, p.config.Keeper)
-		if cover.Final {
+		final := p.look(view, now, index)
+		switch {
+		case final:
 			e.lastProgress = e.listened
-			return true
-		}
-		if cover.OpenedAt != 0 {
+		case e.claims[index].opened:
 			e.idleAt = 0
-			p.follow(view, now, index, cover)
-			p.giveUpIfStuck(view, index, cover)
-		} else if index >= e.nextAhead {
+		case index >= e.nextAhead:
 			e.unprepared++
 		}
-		return false
+		return final
 	})
 	if e.mustWorkAhead(view) {
 		e.idleAt = 0
@@ -69,6 +66,21 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 	})
 }
 
+// look deals with one claim of a survey, and reports whether it is final.
+func (p *Planner) look(view *ledger.View, now Moment, index uint32) (final bool) {
+	c, glance := &p.epoch.claims[index], view.Glance(index)
+	if p.epoch.stillWaits(view, &c.waiting, glance, now.Now) {
+		return false
+	}
+	cover := view.Cover(index, p.config.Keeper)
+	if cover.OpenedAt != 0 {
+		p.follow(view, now, index, cover)
+		p.giveUpIfStuck(view, index, cover)
+	}
+	c.looked, c.nothingDue = glance, c.due.Empty() && cover.Disputed.Empty() && !cover.Called && !c.stuck
+	return cover.Final
+}
+
 // follow notes what has happened to an opened claim, and queues what this keeper should run of it.
 func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover court.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
@@ -82,7 +94,7 @@ func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover cour
 		due = lowest(due, 1) // a claim with no work behind it costs only this one
 	case !due.Empty() && vote.Bonded(view.Summary()) == vote.Spot():
 		// Another sample that was found wrong first would spare a fake its bond.
-	case e.stalled(view, c, cover):
+	case e.stalled(c, cover):
 		due = cover.Uncovered
 	}
 	if !due.Without(c.due).Empty() {
@@ -121,12 +133,5 @@ func (e *epoch) note(c *claim, cover court.Cover, now time.Duration) {
 	if uncovered := uint8(cover.Uncovered.Len()); uncovered != c.uncovered {
 		c.uncovered, e.lastProgress = uncovered, e.listened
 	}
-	if votes := uint8(cover.Valid + cover.Invalid); votes > c.votes {
-		if c.votes == 0 {
-			e.voted++
-		}
-		e.votes += int(votes - c.votes)
-		e.lastVotes += now - e.seedSeen - c.lastVote
-		c.votes, c.lastVote, c.silentSince = votes, now-e.seedSeen, e.listened
-	}
+	e.noteVotes(&c.waiting, uint8(cover.Valid+cover.Invalid), now)
 }

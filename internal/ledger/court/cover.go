@@ -53,6 +53,22 @@ func (s *Sitting) Cover(claim uint32, keeper uint64) Cover {
 	}
 }
 
+// Glance is what can be known of a claim at next to no cost. Its Cover changes only with this, or with the epoch's phase and keepers.
+type Glance struct {
+	Revision Revision
+	Opened   bool
+	// Votes counts the slots of its first committee that have voted.
+	Votes uint8
+}
+
+// Revision changes with each ruling, call and fact of a claim.
+type Revision struct{ of *status }
+
+// Glance returns that of a sealed claim.
+func (c *Court) Glance(claim uint32) Glance {
+	return Glance{Revision{c.statuses[claim].Load()}, c.IsOpened(claim), uint8(bitSet(c.cast[claim][:]).len())}
+}
+
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
 func (s *Sitting) SecondReach(claim uint32) vote.Samples {
 	round := s.rounds[1]

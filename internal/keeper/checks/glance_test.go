@@ -1,0 +1,37 @@
+package checks
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/protocol"
+)
+
+// The twin looks at every claim in every survey.
+func TestGlancesChangeNoJob(t *testing.T) {
+	const hosts, fakes, keepers = 60, 2, 3
+	play := func(t *testing.T, voters int, glances bool) []run {
+		w := newWorld(t, keepers, equalWeights(hosts), fakes)
+		w.open(w.Hosts[:hosts/2])
+		w.at(150*ms, func() { w.open(w.Hosts[hosts/2:]) })
+		w.vote(w.Hosts[:voters], protocol.FirstRound, 50*ms, 600*ms)
+		for w.now < 3000*ms {
+			w.step()
+			for _, k := range w.keepers {
+				for i := 0; !glances && i < len(k.epoch.claims); i++ {
+					k.epoch.claims[i].nothingDue = false
+				}
+			}
+		}
+		return w.ran
+	}
+	for _, voters := range []int{hosts, hosts * 9 / 10, hosts * 2 / 3} {
+		t.Run(fmt.Sprint(voters, " vote"), func(t *testing.T) {
+			got, want := play(t, voters, true), play(t, voters, false)
+			if len(want) <= 2*hosts || !slices.Equal(got, want) {
+				t.Errorf("keepers ran %d tasks, and their twins %d; want the same ones, and more than the spot checks", len(got), len(want))
+			}
+		})
+	}
+}
