@@ -89,10 +89,16 @@ func (r *replay) rerunAll(ctx context.Context, work puzzle.Puzzle) error {
 	reruns := r.planReruns()
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
+	total := 0
+	for _, c := range reruns {
+		total += c.samples.Len()
+	}
+	// A small epoch has too few samples for a whole run on each core, and a module's take milliseconds each.
+	enough := min(samplesARun, total/runtime.GOMAXPROCS(0))
 	first, samples := 0, 0
 	for i := range reruns {
 		samples += reruns[i].samples.Len()
-		if samples >= samplesARun || i == len(reruns)-1 {
+		if samples >= enough || i == len(reruns)-1 {
 			some := reruns[first : i+1]
 			runs.Go(func() error { return r.runReruns(ctx, work, some) })
 			first, samples = i+1, 0
