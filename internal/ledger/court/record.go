@@ -10,7 +10,7 @@ func (s *Sitting) ClaimRecord(index uint32) *pb.ClaimRecord {
 	known := s.status(index)
 	record := &pb.ClaimRecord{
 		Index: index, Score: s.dockets[index].Score,
-		OpenedAt: s.claims[index].openedAt.Load(), Rulings: known.rulings, RuledFalse: known.ruledFalse,
+		OpenedAt: s.claims[index].openedAt.Load(), Rulings: known.rulingMessages(s.Epoch.GetNumber(), index), RuledFalse: known.ruledFalse,
 		Acceptance: s.published(known.acceptance), Verdict: s.published(known.verdict), Resolution: s.published(known.resolution),
 		Finding: s.finding(index, known), // guard: claim-record
 	}

@@ -12,7 +12,7 @@ const confirmations = 2
 
 // evidence is what keepers have found out about a claim by running samples.
 type evidence struct {
-	rulings []*pb.Ruling
+	rulings []ruling
 	// byKeepers holds the samples that keepers cover. disputed holds those that one has
 	// found wrong, which nothing covers until two have found them right.
 	byKeepers, disputed vote.Samples
@@ -25,6 +25,28 @@ type evidence struct {
 	// givenUp is set once two keepers have said that they cannot decide the claim. It is then never accepted, nor false.
 	givenUp   bool
 	givenUpBy []uint64
+}
+
+// ruling is a well-formed pb.Ruling, less its epoch and claim, in a fifth of the memory.
+type ruling struct {
+	keeper         uint64
+	clean          vote.Samples
+	sample         uint8
+	wrong, givesUp bool
+}
+
+func (e *evidence) addRuling(r *pb.Ruling) {
+	kept := ruling{r.GetKeeper(), vote.ParseSamples(r.GetClean()), uint8(r.GetSample()), r.GetWrong(), r.GetGivesUp()}
+	e.rulings = append(slices.Clip(e.rulings), kept)
+}
+
+func (e *evidence) rulingMessages(epoch uint64, claim uint32) (messages []*pb.Ruling) {
+	for _, r := range e.rulings {
+		messages = append(messages, &pb.Ruling{
+			Epoch: epoch, Claim: claim, Keeper: r.keeper, Clean: r.clean.Append(nil), Sample: uint32(r.sample), Wrong: r.wrong, GivesUp: r.givesUp,
+		})
+	}
+	return messages
 }
 
 // vouching is some samples that a keeper has found right.
@@ -82,9 +104,7 @@ func (e *evidence) awaited(keeper uint64) (samples vote.Samples) {
 
 // contested reports whether a keeper has found right a sample that is still disputed.
 func (e *evidence) contested() bool {
-	return !e.disputed.Empty() && slices.ContainsFunc(e.rulings, func(r *pb.Ruling) bool {
-		return r.GetScope() == pb.Scope_SCOPE_UNSPECIFIED && !vote.ParseSamples(r.GetClean()).Within(e.disputed).Empty()
-	})
+	return !e.disputed.Empty() && slices.ContainsFunc(e.rulings, func(r ruling) bool { return !r.clean.Within(e.disputed).Empty() })
 }
 
 func (e *evidence) findDispute(sample int) int {
@@ -111,7 +131,8 @@ func (s *Sitting) PlanRuling(r *pb.Ruling) Change {
 	}
 	return func() {
 		s.change(r.GetClaim(), func(to *status) {
-			to.rulings, to.byKeepers = append(slices.Clip(to.rulings), r), to.byKeepers.Union(covers) // guard: ruling-covers
+			to.addRuling(r)
+			to.byKeepers = to.byKeepers.Union(covers) // guard: ruling-covers
 			if !vouches.Empty() {
 				to.unseconded = append(slices.Clip(to.unseconded), vouching{r.GetKeeper(), vouches})
 			}
@@ -146,7 +167,7 @@ func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
 	}
 	return func() {
 		s.change(r.GetClaim(), func(to *status) {
-			to.rulings = append(slices.Clip(to.rulings), r)
+			to.addRuling(r)
 			to.givenUpBy, to.givenUp = keepers, enough
 		})
 		s.touch(r.GetClaim())
