@@ -27,6 +27,8 @@ const (
 	longestWait = 20 * time.Second
 	// firstFlight is how many items may be under way when none has finished lately.
 	firstFlight = 1024
+	// gatherTime is how long items gather after a batch that was not full, while any is under way. A signature costs less than half in company.
+	gatherTime = 5 * time.Millisecond
 )
 
 // Queue hands items to workers in batches, fairly, and only as fast as earlier ones finish.
@@ -40,7 +42,9 @@ type Queue[T any] struct {
 	room     int64
 	underWay int
 	turn     int
-	classes  [classes]struct {
+	// gathering is the length of a full batch while items gather, and otherwise 0.
+	gathering int
+	classes   [classes]struct {
 		line
 		length int
 		held   bool
@@ -126,7 +130,7 @@ func (q *Queue[T]) Work(ctx context.Context, limit int, handle func([]*Ticket[T]
 func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for !q.open() && ctx.Err() == nil {
+	for !q.due() && ctx.Err() == nil {
 		q.ready.Wait()
 	}
 	for q.open() && len(batch) < limit && ctx.Err() == nil {
@@ -136,8 +140,19 @@ func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 		q.underWay++
 		batch = append(batch, ticket)
 	}
+	if len(batch) < limit && q.idle() && q.gathering == 0 {
+		q.gathering = limit
+		time.AfterFunc(gatherTime, q.endGathering)
+	}
 	q.wake()
 	return batch
+}
+
+func (q *Queue[T]) endGathering() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.gathering = 0
+	q.wake()
 }
 
 // nextClass returns the class whose turn it is. The queue must not be idle.
@@ -168,6 +183,10 @@ func (q *Queue[T]) Finish(ticket *Ticket[T]) {
 func (q *Queue[T]) Len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.length()
+}
+
+func (q *Queue[T]) length() int {
 	return q.classes[Known].length + q.classes[Ballot].length + q.classes[Newcomer].length
 }
 
@@ -189,8 +208,11 @@ func (q *Queue[T]) open() bool {
 	return q.room > 0 && !q.idle() && (q.underWay < firstFlight || q.underWay < firstFlight+int(q.pace.lately(time.Now())))
 }
 
+// due reports whether a worker should take a batch now.
+func (q *Queue[T]) due() bool { return (q.underWay == 0 || q.length() >= q.gathering) && q.open() }
+
 func (q *Queue[T]) wake() {
-	if q.open() {
+	if q.due() {
 		q.ready.Signal()
 	}
 }

@@ -123,6 +123,29 @@ func TestAsManyAreUnderWayAsFinishInASecond(t *testing.T) {
 	})
 }
 
+func TestItemsGatherOnlyWhileOthersAreUnderWayAndTheBatchIsNotFull(t *testing.T) {
+	const limit = 4
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue[int](1 << 20)
+		take := func(count int, wantWait time.Duration) []*Ticket[int] {
+			t.Helper()
+			for range count {
+				q.Push(0, 1, Known, Source{})
+			}
+			start := time.Now()
+			batch := q.take(t.Context(), limit)
+			if len(batch) != count || time.Since(start) != wantWait {
+				t.Errorf("%d of %d items were taken after %v, want %v", len(batch), count, time.Since(start), wantWait)
+			}
+			return batch
+		}
+		q.Finish(take(1, 0)[0])
+		take(1, 0)
+		take(limit, 0)
+		take(2, gatherTime)
+	})
+}
+
 // Clients come at a multiple of the capacity for 20 s, and return 3 s after a refusal.
 func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
 	const capacity, seconds = 200, 20
