@@ -25,7 +25,7 @@ const (
 	fullWindows, leastWindowParts = 16, 8
 	// While keepers are slow, a batcher's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
 	// Its questions would only wait at the keepers, for whom each batch is a call and a signature.
-	gapParts, longestGap = 4, 100 * time.Millisecond
+	gapParts, longestGap = 2, 100 * time.Millisecond
 	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
 	overloadPause = time.Second
 )
