@@ -28,7 +28,7 @@ func (k *Keeper) openMender() {
 
 // keepLineage checks ahead of look-ups that the archive's epochs lead to the log.
 func (k *Keeper) keepLineage(ctx context.Context) error {
-	for pause := time.Duration(0); wake.Sleep(ctx, pause, nil); pause = lineagePause {
+	for pause := time.Duration(0); wake.Sleep(ctx, pause, nil); pause = wake.UntilTick(lineagePause) {
 		if err := k.core.Store().KeepLineage(ctx); err != nil {
 			k.log.Warn("cannot save which epochs lead to the log", "reason", err)
 		}

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
-	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -119,7 +119,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 		defer bulk.CloseIdleConnections()
 		for ctx.Err() == nil {
 			r.compareProbe(ctx, u)
-			_ = retry.Wait(ctx, probeEvery, nil) // the loop notices the end of ctx
+			wake.Tick(ctx, probeEvery, nil)
 		}
 	})
 	return u

@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/frames"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -135,12 +136,7 @@ func (s *Server) fitCalls(live int64) {
 }
 
 func (s *Server) evictStalled(ctx context.Context) {
-	for tick := time.Tick(evictionInterval); ; {
-		select {
-		case <-tick:
-			s.memory.EvictStalled()
-		case <-ctx.Done():
-			return
-		}
+	for wake.Tick(ctx, evictionInterval, nil) {
+		s.memory.EvictStalled()
 	}
 }

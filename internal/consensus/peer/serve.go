@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // Serve accepts members' connections on a plain TCP listener until ctx ends,
@@ -128,10 +129,8 @@ func sendPulses(ctx context.Context, conn *tls.Conn) {
 		if _, err := conn.Write([]byte{0}); err != nil {
 			return
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.Tick(ctx, pulse, nil) {
 			return
-		case <-time.After(pulse):
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (m *Monitor) WatchLeader(ctx context.Context, onChange func()) error {
 			m.inService.end()
 			m.log.Warn("out of service", "waiting", m.waiting(moment.Status))
 		}
-		if !wake.Sleep(ctx, core.MaxPause, changed) {
+		if !wake.Tick(ctx, core.MaxPause, changed) {
 			return nil
 		}
 	}
@@ -58,7 +58,7 @@ func (m *Monitor) enterService(ctx context.Context) {
 // WatchLag takes the keeper out of service while it lags. It may still hear the leader,
 // and would otherwise keep its hosts waiting on an old state until they had missed the seal.
 func (m *Monitor) WatchLag(ctx context.Context) error {
-	for wake.Sleep(ctx, replica.TickInterval, nil) {
+	for wake.Tick(ctx, replica.TickInterval, nil) {
 		status := m.replica.Status()
 		switch {
 		case status.Lagging:

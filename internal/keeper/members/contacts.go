@@ -121,7 +121,7 @@ func (g *Group) learn(keepers []*pb.Keeper) {
 }
 
 func (g *Group) followAddresses(ctx context.Context) {
-	for wake.Sleep(ctx, rosterInterval, nil) {
+	for wake.Tick(ctx, rosterInterval, nil) {
 		g.UpdateAddresses()
 	}
 }

@@ -37,7 +37,7 @@ func (g *Group) Leaving() []*pb.Keeper {
 // findFormerKeepers looks in the archive for voters that left the roster before the checkpoint from which this keeper started.
 func (g *Group) findFormerKeepers(ctx context.Context) {
 	for wait := rosterInterval; wake.Sleep(ctx, wait, nil); {
-		wait = rosterInterval
+		wait = wake.UntilTick(rosterInterval)
 		// Until the log is applied, the entry that names a voter may be yet to come.
 		if status := g.Replica.Status(); status.Applied < status.Commit || g.knowsVoters() {
 			continue

@@ -29,7 +29,7 @@ func (g *Group) HoldsShare(roster *pb.Roster) bool {
 // By the file, a keeper that starts without a quorum still knows which keys of the operator's are replaced.
 func (g *Group) followShares(ctx context.Context) {
 	for wait := time.Duration(0); wake.Sleep(ctx, wait, nil); {
-		wait = rosterInterval
+		wait = wake.UntilTick(rosterInterval)
 		roster := g.Latest.State().Roster
 		if !protocol.LaterRoster(roster, g.adopted.Load()) {
 			continue

@@ -31,7 +31,7 @@ func (g *Group) showRosters(ctx context.Context) {
 	var showing sync.WaitGroup
 	defer showing.Wait()
 	started := map[uint64]bool{}
-	for wake.Sleep(ctx, showInterval, nil) {
+	for wake.Tick(ctx, showInterval, nil) {
 		for _, id := range g.Replica.Status().Members {
 			if id != g.ID && !started[id] {
 				started[id] = true
@@ -42,7 +42,7 @@ func (g *Group) showRosters(ctx context.Context) {
 }
 
 func (g *Group) showRoster(ctx context.Context, to uint64) {
-	for shownOn := uint64(0); wake.Sleep(ctx, showInterval, nil); {
+	for shownOn := uint64(0); wake.Tick(ctx, showInterval, nil); {
 		status, roster, connection := g.Replica.Status(), g.Latest.State().Roster, g.Peers.Connection(to)
 		// An empty disk gives the network file's keepers as its members.
 		votes := status.Disk.Index > 0 && slices.Contains(status.Members, g.ID)

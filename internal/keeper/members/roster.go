@@ -30,7 +30,7 @@ func Wanted(inForce, next *pb.Roster) replica.Members {
 // followRoster makes the log's members those that the ledger wants. It falls to the leader, as the one keeper that is known to work.
 func (g *Group) followRoster(ctx context.Context) {
 	var handedOverTo uint64
-	for wake.Sleep(ctx, rosterInterval, nil) {
+	for wake.Tick(ctx, rosterInterval, nil) {
 		if status, last := g.Replica.Status(), g.Latest.State(); status.Leader != g.ID || Wanted(last.Roster, last.Next).ReachedIn(status) {
 			continue
 		}

@@ -103,7 +103,7 @@ func (s *Intake) Run(ctx context.Context) error {
 	for range runtime.GOMAXPROCS(0)/2 + 1 {
 		workers.Go(func() { s.queue.Work(ctx, verifyBatch, s.take) })
 	}
-	for wake.Sleep(ctx, replica.TickInterval, nil) {
+	for wake.Tick(ctx, replica.TickInterval, nil) {
 		s.PutKnownHostsFirst()
 	}
 	workers.Wait()

@@ -81,7 +81,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	inquiries, outOfServiceAt := map[uint64]inquiry{}, time.Now()
-	for wake.Sleep(ctx, askTick, nil) {
+	for wake.Tick(ctx, askTick, nil) {
 		if _, err := s.Health.ViewInService(); err != nil {
 			s.current.Store(false)
 			outOfServiceAt = time.Now()

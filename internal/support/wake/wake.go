@@ -3,6 +3,7 @@ package wake
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 )
@@ -47,4 +48,18 @@ func Sleep(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
 	case <-time.After(d):
 	}
 	return ctx.Err() == nil
+}
+
+// phase differs between processes, so that their loops do not all wake together.
+var phase = rand.N(time.Hour)
+
+// UntilTick returns the time until the next multiple of a period, on a scale that the whole process shares.
+// Loops whose periods divide each other then wake together, and waking an idle process costs far more than a look at some state.
+func UntilTick(period time.Duration) time.Duration {
+	return period - (time.Duration(time.Now().UnixNano())+phase)%period
+}
+
+// Tick is Sleep until the next multiple of a period.
+func Tick(ctx context.Context, period time.Duration, early <-chan struct{}) bool {
+	return Sleep(ctx, UntilTick(period), early)
 }
