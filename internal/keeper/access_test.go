@@ -38,7 +38,8 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 		}
 	}
 	after := get(c.Client.GetSettings(ctx, new(pb.GetSettingsRequest)))
-	after.Index = before.GetIndex() // the keepers' own entries move it
+	// The keepers' own heartbeats move these two.
+	after.Index, after.Epoch.ServedUntil = before.GetIndex(), before.GetEpoch().GetServedUntil()
 	wantEqual(t, after, before)
 }
 
