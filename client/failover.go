@@ -33,9 +33,9 @@ type failures struct {
 	pauses   retry.Pauses
 	// unpaused counts the tries since the last pause.
 	unpaused int
-	// leastPause spreads the dials of a crowd that has lost its servers.
-	leastPause time.Duration
-	overload   overloadStay
+	// closedPorts counts the tries in a row that found no server, and did not wait for one.
+	closedPorts int
+	overload    overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
@@ -47,10 +47,10 @@ func newFailures(patience time.Duration) *failures {
 
 func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 
-// pause waits before the next try. Once pauses have grown as long as a stay, none is cut shorter
+// pause waits before the next try, and for least if a crowd is to spread its dials. Once pauses have grown as long as a stay, none is cut shorter
 // by its jitter, or the client would sit out two of them with a keeper that cannot serve.
-func (f *failures) pause(ctx context.Context, refusal error) error {
-	d, start := max(f.pauses.NextBackOff(), f.leastPause), time.Now()
+func (f *failures) pause(ctx context.Context, least time.Duration, refusal error) error {
+	d, start := max(f.pauses.NextBackOff(), least), time.Now()
 	if err := Pause(ctx, d, refusal); err != nil || d < moveEvery {
 		return err
 	}
@@ -87,6 +87,10 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if failed == nil || progress || c.Relays() != relays {
 			failed = newFailures(c.options.Patience)
 		}
+		failed.closedPorts++
+		if wasConnected || e.connected() || time.Since(start) > hedge.LongestQuiet {
+			failed.closedPorts = 0
+		}
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
 		// Every endpoint gets a try, however short the patience, unless they hang.
 		hangs := time.Since(start) >= hedge.Limit/2 && failed.over()
@@ -103,10 +107,12 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			continue
 		}
 		failed.unpaused = 0
-		if !e.connected() {
-			failed.leastPause = c.signed.dialsTake()
+		var least time.Duration
+		if failed.closedPorts >= len(c.cluster.members.Load().endpoints) {
+			c.route.stranded.Store(true)
+			least = min(time.Duration(c.signed.hosts())*hedge.QueueAnOpening, longestPause)
 		}
-		if err := failed.pause(ctx, err); err != nil {
+		if err := failed.pause(ctx, least, err); err != nil {
 			return err
 		}
 	}

@@ -11,11 +11,14 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestOnlyAPatientCallToOneKeeperOutlastsASlowHandshake(t *testing.T) {
@@ -288,6 +291,33 @@ func TestACrowdThatHasLostItsServersSpreadsItsDials(t *testing.T) {
 		_ = claimWithin(t, c, 2*time.Second)
 		if dials := total(mocks, dialsOf) - 1; dials > 6 {
 			t.Errorf("it made %d dials in 2 s", dials)
+		}
+	})
+}
+
+func TestACrowdWhoseRelaysAllRestartWaitsForOneConnection(t *testing.T) {
+	const restart, slowDial = 2 * time.Second, 12 * time.Second
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 3)
+		var backAt atomic.Pointer[time.Time]
+		var dials atomic.Int32
+		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+			if back := backAt.Load(); back != nil && time.Now().Before(*back) {
+				return nil, syscall.ECONNREFUSED
+			}
+			dials.Add(1)
+			return dialMocks(mocks)(ctx, kind, address)
+		}})
+		c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 16_000)
+		c.cluster.seeker.hosts.Store(16_000)
+		backAt.Store(new(time.Now().Add(restart)))
+		for _, m := range mocks {
+			m.handshake = slowDial
+		}
+		must[any](t)(nil, claim(t, c))
+		time.Sleep(time.Minute)
+		if dials.Load() != 1 {
+			t.Errorf("it made %d connections", dials.Load())
 		}
 	})
 }

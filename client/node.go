@@ -31,6 +31,7 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})
 		if err == nil {
 			c.signed.noteEpoch(response.GetEpoch(), response.GetHosts())
+			c.cluster.seeker.hosts.Store(int64(c.signed.hosts()))
 		}
 		return response, err
 	})

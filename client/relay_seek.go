@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -22,6 +23,8 @@ type seeker struct {
 	unservedAt atomic.Pointer[time.Time]
 	// served is set by each call that succeeds, and cleared when a search is due.
 	served atomic.Bool
+	// hosts is how many clients may search at once.
+	hosts atomic.Int64
 
 	mu       sync.Mutex
 	soughtAt time.Time
@@ -111,6 +114,8 @@ func (c *cluster) seek() <-chan struct{} {
 func (c *cluster) search(release func()) {
 	defer release()
 	before := c.members.Load()
+	// A crowd's relays may only be busy with its own dials.
+	time.Sleep(retry.Jitter(min(hedge.AllDials(int(c.seeker.hosts.Load())), currentFor)))
 	ctx, found := context.WithTimeout(context.Background(), hedge.Limit/2)
 	defer found()
 	var asking sync.WaitGroup

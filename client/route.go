@@ -29,7 +29,9 @@ type route struct {
 	spread  []byte
 	// probing is set while probes are raced for an abandoned call.
 	probing atomic.Bool
-	standby standby
+	// stranded is set from when no server takes a dial until one speaks. Then all hosts dial at once.
+	stranded atomic.Bool
+	standby  standby
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.
@@ -130,14 +132,14 @@ type history struct {
 	// owed is how long the endpoint has kept abandoned calls waiting.
 	owed time.Duration
 	// moved is set if the client has had no answer since it last moved.
-	moved    bool
-	slowdown time.Duration
+	moved, stranded bool
+	slowdown        time.Duration
 }
 
 func (r *route) history(e *endpoint) history {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h := history{pace: r.pace, servers: len(r.cluster.members.Load().endpoints), moved: r.stay > 0, slowdown: r.cluster.slowdown()}
+	h := history{pace: r.pace, servers: len(r.cluster.members.Load().endpoints), moved: r.stay > 0, stranded: r.stranded.Load(), slowdown: r.cluster.slowdown()}
 	if r.home == e && !r.probing.Load() {
 		h.owed = r.owed
 	}
@@ -184,6 +186,7 @@ func (r *route) refundHedge() {
 
 // noteAnswer notes that an endpoint has served a call.
 func (r *route) noteAnswer(e *endpoint) {
+	r.stranded.Store(false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.home == e {
@@ -194,6 +197,7 @@ func (r *route) noteAnswer(e *endpoint) {
 
 // noteRefusal notes that an endpoint cannot serve, and reports whether the client may leave it yet.
 func (r *route) noteRefusal(e *endpoint) (mayLeave bool) {
+	r.stranded.Store(false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.home == e && r.refusedAt.IsZero() {

@@ -79,6 +79,8 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	t.Moved = past.moved
 	if !past.pace.Known && s.epoch == nil {
 		t.Cold = past.slowdown * hedge.LongestQuiet
+	} else if past.stranded {
+		t.Cold = min(hedge.AllDials(int(s.crowd)), hedge.Limit/2)
 	}
 	switch request.(type) {
 	case *pb.PostOpeningRequest, *pb.PostBallotRequest:
@@ -87,13 +89,6 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 		t.Patience = max(t.Patience, min(time.Duration(s.crowd)*hedge.QueueAnOpening, toMidpoint/2, envelope.LongestQueue))
 	}
 	return t
-}
-
-// dialsTake returns a time in which servers can take a dial from every host, up to longestPause.
-func (s *signedState) dialsTake() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return min(time.Duration(s.crowd)*hedge.QueueAnOpening, longestPause)
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

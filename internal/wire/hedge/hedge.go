@@ -67,7 +67,7 @@ type Terms struct {
 	Patience time.Duration
 	// Segments is the size of the request.
 	Segments int
-	// Cold stands in for quiet in the first dials of a client, which knows neither its round trip nor the crowd. It is 0 from then on.
+	// Cold stands in for quiet in dials that all hosts may make at once: a client's first, and those after it has lost every server.
 	Cold time.Duration
 	// Moved is set if it has just left a server. So have all others of that server, and their handshakes queue.
 	Moved bool
