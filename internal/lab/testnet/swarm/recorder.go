@@ -40,9 +40,9 @@ func (r *recorder) effort(epoch uint64) *history.Event {
 	}}
 }
 
-// connected counts a connection, and from then on its bytes.
+// connected counts a connection, and from then on its bytes. It does not wait for the history, or the dial would seem to have no reply.
 func (r *recorder) connected(conn net.Conn) net.Conn {
-	r.Write(&history.Event{AtUs: r.Now(), Kind: &history.Event_Connected{Connected: new(history.Connected)}})
+	go r.Write(&history.Event{AtUs: r.Now(), Kind: &history.Event_Connected{Connected: new(history.Connected)}})
 	return countedConn{conn, r.Writer}
 }
 
