@@ -89,14 +89,35 @@ func (p *pulse) follow(done func(ledger.Result)) func(ledger.Result) {
 // retract takes back the service since a post that was given up. No heartbeat has reported it, as each waited behind that post.
 func (p *pulse) retract() {
 	since := p.failedSince.Swap(nil)
-	if since == nil {
-		return
+	if since != nil {
+		p.takeBack(*since)
 	}
-	p.spans = slices.DeleteFunc(p.spans, func(s span) bool { return s.since >= *since })
-	if p.servedUntil() > *since {
-		p.spans[len(p.spans)-1].until = *since
+}
+
+func (p *pulse) takeBack(since int64) {
+	p.spans = slices.DeleteFunc(p.spans, func(s span) bool { return s.since >= since })
+	if p.servedUntil() > since {
+		p.spans[len(p.spans)-1].until = since
 	}
 	p.serving = false
+}
+
+// retractLastClaims takes back the service just before the seal, if the heartbeat that would report it is overdue behind
+// posts. Those claims are stamped too late to count in full, so the seal must move and hosts post again.
+func (p *pulse) retractLastClaims(b *beat, now time.Duration, view *ledger.View) {
+	sealAt := view.Summary().GetSealAt()
+	if view.Phase() == pb.Phase_PHASE_WORK && b.until >= sealAt && !b.sent && p.overdue(b, now, view) {
+		p.takeBack(sealAt - hitch(view).Milliseconds())
+	}
+}
+
+// patience is how long the log may take before that breaks the service.
+func (p *pulse) patience(view *ledger.View) time.Duration {
+	return hitch(view) + slowdown*min(p.lastTook, submitLife)
+}
+
+func (p *pulse) overdue(b *beat, now time.Duration, view *ledger.View) bool {
+	return b.waitsSince != 0 && now-b.waitsSince > p.patience(view)
 }
 
 // Refused notes that a known host's post has found no room.
@@ -124,6 +145,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	reported := heard
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)
+		p.retractLastClaims(b, now.Now, view)
 		again := b.givenUp.Swap(false)
 		if again || !b.sent && b.cleared.Load() {
 			c.send(b, heard, now.Now)
@@ -184,9 +206,8 @@ func (c *Core) serves(now Moment, view *ledger.View) bool {
 	if p.refused.Swap(false) && mayProlong(view.Summary(), now.Record) {
 		p.fullUntil = now.Now + RetryWhenFull
 	}
-	patience := hitch(view) + slowdown*min(p.lastTook, submitLife)
-	overdue := func(b *beat) bool { return b.waitsSince != 0 && now.Now-b.waitsSince > patience }
-	logs := now.Ready() && now.Now-c.ticker.movedAt <= patience && !slices.ContainsFunc(p.underWay, overdue)
+	overdue := func(b *beat) bool { return p.overdue(b, now.Now, view) }
+	logs := now.Ready() && now.Now-c.ticker.movedAt <= p.patience(view) && !slices.ContainsFunc(p.underWay, overdue)
 	if c.config.Proofs.Stalled() {
 		// It lags for this only while another keeper can store proofs. Its hosts are then served there, even if most keepers are cut off.
 		return logs && now.Lagging && len(now.Working) > 0

@@ -50,12 +50,12 @@ relays = %d
 network = {keeper_delay = "40ms", host_delay = "%v"}
 timing = {work = "60s", validation = "16s", escalation = "16s"}
 puzzle = {cost = 1}
-hosts = {count = 12, mean_score = 20000}
+hosts = {count = 20, mean_score = 20000}
 fault = [%s]`
 
 func TestHonestHostsLoseNoPay(t *testing.T) {
-	pause := func(target, at string) string {
-		return fmt.Sprintf(`{epoch = 1, action = "pause", target = %q, at = %q, for = "5s"}`, target, at)
+	fault := func(action, target, at string) string {
+		return fmt.Sprintf(`{epoch = 1, action = %q, target = %q, at = %q, for = "5s"}`, action, target, at)
 	}
 	for name, c := range map[string]struct {
 		relays int
@@ -63,7 +63,9 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 		fault  string
 	}{
 		"to their distance":                       {0, 300 * time.Millisecond, ""},
-		"to a relay that freezes before the seal": {2, 100 * time.Millisecond, pause("relay", "seal-1s")},
+		"to a relay that freezes before the seal": {2, 100 * time.Millisecond, fault("pause", "relay", "seal-1s")},
+		"to a leader that freezes at the seal":    {0, 100 * time.Millisecond, fault("pause", "leader", "seal-400ms")},
+		"to disks that stall over the seal":       {0, 100 * time.Millisecond, fault("hang_disk", "majority", "seal-600ms")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
