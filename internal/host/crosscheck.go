@@ -34,6 +34,7 @@ type Network[K Keeper] interface {
 // CrossCheck returns an API for one host, on which no one keeper's word stands. Its checks end with life.
 func CrossCheck[K Keeper](life context.Context, network Network[K], log *slog.Logger) API {
 	x := &crossChecked{API: network, life: life, log: log, usual: network, roster: network.Keepers, preferred: network.Preferred, shun: network.Shun}
+	x.testing = make(chan struct{}, 1)
 	x.via = func(keeper uint64) Keeper { return network.Via(keeper) }
 	x.polls, x.interruptPolls = context.WithCancel(context.Background())
 	return x
@@ -58,7 +59,8 @@ type crossChecked struct {
 	pending []statement
 	timer   *time.Timer
 	dueAt   time.Time
-	testing sync.Mutex
+	// testing admits one pass at a time. It is no mutex, since virtual time stands still behind one.
+	testing chan struct{}
 
 	// news is the last answer to Watch, for the given host, and clock the time by those answers.
 	news  *pb.WatchResponse

@@ -131,8 +131,8 @@ func (x *crossChecked) testWithin(delay time.Duration) {
 
 // testPending tests all statements so far. Those that no keeper could be asked about wait for the next to be noted.
 func (x *crossChecked) testPending() {
-	x.testing.Lock()
-	defer x.testing.Unlock()
+	x.testing <- struct{}{}
+	defer func() { <-x.testing }()
 	x.mu.Lock()
 	all, p := x.pending, pass{crossChecked: x, host: x.host, seconds: map[uint64]*second{}}
 	x.pending, x.dueAt = nil, time.Time{}
