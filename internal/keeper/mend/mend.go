@@ -133,7 +133,7 @@ func (d *donors) demote(id uint64) {
 func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks ...archive.Check) error {
 	var failures []string
 	for _, id := range from.list() {
-		err := m.take(ctx, from, id, f, checks)
+		err := m.takeOrOvertake(ctx, from, id, f, checks)
 		switch {
 		case err == nil, errors.Is(err, archive.ErrCannotStore), ctx.Err() != nil:
 			return err

@@ -24,7 +24,7 @@ const (
 
 // Register serves what other keepers' Menders ask for. It checks no identity, so it belongs on the peer port.
 func (m *Mender) Register(mux *http.ServeMux) {
-	mux.Handle(archive.Route, m.Archive.Handler())
+	mux.Handle(archive.Route, m.Archive.Handler()) // guard: serve-archive
 	mux.HandleFunc("GET "+fingerprintPath+"{name}", m.serveFingerprint)
 	mux.HandleFunc("GET "+hintsPath+"{epoch}", m.serveHints)
 }
@@ -44,7 +44,7 @@ func (m *Mender) serveFingerprint(w http.ResponseWriter, r *http.Request) {
 		answer.Value, err = m.Core.Store().Fingerprint(f, table)
 		return err
 	})
-	peer.Answer(w, answer, err)
+	peer.Answer(w, answer, err) // guard: serve-fingerprint
 }
 
 func (m *Mender) askFingerprint(ctx context.Context, keeper uint64, f archive.File) ([]byte, error) {

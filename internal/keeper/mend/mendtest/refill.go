@@ -25,6 +25,9 @@ func refill(ctx context.Context, network *pb.Network, snapshot *pb.Checkpoint, i
 		id := uint64(i + 1)
 		ports[id], others = http.NewServeMux(), append(others, id)
 		newMender(network, dir).Register(ports[id])
+		if _, drips := dir.(dripping); drips {
+			ports[id].HandleFunc(archive.Route+"{name}", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		}
 	}
 	m := newMender(network, into)
 	m.Peers = func() *http.Client { return &http.Client{Transport: ports} }
@@ -40,6 +43,9 @@ func newMender(network *pb.Network, dir disk.FS) *mend.Mender {
 	})
 }
 
+// dripping is the folder of a keeper that never ends an answer with a file.
+type dripping struct{ disk.FS }
+
 // peerPorts answers requests to keepers, by their IDs, with no socket.
 type peerPorts map[uint64]*http.ServeMux
 
@@ -50,7 +56,7 @@ func (p peerPorts) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer := httptest.NewRecorder()
 	p[id].ServeHTTP(answer, r)
-	return answer.Result(), nil
+	return answer.Result(), r.Context().Err()
 }
 
 // emptyCore is that of a keeper which has applied nothing, and keeps all openings.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -23,6 +24,9 @@ func Run(t *testing.T, network *pb.Network, sound disk.FS, last uint64) {
 	}
 	r := run{t, network, snapshot, sound}
 	r.expectRefill("a network of two", true, sound)
+	synctest.Test(t, func(t *testing.T) {
+		run{t, network, snapshot, sound}.expectRefill("a sender that never ends a file", true, dripping{sound}, sound)
+	})
 	for epoch := uint64(1); epoch <= last; epoch++ {
 		for _, forgery := range all {
 			forged := memdisk.New()
