@@ -150,31 +150,34 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			}
 		}
 	}
-	notes = slices.Concat(notes, leaderNotes(status), diskNotes(status), backupNotes(status))
+	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), backupNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
 }
 
-// leaderNotes says which keepers have led badly, and by whose word, since a faulty keeper can name any.
-func leaderNotes(status *pb.NetworkStatus) (notes []string) {
-	forkers, deposed := map[uint64][]uint64{}, map[uint64][]uint64{}
-	for _, report := range reportsOf(status) {
-		for _, id := range report.GetStatus().GetSignedTwoHistories() {
-			forkers[id] = append(forkers[id], report.GetKeeper())
-		}
-		for _, id := range report.GetStatus().GetDeposed() {
-			deposed[id] = append(deposed[id], report.GetKeeper())
-		}
+// faultNotes says which keepers have behaved badly, and by whose word, since a faulty keeper can name any.
+func faultNotes(status *pb.NetworkStatus) (notes []string) {
+	faults := []struct {
+		named  func(*pb.GetStatusResponse) []uint64
+		format string
+	}{
+		{(*pb.GetStatusResponse).GetSignedTwoHistories, "Keepers %v have seen keeper %d sign two histories."},
+		{(*pb.GetStatusResponse).GetSignedUnsoundBatch, "Keepers %v have seen keeper %d sign a false batch."},
+		{(*pb.GetStatusResponse).GetDeposed, "Keepers %v have deposed keeper %d as leader. Their logs say why."},
 	}
-	for _, report := range reportsOf(status) {
-		id := report.GetKeeper()
-		if by := forkers[id]; by != nil {
-			notes = append(notes, fmt.Sprintf("Keepers %v have seen keeper %d sign two histories.", by, id))
-		}
-		if by := deposed[id]; by != nil {
-			notes = append(notes, fmt.Sprintf("Keepers %v have deposed keeper %d as leader. Their logs say why.", by, id))
+	for _, accused := range reportsOf(status) {
+		for _, fault := range faults {
+			var by []uint64
+			for _, report := range reportsOf(status) {
+				if slices.Contains(fault.named(report.GetStatus()), accused.GetKeeper()) {
+					by = append(by, report.GetKeeper())
+				}
+			}
+			if by != nil {
+				notes = append(notes, fmt.Sprintf(fault.format, by, accused.GetKeeper()))
+			}
 		}
 	}
 	return notes

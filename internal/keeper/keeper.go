@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/evidence"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
@@ -124,6 +125,7 @@ type Keeper struct {
 	replica    Replica
 	health     *health.Monitor
 	feeder     *backups.Feeder
+	evidence   *evidence.Book
 
 	peers   *peer.Transport
 	members *members.Group
@@ -215,6 +217,10 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	if err := k.openProofs(); err != nil {
 		return err
 	}
+	k.evidence, err = evidence.Open(k.config.Data, k.log)
+	if err != nil {
+		return err
+	}
 	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
@@ -235,6 +241,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k},
 		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
+		Forkers: k.evidence.Named(evidence.TwoHistories), OnFork: k.reportFork,
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
 	k.feeder = &backups.Feeder{
@@ -279,7 +286,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run, k.tryEngines,
+		k.feeder.Run, k.evidence.Run, k.tryEngines,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

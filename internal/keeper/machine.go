@@ -3,11 +3,15 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/evidence"
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -43,11 +47,24 @@ func (k *Keeper) reportSkipped(entry *pb.Entry, skip ledger.Skip) {
 	faulty := metrics.UnknownKeeper
 	if skip.Faulty != 0 {
 		faulty = strconv.FormatUint(skip.Faulty, 10)
+		k.evidence.Add(skip.Faulty, evidence.UnsoundBatch, func() []byte {
+			proof, _ := proto.Marshal(entry) // it was decoded from the log
+			return proof
+		})
 	}
 	k.metrics.SkippedEntries.WithLabelValues(faulty).Inc()
 	k.skipWarnings.Do(func() {
 		k.log.Warn("skipped an unsound entry", "index", entry.GetIndex(), "faulty_keeper", faulty, "reason", skip.Err)
 	})
+}
+
+func (k *Keeper) reportFork(keeper uint64, proof string) {
+	k.evidence.Add(keeper, evidence.TwoHistories, func() []byte { return []byte(proof) })
+}
+
+// forgers returns those of some keepers that have signed an unsound batch.
+func (k *Keeper) forgers(among []uint64) []uint64 {
+	return slices.DeleteFunc(k.evidence.Named(evidence.UnsoundBatch), func(id uint64) bool { return !slices.Contains(among, id) })
 }
 
 func (m machine) Restore(index uint64, snapshot []byte) error {

@@ -138,7 +138,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(),
-		SignedTwoHistories: moment.Faulty, Deposed: moment.Deposed,
+		SignedTwoHistories: moment.Faulty, SignedUnsoundBatch: k.forgers(moment.Members), Deposed: moment.Deposed,
 		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),
 	}, nil
 }

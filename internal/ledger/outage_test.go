@@ -121,7 +121,7 @@ func TestNoWindowClosesWithoutAMajoritysHeartbeats(t *testing.T) {
 	wantFates(t, tr.validators[1].Cast(tr.ballot(tr.validators[1], first, tr.right())), pb.Fate_FATE_LATE)
 }
 
-func TestOneKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
+func TestOneFaultyKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 	const liar = 1
 	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
 		for turn := range len(others) + 1 {
@@ -140,7 +140,7 @@ func TestOneKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 	}
 }
 
-func TestOneKeeperNeitherCausesNorPreventsARestartOfTheWork(t *testing.T) {
+func TestOneFaultyKeeperNeitherCausesNorPreventsARestartOfTheWork(t *testing.T) {
 	const liar = 1
 	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
 		for turn := range len(others) + 1 {

@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
 
 // A leader that goes on sending heartbeats keeps its place in Raft, whatever else it does. Here a follower
 // complains of it in its beats, and the complaints of two depose it, since one of them is sound.
@@ -10,6 +14,8 @@ const (
 	complainTicks = 3 * ticksASecond
 	// A deposed leader stands again after banTicks, or when no other keeper gets elected.
 	banTicks = 600 * ticksASecond
+	// Only a leader changes the members, so one that the roster has dropped could stay for ever. It has overstayTicks to hand over.
+	overstayTicks = 60 * ticksASecond
 )
 
 // conduct is what a follower holds against its leader.
@@ -17,6 +23,8 @@ type conduct struct {
 	// refusal is of its entries, and lag is of its stamps on this keeper's proposals.
 	refusal, lag grievance
 	offers       offers
+	// droppedTicks counts those in which the leader was not in the roster.
+	droppedTicks int64
 	deposed      bool
 }
 
@@ -60,9 +68,22 @@ func (n *Node) complaint() string {
 	return ""
 }
 
-// accusesLeader reports whether this node has a complaint, or lately had a proposal passed over. Only the first makes it lag.
+// accusesLeader reports whether this node has a complaint, lately had a proposal passed over, or wants a dropped leader gone.
+// Only the first makes it lag.
 func (n *Node) accusesLeader() bool {
-	return n.complaint() != "" || n.ticks < n.following.conduct.offers.accusesUntilTick
+	c := &n.following.conduct
+	overstays := c.droppedTicks > overstayTicks // guard: dropped-leader
+	return n.complaint() != "" || n.ticks < c.offers.accusesUntilTick || overstays
+}
+
+// tickDropped goes only by a roster that is up to date.
+func (n *Node) tickDropped() {
+	switch c := &n.following.conduct; {
+	case n.leader == raft.None || len(n.roster) == 0 || slices.Contains(n.roster, n.following.leader):
+		c.droppedTicks = 0
+	case n.self.standing == current && n.applied >= n.hard.GetCommit():
+		c.droppedTicks++
+	}
 }
 
 // complainants returns the voters that complain of a leader.

@@ -111,7 +111,7 @@ func (n *Node) tickElection() {
 	}
 }
 
-func (n *Node) mayCampaign() bool {
+func (n *Node) mayCampaign() bool { // guard: may-campaign
 	// Raft reads every unapplied entry before it campaigns, and after a start
 	// that is a whole epoch.
 	replaying := n.self.standing < current && n.applied < n.hard.GetCommit()

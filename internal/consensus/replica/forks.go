@@ -64,10 +64,14 @@ func (n *Node) compareHead(r report) {
 // convictLeader takes a head of the leader's that is not on the chain which it signed for this node.
 func (n *Node) convictLeader(other signed) {
 	f := &n.following
-	if theirs := &n.link(f.leader).reputation; !theirs.signedTwoHistories {
-		theirs.signedTwoHistories = true
-		n.cfg.Logger.Error("a keeper has signed two histories; remove it", "faulty", f.leader, "term", f.term,
-			"one", fmt.Sprintf("%x", f.head.appendTo(nil)), "other", fmt.Sprintf("%x", other.appendTo(nil)))
+	theirs := &n.link(f.leader).reputation
+	if theirs.signedTwoHistories {
+		return
+	}
+	theirs.signedTwoHistories = true
+	n.cfg.Logger.Error("a keeper has signed two histories; remove it", "faulty", f.leader, "term", f.term)
+	if n.cfg.OnFork != nil {
+		n.cfg.OnFork(f.leader, fmt.Sprintf("term %d\none %x\nother %x\n", f.term, f.head.appendTo(nil), other.appendTo(nil)))
 	}
 }
 

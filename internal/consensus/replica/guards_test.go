@@ -39,6 +39,7 @@ var guards = map[string]bt.Mutation{
 	"the size of a term":         bt.Never("term-is-possible"),
 	"a second complaint":         bt.Rewrite("two-complaints", "$count < 2", "$count < 1"),
 	"the end of excuses":         bt.Never("starved-follower"),
+	"a dropped leader's time":    bt.Rewrite("dropped-leader", "$ticks > $limit", "false"),
 	"the halt on a fork":         bt.Always("halt-on-fork"),
 }
 

@@ -98,7 +98,7 @@ func (n *Node) send(to uint64, m Message) {
 	n.out.Messages = append(n.out.Messages, n.address(to, m))
 }
 
-func (n *Node) sendRaft(m *pb.Message) {
+func (n *Node) sendRaft(m *pb.Message) { // guard: send-raft
 	if m.GetTo() == phantom || m.GetType() == pb.MsgApp && m.GetIndex() < n.chain.base {
 		return
 	}

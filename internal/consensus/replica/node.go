@@ -45,6 +45,9 @@ type NodeConfig struct {
 	Clock   Clock
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
+	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
+	Forkers []uint64
+	OnFork  func(keeper uint64, proof string)
 	// Seed must differ at every start of every keeper.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -126,6 +129,9 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed))}
 	for _, id := range cfg.Members {
 		n.link(id)
+	}
+	for _, id := range cfg.Forkers {
+		n.link(id).reputation.signedTwoHistories = true
 	}
 	n.self = n.link(cfg.ID)
 	n.self.incarnation = n.rand.Uint64() | 1
@@ -221,6 +227,7 @@ func (n *Node) Tick() {
 			n.tickElection()
 		}
 		n.tickOffers()
+		n.tickDropped()
 		n.deposeIfAccused()
 		n.haltIfForked()
 		n.fadeSlack()

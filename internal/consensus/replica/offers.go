@@ -1,17 +1,16 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A follower judges its leader by what becomes of its own proposals. None can rightly be stamped
-// before it was made. And one is passed over if it is still not committed after probes have gone to the
-// leader and back behind it, with nothing in its way. A slow link, disk or process delays the
-// probes or gives an excuse, so overload deposes nobody. Nothing excuses committing much later proposals first.
+// A follower judges its leader by what becomes of its own proposals. None can rightly be stamped before it was made.
+// And one is passed over once it has waited for passOverTicks with no excuse. A slow link, disk or process is an excuse, but a
+// leader can feign those. So none holds once later proposals are committed, or once proposals have been late for starvedTicks.
+// An overload that lasts so long deposes a sound leader too.
 
 const (
 	// A proposal is passed over only after passOverTries, as some may be lost, and passOverTicks without an excuse.
@@ -21,7 +20,7 @@ const (
 	forgetOfferTicks = 10 * ticksASecond
 	// A host tries one keeper after another, so a complaint outlasts its proposal by accuseTicks, for a second to join it.
 	accuseTicks = 600 * ticksASecond
-	// A leader can feign most excuses. None holds for starvedTicks, which outlast the longest that a sound leader goes on without commits.
+	// starvedTicks outlast the longest that a sound leader goes on without commits.
 	starvedTicks = 2 * fruitlessTicks << maxDoublings
 )
 
@@ -91,26 +90,22 @@ func (n *Node) tickOffers() {
 	if n.hasExcuse(leader) {
 		all.excusedTick = n.ticks
 	}
-	all.passedOver = false
-	var committed []*offered
+	oldestWaiting := n.ticks
 	for hash, o := range all.byHash {
-		if o.index != 0 && o.index <= n.hard.GetCommit() {
+		switch {
+		case o.index != 0 && o.index <= n.hard.GetCommit():
+			all.newestCommitted = max(all.newestCommitted, o.firstTick)
 			delete(all.byHash, hash)
-			committed = append(committed, o)
+		case n.ticks-o.lastTick > forgetOfferTicks:
+			delete(all.byHash, hash)
+		default:
+			oldestWaiting = min(oldestWaiting, o.firstTick)
 		}
 	}
-	oldestWaiting := n.ticks
-	for _, o := range all.byHash {
-		oldestWaiting = min(oldestWaiting, o.firstTick)
-		all.passedOver = all.passedOver || all.isPassedOver(o, leader.path.returnedTick)
-	}
-	for _, o := range committed {
-		all.newestCommitted = max(all.newestCommitted, o.firstTick)
-	}
-	maps.DeleteFunc(all.byHash, func(_ digest, o *offered) bool { return n.ticks-o.lastTick > forgetOfferTicks })
 	all.countLate(n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks())
-	if all.lateTicks == starvedTicks { // guard: starved-follower
-		all.passedOver = true
+	all.passedOver = false
+	for _, o := range all.byHash {
+		all.passedOver = all.passedOver || !all.isExcused(o, leader.path.returnedTick)
 	}
 	if all.passedOver {
 		all.accusesUntilTick = n.ticks + accuseTicks
@@ -126,14 +121,18 @@ func (all *offers) countLate(isLate bool) {
 	}
 }
 
-func (all *offers) isPassedOver(o *offered, returnedTick int64) bool {
+// isExcused reports whether a sound leader may not have committed a proposal yet. Probes that have come back behind it show that nothing is in its way.
+func (all *offers) isExcused(o *offered, returnedTick int64) bool {
+	if all.lateTicks == starvedTicks { // guard: starved-follower
+		return false
+	}
+	// Only a large proposal can rightly take longer than later ones.
+	overtaken := !o.large && o.index == 0 && min(all.newestCommitted, o.lastTick) > o.triedTick+passOverTicks
 	since := max(o.firstTick, all.excusedTick)
 	if o.large {
 		since = max(since, all.largeExcusedTick)
 	}
-	// Only a large proposal can rightly take longer than later ones.
-	overtaken := !o.large && o.index == 0 && min(all.newestCommitted, o.lastTick) > o.triedTick+passOverTicks
-	return o.tries >= passOverTries && (overtaken || returnedTick > max(o.triedTick, since+passOverTicks))
+	return o.tries < passOverTries || !overtaken && returnedTick <= max(o.triedTick, since+passOverTicks)
 }
 
 // hasExcuse reports whether a sound leader might be unable to get a proposal committed and tell this follower of it promptly.

@@ -205,3 +205,35 @@ func TestOneFaultyLeadersReadIndexHoldsUpNoLaterRead(t *testing.T) {
 		t.Errorf("read %d waits, and %d is done", number, done)
 	}
 }
+
+func TestOneFaultyLeaderCannotBlockItsOwnRemoval(t *testing.T) {
+	c := naming(t, 5)
+	wanted := c.roster.order(Members{Voters: []uint64{2, 3, 4, 5}})
+	c.commit(2)
+	for range 70 {
+		for _, id := range wanted.Voters {
+			must(c.keepers[id].ChangeMembers(wanted))
+		}
+		c.run(time.Second)
+	}
+	if s := c.keepers[2].Status(); !wanted.ReachedIn(s) {
+		t.Errorf("keeper 1 takes no step to leave, and keeper 2 has %+v", s)
+	}
+}
+
+func TestOneFaultyLeaderStaysNamedAfterARestart(t *testing.T) {
+	c := naming(t, 5)
+	last := c.commit(1)
+	c.run(time.Second)
+	var named []uint64
+	k := c.keepers[2]
+	k.cfg.OnFork = func(keeper uint64, _ string) { named = append(named, keeper) }
+	c.sendAppend(last.Index, last.Stamp, "x", 0, nil, 2, 3)
+	c.sendAppend(last.Index, last.Stamp, "y", 0, nil, 4, 5)
+	c.run(2 * time.Second)
+	again := k.cfg
+	again.Forkers = named
+	if faulty := must(NewNode(again)).Status().Faulty; !slices.Equal(faulty, []uint64{1}) {
+		t.Errorf("it reported %v, and names %v after a restart", named, faulty)
+	}
+}

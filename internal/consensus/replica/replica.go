@@ -82,7 +82,7 @@ type Status struct {
 	Live []uint64
 	// Working are the live members that have caught up, do not lag and have sound links.
 	Working []uint64
-	// Faulty are the members that this keeper has seen sign two histories since it started.
+	// Faulty are the members that this keeper has seen sign two histories.
 	Faulty []uint64
 	// Deposed are the members that it has left as leader in the last ten minutes, on two keepers' complaints.
 	Deposed []uint64

@@ -42,8 +42,10 @@ type Config struct {
 	// Send carries a message to another keeper's Deliver, or drops it. It
 	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
-	// ProofsStalled may be nil; see NodeConfig.
+	// These may be nil; see NodeConfig.
 	ProofsStalled func() bool
+	Forkers       []uint64
+	OnFork        func(keeper uint64, proof string)
 	// Clock is the wall clock; time.Now if nil.
 	Clock  func() time.Time
 	Logger *slog.Logger
@@ -98,6 +100,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
 	}
 	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
+	nodeConfig.Forkers, nodeConfig.OnFork = cfg.Forkers, cfg.OnFork
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var err error
@@ -311,7 +314,7 @@ func (r *Runner) Entries(from, to uint64) iter.Seq2[Entry, error] {
 }
 
 // Now is the best estimate of record time, in Unix milliseconds.
-func (r *Runner) Now() int64 {
+func (r *Runner) Now() int64 { // guard: record-time
 	return r.view.Load().offsetMs + r.monoMs()
 }
 

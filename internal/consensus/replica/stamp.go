@@ -59,7 +59,7 @@ func sizeOf(entries []*pb.Entry) (size int) {
 }
 
 // hold keeps proposals until they can be stamped. Those who made the ones that it drops propose them again.
-func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) {
+func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) { // guard: hold-proposals
 	in, size := &n.intake, sizeOf(proposals)
 	if in.heldBytes+size > maxHeldBytes {
 		n.cfg.Logger.Warn("dropped proposals", "count", len(proposals), "reason", ErrOverloaded)

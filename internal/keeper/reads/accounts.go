@@ -39,7 +39,7 @@ func parseBookmark(token string) (b bookmark, err error) {
 }
 
 // ListAccounts shows the same orders on every page, whichever keeper serves it.
-func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) { // guard: list-accounts
 	at, err := parseBookmark(r.GetPageToken())
 	if err != nil {
 		return nil, err

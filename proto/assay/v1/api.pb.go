@@ -1099,8 +1099,9 @@ type GetStatusResponse struct {
 	BookedIndex uint64    `protobuf:"varint,91,opt,name=booked_index,json=bookedIndex,proto3" json:"booked_index,omitempty"`
 	// Why this keeper cannot write its backup, if it cannot.
 	BackupTrouble string `protobuf:"bytes,92,opt,name=backup_trouble,json=backupTrouble,proto3" json:"backup_trouble,omitempty"`
-	// Keepers that it has seen sign two histories since it started.
+	// Keepers that it has seen sign two histories, or a batch that the rules skip. Its data folder has the evidence.
 	SignedTwoHistories []uint64 `protobuf:"varint,110,rep,packed,name=signed_two_histories,json=signedTwoHistories,proto3" json:"signed_two_histories,omitempty"`
+	SignedUnsoundBatch []uint64 `protobuf:"varint,112,rep,packed,name=signed_unsound_batch,json=signedUnsoundBatch,proto3" json:"signed_unsound_batch,omitempty"`
 	// Keepers that it has left as leader in the last ten minutes, on two keepers' complaints.
 	Deposed       []uint64 `protobuf:"varint,111,rep,packed,name=deposed,proto3" json:"deposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1329,6 +1330,13 @@ func (x *GetStatusResponse) GetBackupTrouble() string {
 func (x *GetStatusResponse) GetSignedTwoHistories() []uint64 {
 	if x != nil {
 		return x.SignedTwoHistories
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetSignedUnsoundBatch() []uint64 {
+	if x != nil {
+		return x.SignedUnsoundBatch
 	}
 	return nil
 }
@@ -3209,7 +3217,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\x8a\a\n" +
+	"\x10GetStatusRequest\"\xbc\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3246,7 +3254,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12!\n" +
 	"\fbooked_index\x18[ \x01(\x04R\vbookedIndex\x12%\n" +
 	"\x0ebackup_trouble\x18\\ \x01(\tR\rbackupTrouble\x120\n" +
-	"\x14signed_two_histories\x18n \x03(\x04R\x12signedTwoHistories\x12\x18\n" +
+	"\x14signed_two_histories\x18n \x03(\x04R\x12signedTwoHistories\x120\n" +
+	"\x14signed_unsound_batch\x18p \x03(\x04R\x12signedUnsoundBatch\x12\x18\n" +
 	"\adeposed\x18o \x03(\x04R\adeposed\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
