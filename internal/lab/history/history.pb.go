@@ -126,6 +126,8 @@ type Event struct {
 	//	*Event_Breach
 	//	*Event_RightOutputs
 	//	*Event_StatementRead
+	//	*Event_Paid
+	//	*Event_Debited
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,6 +446,24 @@ func (x *Event) GetStatementRead() *StatementRead {
 	return nil
 }
 
+func (x *Event) GetPaid() *Paid {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Paid); ok {
+			return x.Paid
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetDebited() *Paid {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Debited); ok {
+			return x.Debited
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -552,6 +572,15 @@ type Event_StatementRead struct {
 	StatementRead *StatementRead `protobuf:"bytes,50,opt,name=statement_read,json=statementRead,proto3,oneof"`
 }
 
+type Event_Paid struct {
+	// What the operator's bank has sent, and what a sound keeper's statements show as debited, at the end of the run.
+	Paid *Paid `protobuf:"bytes,70,opt,name=paid,proto3,oneof"`
+}
+
+type Event_Debited struct {
+	Debited *Paid `protobuf:"bytes,71,opt,name=debited,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -603,6 +632,10 @@ func (*Event_Breach) isEvent_Kind() {}
 func (*Event_RightOutputs) isEvent_Kind() {}
 
 func (*Event_StatementRead) isEvent_Kind() {}
+
+func (*Event_Paid) isEvent_Kind() {}
+
+func (*Event_Debited) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -818,9 +851,13 @@ type Fault struct {
 	// There was no quorum for as long as the event took.
 	NoQuorum bool `protobuf:"varint,2,opt,name=no_quorum,json=noQuorum,proto3" json:"no_quorum,omitempty"`
 	// The run's faults may cost no running honest host its place or its pay.
-	KeepsPlaces   bool `protobuf:"varint,3,opt,name=keeps_places,json=keepsPlaces,proto3" json:"keeps_places,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepsPlaces bool `protobuf:"varint,3,opt,name=keeps_places,json=keepsPlaces,proto3" json:"keeps_places,omitempty"`
+	// This keeper may do anything, for the whole run. Only P11 judges what it says.
+	FaultyKeeper uint64 `protobuf:"varint,4,opt,name=faulty_keeper,json=faultyKeeper,proto3" json:"faulty_keeper,omitempty"`
+	// It signs what proves that, so the others must name it.
+	LeavesEvidence bool `protobuf:"varint,5,opt,name=leaves_evidence,json=leavesEvidence,proto3" json:"leaves_evidence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
@@ -870,6 +907,20 @@ func (x *Fault) GetNoQuorum() bool {
 func (x *Fault) GetKeepsPlaces() bool {
 	if x != nil {
 		return x.KeepsPlaces
+	}
+	return false
+}
+
+func (x *Fault) GetFaultyKeeper() uint64 {
+	if x != nil {
+		return x.FaultyKeeper
+	}
+	return 0
+}
+
+func (x *Fault) GetLeavesEvidence() bool {
+	if x != nil {
+		return x.LeavesEvidence
 	}
 	return false
 }
@@ -927,6 +978,67 @@ func (x *Breach) GetWhat() string {
 	return ""
 }
 
+// One row of a payout.
+type Paid struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         string                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	Host          []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Paid) Reset() {
+	*x = Paid{}
+	mi := &file_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Paid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Paid) ProtoMessage() {}
+
+func (x *Paid) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Paid.ProtoReflect.Descriptor instead.
+func (*Paid) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Paid) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
+func (x *Paid) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Paid) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 // The outputs that a claim's samples should have, as the rig computed them.
 type RightOutputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -938,7 +1050,7 @@ type RightOutputs struct {
 
 func (x *RightOutputs) Reset() {
 	*x = RightOutputs{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1062,7 @@ func (x *RightOutputs) String() string {
 func (*RightOutputs) ProtoMessage() {}
 
 func (x *RightOutputs) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1075,7 @@ func (x *RightOutputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RightOutputs.ProtoReflect.Descriptor instead.
 func (*RightOutputs) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RightOutputs) GetClaimant() []byte {
@@ -994,7 +1106,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1118,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1131,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{7}
+	return file_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *End) GetPeakRssBytes() uint64 {
@@ -1075,7 +1187,7 @@ type Role struct {
 
 func (x *Role) Reset() {
 	*x = Role{}
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1199,7 @@ func (x *Role) String() string {
 func (*Role) ProtoMessage() {}
 
 func (x *Role) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[8]
+	mi := &file_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1212,7 @@ func (x *Role) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Role.ProtoReflect.Descriptor instead.
 func (*Role) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{8}
+	return file_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Role) GetKey() []byte {
@@ -1177,7 +1289,7 @@ type SteadyWork struct {
 
 func (x *SteadyWork) Reset() {
 	*x = SteadyWork{}
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1301,7 @@ func (x *SteadyWork) String() string {
 func (*SteadyWork) ProtoMessage() {}
 
 func (x *SteadyWork) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[9]
+	mi := &file_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1314,7 @@ func (x *SteadyWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyWork.ProtoReflect.Descriptor instead.
 func (*SteadyWork) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{9}
+	return file_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SteadyWork) GetHostDelayUs() int64 {
@@ -1228,7 +1340,7 @@ type Connected struct {
 
 func (x *Connected) Reset() {
 	*x = Connected{}
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1352,7 @@ func (x *Connected) String() string {
 func (*Connected) ProtoMessage() {}
 
 func (x *Connected) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[10]
+	mi := &file_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1365,7 @@ func (x *Connected) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connected.ProtoReflect.Descriptor instead.
 func (*Connected) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{10}
+	return file_history_proto_rawDescGZIP(), []int{11}
 }
 
 // A goodbye was posted.
@@ -1265,7 +1377,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1389,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[11]
+	mi := &file_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1402,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{11}
+	return file_history_proto_rawDescGZIP(), []int{12}
 }
 
 // A claim was posted.
@@ -1307,7 +1419,7 @@ type Claimed struct {
 
 func (x *Claimed) Reset() {
 	*x = Claimed{}
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1431,7 @@ func (x *Claimed) String() string {
 func (*Claimed) ProtoMessage() {}
 
 func (x *Claimed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[12]
+	mi := &file_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1444,7 @@ func (x *Claimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claimed.ProtoReflect.Descriptor instead.
 func (*Claimed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{12}
+	return file_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claimed) GetScore() uint64 {
@@ -1367,7 +1479,7 @@ type Outputs struct {
 
 func (x *Outputs) Reset() {
 	*x = Outputs{}
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1491,7 @@ func (x *Outputs) String() string {
 func (*Outputs) ProtoMessage() {}
 
 func (x *Outputs) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[13]
+	mi := &file_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1504,7 @@ func (x *Outputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outputs.ProtoReflect.Descriptor instead.
 func (*Outputs) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{13}
+	return file_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outputs) GetRoot() []byte {
@@ -1420,7 +1532,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1544,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[14]
+	mi := &file_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1557,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{14}
+	return file_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Opened) GetProofDigest() []byte {
@@ -1466,7 +1578,7 @@ type Seated struct {
 
 func (x *Seated) Reset() {
 	*x = Seated{}
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1590,7 @@ func (x *Seated) String() string {
 func (*Seated) ProtoMessage() {}
 
 func (x *Seated) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[15]
+	mi := &file_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1603,7 @@ func (x *Seated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seated.ProtoReflect.Descriptor instead.
 func (*Seated) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{15}
+	return file_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seated) GetSealId() []byte {
@@ -1519,7 +1631,7 @@ type Effort struct {
 
 func (x *Effort) Reset() {
 	*x = Effort{}
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1643,7 @@ func (x *Effort) String() string {
 func (*Effort) ProtoMessage() {}
 
 func (x *Effort) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[16]
+	mi := &file_history_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1656,7 @@ func (x *Effort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effort.ProtoReflect.Descriptor instead.
 func (*Effort) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{16}
+	return file_history_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Effort) GetChecks() uint64 {
@@ -1578,7 +1690,7 @@ type Sent struct {
 
 func (x *Sent) Reset() {
 	*x = Sent{}
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1702,7 @@ func (x *Sent) String() string {
 func (*Sent) ProtoMessage() {}
 
 func (x *Sent) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[17]
+	mi := &file_history_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1715,7 @@ func (x *Sent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sent.ProtoReflect.Descriptor instead.
 func (*Sent) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{17}
+	return file_history_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sent) GetId() uint64 {
@@ -1648,14 +1760,16 @@ type Answer struct {
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Stamp int64                  `protobuf:"varint,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// One assay.v1.Fate a byte.
-	Fates         []byte `protobuf:"bytes,4,opt,name=fates,proto3" json:"fates,omitempty"`
+	Fates []byte `protobuf:"bytes,4,opt,name=fates,proto3" json:"fates,omitempty"`
+	// The keeper that signed it.
+	Keeper        uint64 `protobuf:"varint,5,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1781,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[18]
+	mi := &file_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1794,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{18}
+	return file_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1711,6 +1825,13 @@ func (x *Answer) GetFates() []byte {
 	return nil
 }
 
+func (x *Answer) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
 // Facts of one epoch arrived on the stream.
 type Streamed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1721,7 +1842,7 @@ type Streamed struct {
 
 func (x *Streamed) Reset() {
 	*x = Streamed{}
-	mi := &file_history_proto_msgTypes[19]
+	mi := &file_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1854,7 @@ func (x *Streamed) String() string {
 func (*Streamed) ProtoMessage() {}
 
 func (x *Streamed) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[19]
+	mi := &file_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1867,7 @@ func (x *Streamed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Streamed.ProtoReflect.Descriptor instead.
 func (*Streamed) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{19}
+	return file_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Streamed) GetFacts() []*v1.Fact {
@@ -1769,7 +1890,7 @@ type VerdictRead struct {
 
 func (x *VerdictRead) Reset() {
 	*x = VerdictRead{}
-	mi := &file_history_proto_msgTypes[20]
+	mi := &file_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1902,7 @@ func (x *VerdictRead) String() string {
 func (*VerdictRead) ProtoMessage() {}
 
 func (x *VerdictRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[20]
+	mi := &file_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1915,7 @@ func (x *VerdictRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRead.ProtoReflect.Descriptor instead.
 func (*VerdictRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{20}
+	return file_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerdictRead) GetClaimant() []byte {
@@ -1839,7 +1960,7 @@ type CommitteeRead struct {
 
 func (x *CommitteeRead) Reset() {
 	*x = CommitteeRead{}
-	mi := &file_history_proto_msgTypes[21]
+	mi := &file_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1972,7 @@ func (x *CommitteeRead) String() string {
 func (*CommitteeRead) ProtoMessage() {}
 
 func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[21]
+	mi := &file_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1985,7 @@ func (x *CommitteeRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitteeRead.ProtoReflect.Descriptor instead.
 func (*CommitteeRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{21}
+	return file_history_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitteeRead) GetClaimant() []byte {
@@ -1907,7 +2028,7 @@ type EpochRead struct {
 
 func (x *EpochRead) Reset() {
 	*x = EpochRead{}
-	mi := &file_history_proto_msgTypes[22]
+	mi := &file_history_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2040,7 @@ func (x *EpochRead) String() string {
 func (*EpochRead) ProtoMessage() {}
 
 func (x *EpochRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[22]
+	mi := &file_history_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2053,7 @@ func (x *EpochRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRead.ProtoReflect.Descriptor instead.
 func (*EpochRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{22}
+	return file_history_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EpochRead) GetSummary() *v1.Epoch {
@@ -1963,7 +2084,7 @@ type Received struct {
 
 func (x *Received) Reset() {
 	*x = Received{}
-	mi := &file_history_proto_msgTypes[23]
+	mi := &file_history_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2096,7 @@ func (x *Received) String() string {
 func (*Received) ProtoMessage() {}
 
 func (x *Received) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[23]
+	mi := &file_history_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2109,7 @@ func (x *Received) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Received.ProtoReflect.Descriptor instead.
 func (*Received) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{23}
+	return file_history_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Received) GetSource() string {
@@ -2026,7 +2147,7 @@ type KeeperUsage struct {
 
 func (x *KeeperUsage) Reset() {
 	*x = KeeperUsage{}
-	mi := &file_history_proto_msgTypes[24]
+	mi := &file_history_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2159,7 @@ func (x *KeeperUsage) String() string {
 func (*KeeperUsage) ProtoMessage() {}
 
 func (x *KeeperUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[24]
+	mi := &file_history_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2172,7 @@ func (x *KeeperUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeeperUsage.ProtoReflect.Descriptor instead.
 func (*KeeperUsage) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{24}
+	return file_history_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeeperUsage) GetFinal() bool {
@@ -2089,7 +2210,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_history_proto_msgTypes[25]
+	mi := &file_history_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2222,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[25]
+	mi := &file_history_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2235,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{25}
+	return file_history_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Results) GetDigest() []byte {
@@ -2160,7 +2281,7 @@ type Readback struct {
 
 func (x *Readback) Reset() {
 	*x = Readback{}
-	mi := &file_history_proto_msgTypes[26]
+	mi := &file_history_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2293,7 @@ func (x *Readback) String() string {
 func (*Readback) ProtoMessage() {}
 
 func (x *Readback) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[26]
+	mi := &file_history_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2306,7 @@ func (x *Readback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readback.ProtoReflect.Descriptor instead.
 func (*Readback) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{26}
+	return file_history_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Readback) GetSummary() *v1.Epoch {
@@ -2226,7 +2347,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_history_proto_msgTypes[27]
+	mi := &file_history_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2359,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[27]
+	mi := &file_history_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2372,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{27}
+	return file_history_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Accounts) GetAccounts() []*v1.Account {
@@ -2274,7 +2395,7 @@ type StatementRead struct {
 
 func (x *StatementRead) Reset() {
 	*x = StatementRead{}
-	mi := &file_history_proto_msgTypes[28]
+	mi := &file_history_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2407,7 @@ func (x *StatementRead) String() string {
 func (*StatementRead) ProtoMessage() {}
 
 func (x *StatementRead) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[28]
+	mi := &file_history_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2420,7 @@ func (x *StatementRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRead.ProtoReflect.Descriptor instead.
 func (*StatementRead) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{28}
+	return file_history_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatementRead) GetHost() []byte {
@@ -2327,7 +2448,7 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xe8\f\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xca\r\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -2362,7 +2483,9 @@ const file_history_proto_rawDesc = "" +
 	"\x05fault\x18\x1d \x01(\v2\x17.assay.history.v1.FaultH\x00R\x05fault\x122\n" +
 	"\x06breach\x18\x1e \x01(\v2\x18.assay.history.v1.BreachH\x00R\x06breach\x12E\n" +
 	"\rright_outputs\x18\x1f \x01(\v2\x1e.assay.history.v1.RightOutputsH\x00R\frightOutputs\x12H\n" +
-	"\x0estatement_read\x182 \x01(\v2\x1f.assay.history.v1.StatementReadH\x00R\rstatementReadB\x06\n" +
+	"\x0estatement_read\x182 \x01(\v2\x1f.assay.history.v1.StatementReadH\x00R\rstatementRead\x12,\n" +
+	"\x04paid\x18F \x01(\v2\x16.assay.history.v1.PaidH\x00R\x04paid\x122\n" +
+	"\adebited\x18G \x01(\v2\x16.assay.history.v1.PaidH\x00R\adebitedB\x06\n" +
 	"\x04kind\"\xab\x01\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -2378,14 +2501,20 @@ const file_history_proto_rawDesc = "" +
 	"\x06market\x18\x04 \x01(\bR\x06market\"h\n" +
 	"\x04Call\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.google.protobuf.AnyR\arequest\x120\n" +
-	"\bresponse\x18\x02 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"[\n" +
+	"\bresponse\x18\x02 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xa9\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\tno_quorum\x18\x02 \x01(\bR\bnoQuorum\x12!\n" +
-	"\fkeeps_places\x18\x03 \x01(\bR\vkeepsPlaces\"6\n" +
+	"\fkeeps_places\x18\x03 \x01(\bR\vkeepsPlaces\x12#\n" +
+	"\rfaulty_keeper\x18\x04 \x01(\x04R\ffaultyKeeper\x12'\n" +
+	"\x0fleaves_evidence\x18\x05 \x01(\bR\x0eleavesEvidence\"6\n" +
 	"\x06Breach\x12\x18\n" +
 	"\apromise\x18\x01 \x01(\tR\apromise\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\"D\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\"H\n" +
+	"\x04Paid\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\tR\x05order\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"D\n" +
 	"\fRightOutputs\x12\x1a\n" +
 	"\bclaimant\x18\x01 \x01(\fR\bclaimant\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\fR\aoutputs\"\x88\x01\n" +
@@ -2436,12 +2565,13 @@ const file_history_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\rR\x05round\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\fR\x05votes\x12*\n" +
-	"\x04flaw\x18\x06 \x01(\x0e2\x16.assay.history.v1.FlawR\x04flaw\"Z\n" +
+	"\x04flaw\x18\x06 \x01(\x0e2\x16.assay.history.v1.FlawR\x04flaw\"r\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x14\n" +
-	"\x05fates\x18\x04 \x01(\fR\x05fates\"0\n" +
+	"\x05fates\x18\x04 \x01(\fR\x05fates\x12\x16\n" +
+	"\x06keeper\x18\x05 \x01(\x04R\x06keeper\"0\n" +
 	"\bStreamed\x12$\n" +
 	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\xb3\x01\n" +
 	"\vVerdictRead\x12\x1a\n" +
@@ -2508,7 +2638,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),                 // 0: assay.history.v1.Flaw
 	(*Event)(nil),             // 1: assay.history.v1.Event
@@ -2517,92 +2647,95 @@ var file_history_proto_goTypes = []any{
 	(*Call)(nil),              // 4: assay.history.v1.Call
 	(*Fault)(nil),             // 5: assay.history.v1.Fault
 	(*Breach)(nil),            // 6: assay.history.v1.Breach
-	(*RightOutputs)(nil),      // 7: assay.history.v1.RightOutputs
-	(*End)(nil),               // 8: assay.history.v1.End
-	(*Role)(nil),              // 9: assay.history.v1.Role
-	(*SteadyWork)(nil),        // 10: assay.history.v1.SteadyWork
-	(*Connected)(nil),         // 11: assay.history.v1.Connected
-	(*Goodbye)(nil),           // 12: assay.history.v1.Goodbye
-	(*Claimed)(nil),           // 13: assay.history.v1.Claimed
-	(*Outputs)(nil),           // 14: assay.history.v1.Outputs
-	(*Opened)(nil),            // 15: assay.history.v1.Opened
-	(*Seated)(nil),            // 16: assay.history.v1.Seated
-	(*Effort)(nil),            // 17: assay.history.v1.Effort
-	(*Sent)(nil),              // 18: assay.history.v1.Sent
-	(*Answer)(nil),            // 19: assay.history.v1.Answer
-	(*Streamed)(nil),          // 20: assay.history.v1.Streamed
-	(*VerdictRead)(nil),       // 21: assay.history.v1.VerdictRead
-	(*CommitteeRead)(nil),     // 22: assay.history.v1.CommitteeRead
-	(*EpochRead)(nil),         // 23: assay.history.v1.EpochRead
-	(*Received)(nil),          // 24: assay.history.v1.Received
-	(*KeeperUsage)(nil),       // 25: assay.history.v1.KeeperUsage
-	(*Results)(nil),           // 26: assay.history.v1.Results
-	(*Readback)(nil),          // 27: assay.history.v1.Readback
-	(*Accounts)(nil),          // 28: assay.history.v1.Accounts
-	(*StatementRead)(nil),     // 29: assay.history.v1.StatementRead
-	nil,                       // 30: assay.history.v1.Role.ScoresEntry
-	(v1.Reason)(0),            // 31: assay.v1.Reason
-	(*v1.Network)(nil),        // 32: assay.v1.Network
-	(*anypb.Any)(nil),         // 33: google.protobuf.Any
-	(*v1.Seat)(nil),           // 34: assay.v1.Seat
-	(*v1.Fact)(nil),           // 35: assay.v1.Fact
-	(*v1.Epoch)(nil),          // 36: assay.v1.Epoch
-	(*v1.HostRecord)(nil),     // 37: assay.v1.HostRecord
-	(*v1.ExportResponse)(nil), // 38: assay.v1.ExportResponse
-	(*v1.Account)(nil),        // 39: assay.v1.Account
-	(*v1.Line)(nil),           // 40: assay.v1.Line
+	(*Paid)(nil),              // 7: assay.history.v1.Paid
+	(*RightOutputs)(nil),      // 8: assay.history.v1.RightOutputs
+	(*End)(nil),               // 9: assay.history.v1.End
+	(*Role)(nil),              // 10: assay.history.v1.Role
+	(*SteadyWork)(nil),        // 11: assay.history.v1.SteadyWork
+	(*Connected)(nil),         // 12: assay.history.v1.Connected
+	(*Goodbye)(nil),           // 13: assay.history.v1.Goodbye
+	(*Claimed)(nil),           // 14: assay.history.v1.Claimed
+	(*Outputs)(nil),           // 15: assay.history.v1.Outputs
+	(*Opened)(nil),            // 16: assay.history.v1.Opened
+	(*Seated)(nil),            // 17: assay.history.v1.Seated
+	(*Effort)(nil),            // 18: assay.history.v1.Effort
+	(*Sent)(nil),              // 19: assay.history.v1.Sent
+	(*Answer)(nil),            // 20: assay.history.v1.Answer
+	(*Streamed)(nil),          // 21: assay.history.v1.Streamed
+	(*VerdictRead)(nil),       // 22: assay.history.v1.VerdictRead
+	(*CommitteeRead)(nil),     // 23: assay.history.v1.CommitteeRead
+	(*EpochRead)(nil),         // 24: assay.history.v1.EpochRead
+	(*Received)(nil),          // 25: assay.history.v1.Received
+	(*KeeperUsage)(nil),       // 26: assay.history.v1.KeeperUsage
+	(*Results)(nil),           // 27: assay.history.v1.Results
+	(*Readback)(nil),          // 28: assay.history.v1.Readback
+	(*Accounts)(nil),          // 29: assay.history.v1.Accounts
+	(*StatementRead)(nil),     // 30: assay.history.v1.StatementRead
+	nil,                       // 31: assay.history.v1.Role.ScoresEntry
+	(v1.Reason)(0),            // 32: assay.v1.Reason
+	(*v1.Network)(nil),        // 33: assay.v1.Network
+	(*anypb.Any)(nil),         // 34: google.protobuf.Any
+	(*v1.Seat)(nil),           // 35: assay.v1.Seat
+	(*v1.Fact)(nil),           // 36: assay.v1.Fact
+	(*v1.Epoch)(nil),          // 37: assay.v1.Epoch
+	(*v1.HostRecord)(nil),     // 38: assay.v1.HostRecord
+	(*v1.ExportResponse)(nil), // 39: assay.v1.ExportResponse
+	(*v1.Account)(nil),        // 40: assay.v1.Account
+	(*v1.Line)(nil),           // 41: assay.v1.Line
 }
 var file_history_proto_depIdxs = []int32{
-	31, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
-	18, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
-	19, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
-	13, // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
-	15, // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
-	16, // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
-	17, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
-	9,  // 7: assay.history.v1.Event.role:type_name -> assay.history.v1.Role
-	20, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
-	21, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
-	22, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
-	23, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
-	26, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
-	27, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
+	32, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	19, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
+	20, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
+	14, // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
+	16, // 4: assay.history.v1.Event.opened:type_name -> assay.history.v1.Opened
+	17, // 5: assay.history.v1.Event.seated:type_name -> assay.history.v1.Seated
+	18, // 6: assay.history.v1.Event.effort:type_name -> assay.history.v1.Effort
+	10, // 7: assay.history.v1.Event.role:type_name -> assay.history.v1.Role
+	21, // 8: assay.history.v1.Event.streamed:type_name -> assay.history.v1.Streamed
+	22, // 9: assay.history.v1.Event.verdict_read:type_name -> assay.history.v1.VerdictRead
+	23, // 10: assay.history.v1.Event.committee_read:type_name -> assay.history.v1.CommitteeRead
+	24, // 11: assay.history.v1.Event.epoch_read:type_name -> assay.history.v1.EpochRead
+	27, // 12: assay.history.v1.Event.results:type_name -> assay.history.v1.Results
+	28, // 13: assay.history.v1.Event.readback:type_name -> assay.history.v1.Readback
 	2,  // 14: assay.history.v1.Event.start:type_name -> assay.history.v1.Start
-	8,  // 15: assay.history.v1.Event.end:type_name -> assay.history.v1.End
-	28, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
-	11, // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
-	12, // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
-	14, // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
-	24, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
-	25, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
+	9,  // 15: assay.history.v1.Event.end:type_name -> assay.history.v1.End
+	29, // 16: assay.history.v1.Event.accounts:type_name -> assay.history.v1.Accounts
+	12, // 17: assay.history.v1.Event.connected:type_name -> assay.history.v1.Connected
+	13, // 18: assay.history.v1.Event.goodbye:type_name -> assay.history.v1.Goodbye
+	15, // 19: assay.history.v1.Event.outputs:type_name -> assay.history.v1.Outputs
+	25, // 20: assay.history.v1.Event.received:type_name -> assay.history.v1.Received
+	26, // 21: assay.history.v1.Event.keeper_usage:type_name -> assay.history.v1.KeeperUsage
 	4,  // 22: assay.history.v1.Event.call:type_name -> assay.history.v1.Call
 	5,  // 23: assay.history.v1.Event.fault:type_name -> assay.history.v1.Fault
 	6,  // 24: assay.history.v1.Event.breach:type_name -> assay.history.v1.Breach
-	7,  // 25: assay.history.v1.Event.right_outputs:type_name -> assay.history.v1.RightOutputs
-	29, // 26: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
-	32, // 27: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	3,  // 28: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
-	33, // 29: assay.history.v1.Call.request:type_name -> google.protobuf.Any
-	33, // 30: assay.history.v1.Call.response:type_name -> google.protobuf.Any
-	30, // 31: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
-	10, // 32: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
-	34, // 33: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 34: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	35, // 35: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	35, // 36: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	35, // 37: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	35, // 38: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	36, // 39: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	37, // 40: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	38, // 41: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
-	36, // 42: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	39, // 43: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	40, // 44: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	8,  // 25: assay.history.v1.Event.right_outputs:type_name -> assay.history.v1.RightOutputs
+	30, // 26: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
+	7,  // 27: assay.history.v1.Event.paid:type_name -> assay.history.v1.Paid
+	7,  // 28: assay.history.v1.Event.debited:type_name -> assay.history.v1.Paid
+	33, // 29: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	3,  // 30: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
+	34, // 31: assay.history.v1.Call.request:type_name -> google.protobuf.Any
+	34, // 32: assay.history.v1.Call.response:type_name -> google.protobuf.Any
+	31, // 33: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
+	11, // 34: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
+	35, // 35: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 36: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	36, // 37: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	36, // 38: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	36, // 39: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	36, // 40: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	37, // 41: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	38, // 42: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	39, // 43: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
+	37, // 44: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	40, // 45: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	41, // 46: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -2637,15 +2770,17 @@ func file_history_proto_init() {
 		(*Event_Breach)(nil),
 		(*Event_RightOutputs)(nil),
 		(*Event_StatementRead)(nil),
+		(*Event_Paid)(nil),
+		(*Event_Debited)(nil),
 	}
-	file_history_proto_msgTypes[8].OneofWrappers = []any{}
+	file_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

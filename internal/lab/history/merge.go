@@ -35,6 +35,8 @@ type History struct {
 	// Calls are those that were recorded whole. Their short forms are among the epochs' events.
 	Calls            []Exchange
 	Faults, Breaches []*Event
+	// Payments are what the operator's bank has sent, and Debits what the record has for them.
+	Payments, Debits []*Paid
 	// Connections counts those that hosts with weight made to keepers.
 	Connections int
 	// Logs holds what keepers logged, by the name of the file, if that is at hand.
@@ -169,6 +171,10 @@ func (h *History) add(events []*Event) error {
 			h.Faults = append(h.Faults, e)
 		case e.GetBreach() != nil:
 			h.Breaches = append(h.Breaches, e)
+		case e.GetPaid() != nil:
+			h.Payments = append(h.Payments, e.GetPaid())
+		case e.GetDebited() != nil:
+			h.Debits = append(h.Debits, e.GetDebited())
 		case e.GetEnd() != nil:
 			process.End = e.GetEnd()
 		case e.GetConnected() != nil:

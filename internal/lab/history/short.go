@@ -146,7 +146,7 @@ func NewAnswer(id uint64, receipt *pb.Receipt) *Answer {
 	for i, fate := range receipt.GetFates() {
 		fates[i] = byte(fate)
 	}
-	return &Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: fates}
+	return &Answer{Id: id, Index: receipt.GetIndex(), Stamp: receipt.GetStamp(), Fates: fates, Keeper: receipt.GetKeeper()}
 }
 
 // NewVerdictRead returns the short form of an answer about a claim's verdict.

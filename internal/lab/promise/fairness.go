@@ -18,22 +18,25 @@ func faultsCostNothing(r *run, result *Result) {
 		return
 	}
 	for rec := range r.settled(result) {
-		if puzzle.IsModule(rec.summary.GetParams().GetPuzzle()) {
+		if !puzzle.IsModule(rec.summary.GetParams().GetPuzzle()) {
+			checkPlacesAndPay(r, rec, result)
+		}
+	}
+}
+
+func checkPlacesAndPay(r *run, rec *record, result *Result) {
+	for index := range uint32(len(r.Roles)) {
+		role := r.Roles[index]
+		behaviour, h := role.BehaviourIn(rec.Number), rec.hosts[string(role.GetKey())]
+		if !slices.Contains(claimsInTime, behaviour) {
 			continue
 		}
-		for index := range uint32(len(r.Roles)) {
-			role := r.Roles[index]
-			behaviour, h := role.BehaviourIn(rec.Number), rec.hosts[string(role.GetKey())]
-			if !slices.Contains(claimsInTime, behaviour) {
-				continue
-			}
-			result.Checked++
-			switch payout := h.GetPayout(); {
-			case !history.Accepted(h.GetClaim()) || payout.GetNextWeight() == 0:
-				result.broken(rec.Number, "honest %s lost its claim or its weight: %s", role.GetName(), describe(history.Closing(h.GetClaim())))
-			case behaviour == scenario.Honest && payout.GetSlotsDone() != payout.GetSlotsOwed():
-				result.broken(rec.Number, "honest %s was paid for %d of its %d slots", role.GetName(), payout.GetSlotsDone(), payout.GetSlotsOwed())
-			}
+		result.Checked++
+		switch payout := h.GetPayout(); {
+		case !history.Accepted(h.GetClaim()) || payout.GetNextWeight() == 0:
+			result.broken(rec.Number, "honest %s lost its claim or its weight: %s", role.GetName(), describe(history.Closing(h.GetClaim())))
+		case behaviour == scenario.Honest && payout.GetSlotsDone() != payout.GetSlotsOwed():
+			result.broken(rec.Number, "honest %s was paid for %d of its %d slots", role.GetName(), payout.GetSlotsDone(), payout.GetSlotsOwed())
 		}
 	}
 }

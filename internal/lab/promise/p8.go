@@ -79,7 +79,7 @@ func checkAgainstWork(r *run, h *hearing, result *Result) {
 		result.broken(h.Number, "the claim of %s, opened at %d, has %v", r.label(h.host), c.GetOpenedAt(), history.Closing(c).GetOutcome())
 	}
 	for _, ruling := range logged.rulings {
-		if opened && !h.truthful(ruling.Ruling) {
+		if opened && ruling.GetKeeper() != r.faulty.GetFaultyKeeper() && !h.truthful(ruling.Ruling) {
 			result.broken(h.Number, "keeper %d ruled wrongly on the claim of %s", ruling.GetKeeper(), r.label(h.host))
 		}
 	}

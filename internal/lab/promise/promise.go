@@ -63,7 +63,7 @@ var checkers = []checker{
 	{"P8", "right outcomes", rightOutcomes, checkAgainstWork, everyRun},
 	{"P9", "nothing stays open", nothingStaysOpen, nil, everyRun},
 	{"P10", "honest bonds stay", honestBondsStay, nil, everyRun},
-	// P11, that one faulty keeper harms nobody, belongs here once it is promised. journal/one-judge.md says what it needs.
+	{"P11", "one faulty keeper does no harm", oneFaultyKeeperHarmsNobody, nil, someRuns},
 	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},

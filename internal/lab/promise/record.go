@@ -27,6 +27,8 @@ type run struct {
 	records []*record
 	// orders holds those that were recorded as they were sent, by ID.
 	orders map[string]*order
+	// faulty names the faulty keeper, if there is one. The history then lacks its word.
+	faulty *history.Fault
 }
 
 // record is one epoch's events beside its final record.
@@ -56,7 +58,11 @@ type record struct {
 }
 
 func newRun(h *history.History) *run {
-	r := &run{History: h, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
+	faulty := faultyKeeper(h)
+	if faulty != nil {
+		h = withoutWordOf(faulty.GetFaultyKeeper(), h)
+	}
+	r := &run{History: h, faulty: faulty, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
 	for _, e := range h.Epochs {
 		rec := &record{Epoch: e, founders: keeperIDs(h.Network.GetKeepers())}
 		rec.unusable = rec.index()

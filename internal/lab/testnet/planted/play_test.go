@@ -35,20 +35,28 @@ func play(t *testing.T, more string, mutations ...buildtest.Mutation) *report.Re
 	return playScenario(t, network+more, mutations...)
 }
 
-func playScenario(t *testing.T, scenarioText string, mutations ...buildtest.Mutation) *report.Report {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "scenario.toml")
+func load(t *testing.T, scenarioText string) *scenario.Scenario {
+	path := filepath.Join(t.TempDir(), "scenario.toml")
 	check(t, os.WriteFile(path, []byte(scenarioText), 0o600))
 	s, err := scenario.Load(path)
 	check(t, err)
+	return s
+}
+
+func playScenario(t *testing.T, scenarioText string, mutations ...buildtest.Mutation) *report.Report {
+	s, dir := load(t, scenarioText), t.TempDir()
 	binary, err := buildtest.Program(t.TempDir(), mutations...)
 	check(t, err)
 	r, err := run.Play(t.Context(), run.Config{Scenario: s, Binary: binary, Dir: filepath.Join(dir, "run"), Progress: io.Discard})
 	check(t, err)
+	logReport(t, r)
+	return r
+}
+
+func logReport(t *testing.T, r *report.Report) {
 	var text strings.Builder
 	report.Print(&text, r)
 	t.Log("\n", &text)
-	return r
 }
 
 func TestEveryBehaviourMeetsItsFate(t *testing.T) {

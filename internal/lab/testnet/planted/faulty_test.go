@@ -1,0 +1,219 @@
+//go:build external
+
+package planted
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/lab/buildtest/inject"
+	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/lab/promise"
+	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/lab/testnet/stage"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+var everyFault = flag.Bool("faulty", false, "play each faulty keeper as leader and as follower, and not only two")
+
+const underLoad = `
+seed = 1
+keepers = 5
+swarms = 2
+own_connections = true
+puzzle = { cost = 1 }
+hosts = { count = 100, weights = "lognormal:1", mean_score = 1024 }
+group = [{ behaviour = "fake", count = 10 }, { behaviour = "inflate", count = 3, factor = 1.5 }]
+`
+
+const (
+	oneEpoch = `epochs = 1
+timing = { work = "18s", validation = "16s", escalation = "8s" }
+`
+	// Keeper 5 needs a snapshot, and epoch 1's files.
+	aLostDisk = `epochs = 2
+timing = { work = "8s", validation = "12s", escalation = "6s" }
+fault = [{ epoch = 2, at = "work+1s", action = "wipe", target = "keeper:5", for = "500ms" }]
+`
+	throughRelays = "relays = 2\n"
+	theFaultyOne  = 1
+)
+
+type faultyRun struct {
+	fault, scenario string
+	leads           bool
+	// shows is in some process's log once the fault has struck.
+	shows string
+	// leavesEvidence is set if the others must name it, and always if it is played without -faulty.
+	leavesEvidence, always bool
+}
+
+const (
+	skipped = "skipped an unsound entry"
+	deposed = "the leader is deposed"
+	left    = "which this host now leaves"
+)
+
+var faultyRuns = []faultyRun{
+	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true, always: true},
+	{fault: "forger", scenario: oneEpoch, leads: true, shows: skipped, leavesEvidence: true},
+	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
+	{fault: "censor", scenario: oneEpoch, leads: true, shows: deposed},
+	{fault: "false acknowledger", scenario: oneEpoch, shows: left, always: true},
+	{fault: "false acknowledger", scenario: oneEpoch, leads: true, shows: left},
+	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: left},
+	{fault: "false clock", scenario: oneEpoch, shows: left},
+	{fault: "false clock", scenario: oneEpoch, leads: true, shows: deposed},
+	{fault: "false snapshot", scenario: aLostDisk, shows: "restored a checkpoint"},
+	{fault: "false snapshot", scenario: aLostDisk, leads: true, shows: "sent a false snapshot"},
+	{fault: "two histories", scenario: oneEpoch, leads: true, shows: "has signed two histories", leavesEvidence: true},
+}
+
+func (f faultyRun) name() string {
+	name := f.fault + map[bool]string{true: " that leads", false: " that follows"}[f.leads]
+	if strings.HasPrefix(f.scenario, throughRelays) {
+		name += " behind relays"
+	}
+	return name
+}
+
+// The whole set takes some minutes:
+//
+//	go test -tags external ./internal/lab/testnet/planted -run OneFaulty -faulty
+func TestOneFaultyBuildBreaksNoPromiseAndNoPayout(t *testing.T) {
+	binary, err := buildtest.Program(t.TempDir(), faultyBuild...)
+	check(t, err)
+	for _, f := range faultyRuns {
+		if !f.always && !*everyFault {
+			continue
+		}
+		t.Run(f.name(), func(t *testing.T) {
+			t.Parallel()
+			r := f.play(t, binary)
+			judged := slices.ContainsFunc(r.Promises, func(p promise.Result) bool { return p.Promise == "P11" })
+			if len(r.Violations) > 0 || !judged {
+				t.Errorf("violations: %v", r.Violations)
+			}
+		})
+	}
+}
+
+// play runs the scenario, and then a payout while epochs go on.
+func (f faultyRun) play(t *testing.T, binary string) *report.Report {
+	s, dir := load(t, underLoad+f.scenario), filepath.Join(t.TempDir(), "run")
+	victim := s.Populate().Host(0).Key().Public().(ed25519.PublicKey)
+	ctx, stop := context.WithCancelCause(t.Context())
+	defer stop(nil)
+	errPlayed := errors.New("played")
+	_, err := run.Play(ctx, run.Config{
+		Scenario: s, Binary: binary, Dir: dir, Progress: io.Discard,
+		Keeper: []string{
+			"env", inject.FaultVariable + "=" + f.fault, fmt.Sprint(inject.LeadsVariable, "=", f.leads), fmt.Sprintf("%s=%x", inject.VictimVariable, victim), binary,
+		},
+		Linger: func(_ *report.Report, st *stage.Stage) error {
+			return cmp.Or(f.payAndRecord(ctx, binary, st, s), errPlayed)
+		},
+	})
+	if !errors.Is(err, errPlayed) {
+		t.Fatal(err)
+	}
+	if exec.Command("grep", "-rqF", f.shows, scenario.Folder(dir).Logs()).Run() != nil {
+		t.Errorf("no log has %q, so the fault may not have struck", f.shows)
+	}
+	r, err := report.FromFolder(dir)
+	check(t, err)
+	logReport(t, r)
+	return r
+}
+
+// payAndRecord runs the deployment page's payout script. It then adds to the history who is faulty, the bank's books, and the other keepers' word.
+func (f faultyRun) payAndRecord(ctx context.Context, binary string, st *stage.Stage, s *scenario.Scenario) (err error) {
+	record, err := history.Create(st.Folder.History(), &history.Start{Process: "payer", Network: st.Network, Epochs: s.Epochs, Hosts: uint32(s.Populate().Len())})
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, record.Close()) }()
+	record.Write(&history.Event{Kind: &history.Event_Fault{Fault: &history.Fault{What: f.name(), FaultyKeeper: theFaultyOne, LeavesEvidence: f.leavesEvidence}}})
+	payments, err := payOut(ctx, binary, st)
+	if err != nil {
+		return err
+	}
+	for _, p := range payments {
+		record.Write(&history.Event{Kind: &history.Event_Paid{Paid: p}})
+	}
+	c, err := client.New(st.Network, client.Options{Direct: true})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	for _, key := range s.Populate().PublicKeys(s.Populate().Weighted()) {
+		for line, err := range c.PatientlyAt(theFaultyOne+1).Statement(ctx, hex.EncodeToString(key[:]), 0, 0) {
+			if err != nil {
+				return err
+			}
+			if line.GetOrder() != "" {
+				record.Write(&history.Event{Kind: &history.Event_Debited{Debited: &history.Paid{Order: line.GetOrder(), Host: key[:], Amount: uint64(-line.GetAmount())}}})
+			}
+		}
+	}
+	for _, k := range c.Keepers() {
+		asked := client.Attempt{Keeper: k.GetId(), Request: new(pb.GetStatusRequest)}
+		asked.Response, asked.Err = c.PatientlyAt(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest))
+		call, err := history.NewCall(asked)
+		if err != nil {
+			return err
+		}
+		call.AtUs = record.Now()
+		record.Write(call)
+	}
+	return nil
+}
+
+// payOut returns what the bank has sent. As the page says, a step that got no answer is repeated.
+func payOut(ctx context.Context, binary string, st *stage.Stage) (payments []*history.Paid, _ error) {
+	page, err := os.ReadFile("../../../../docs/deployment.md")
+	if err != nil {
+		return nil, err
+	}
+	const steps = `
+		again() { until "$@"; do [ $? = 3 ] || return; done; }
+		again assay keys payments "$(assay keys new payments.key)" && again payout week`
+	shell := exec.CommandContext(ctx, "bash", "-c", string(regexp.MustCompile("(?s)```sh\n(send\\(\\).*?)```").FindSubmatch(page)[1])+steps)
+	shell.Dir, shell.Env = string(st.Folder), append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "ASSAY_NETWORK="+st.Layout.Network())
+	if out, err := shell.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("the payout: %w\n%s", err, out)
+	}
+	sent, err := filepath.Glob(st.Folder.Join("bank", "week-*"))
+	if len(sent) == 0 {
+		return nil, cmp.Or(err, errors.New("the bank has paid nobody"))
+	}
+	for _, path := range sent {
+		p := &history.Paid{Order: "week"}
+		text, err := os.ReadFile(path)
+		if err == nil {
+			_, err = fmt.Sscanf(string(text), "%x %d", &p.Host, &p.Amount)
+		}
+		if err != nil {
+			return nil, err
+		}
+		payments = append(payments, p)
+	}
+	return payments, nil
+}
