@@ -57,7 +57,8 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 	if kind == envelope.Opening && q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed
 	}
-	if err := r.hold(ctx, q, knownRelays); err != nil {
+	expired, err := r.hold(ctx, q, knownRelays)
+	if err != nil {
 		if kind == envelope.LookUp && ctx.Err() == nil {
 			if reply := r.askWithoutQuorum(ctx, q); reply != nil {
 				return reply, nil
@@ -68,6 +69,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 	if err := serve.HoldAnswer(ctx, briefsSize(q)); err != nil {
 		return nil, err
 	}
+	calm := expired || kind == envelope.Poll && q.GetKeeper() != 0
 	var giveUpAt time.Time
 	for pauses := retry.Doubling(firstPause, longestPause); ; {
 		batchers := r.batchers
@@ -78,7 +80,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 			}
 			batchers = u.batchers
 		}
-		result := batchers.of(ctx, kind).pass(ctx, q)
+		result := batchers.of(ctx, kind).pass(ctx, q, calm)
 		if len(result.knownKey) == len(admit.Key{}) {
 			serve.Recognize(ctx, admit.Key(result.knownKey))
 		}
@@ -109,7 +111,7 @@ func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskRes
 		}
 		return nil
 	}
-	reply := u.batchers.of(ctx, envelope.LookUp).pass(ctx, q).reply
+	reply := u.batchers.of(ctx, envelope.LookUp).pass(ctx, q, false).reply
 	if reply != nil && q.GetProcedure() == api.RecordServiceStreamFactsProcedure {
 		// The relay cannot wait for the next fact, so its client would ask again without a pause.
 		facts := new(pb.StreamFactsResponse)
@@ -130,7 +132,8 @@ func briefsSize(q *pb.Question) int {
 }
 
 // hold does a long poll's waiting, so that keepers hear of it only when there is news or its time is over.
-func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (err error) {
+// It reports whether a Watch has waited in vain.
+func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (expired bool, err error) {
 	// A request that cannot be decoded waits for nothing, and a keeper refuses it.
 	switch q.GetProcedure() {
 	case api.NodeServiceWatchProcedure:
@@ -139,7 +142,8 @@ func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (e
 		revised := func(s *state) bool {
 			return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() || s.hasNewRelays(knownRelays)
 		}
-		_, err = r.await(ctx, &r.revised, serve.WaitOf(watch.GetWaitMs()), 0, revised)
+		now, err := r.await(ctx, &r.revised, serve.WaitOf(watch.GetWaitMs()), 0, revised)
+		return err == nil && watch.GetWaitMs() > 0 && !revised(now), err
 	case api.RecordServiceStreamFactsProcedure:
 		facts := new(pb.StreamFactsRequest)
 		_ = proto.Unmarshal(q.GetRequest(), facts)
@@ -148,5 +152,5 @@ func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (e
 	default:
 		err = r.health()
 	}
-	return err
+	return false, err
 }

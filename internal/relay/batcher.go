@@ -26,6 +26,8 @@ const (
 	// While keepers are slow, a batcher's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
 	// Its questions would only wait at the keepers, for whom each batch is a call and a signature.
 	gapParts, longestGap = 2, 100 * time.Millisecond
+	// calmGap takes the gap's place while only calm questions wait: polls that bring no news, or ask a second keeper.
+	calmGap = 100 * time.Millisecond
 	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
 	overloadPause = time.Second
 )
@@ -82,6 +84,9 @@ type batcher struct {
 	next   []queued
 	bytes  int
 	sentAt time.Time
+	// timer sends the next batch at dueAt.
+	timer *time.Timer
+	dueAt time.Time
 	// took is how long the last batch to finish took, in nanoseconds.
 	took atomic.Int64
 }
@@ -89,6 +94,7 @@ type batcher struct {
 // queued is one question in a batch, and where its outcome goes.
 type queued struct {
 	question *pb.Question
+	calm     bool
 	done     chan outcome
 }
 
@@ -101,11 +107,11 @@ type outcome struct {
 
 // pass sends a question to a keeper once. It then waits for the outcome even if its caller
 // has left, so that the caller's room is held and the answer is charged to it.
-func (b *batcher) pass(ctx context.Context, question *pb.Question) outcome {
+func (b *batcher) pass(ctx context.Context, question *pb.Question, calm bool) outcome {
 	if err := b.window.Enter(ctx, serve.SourceOf(ctx)); err != nil {
 		return outcome{err: err}
 	}
-	t := queued{question: question, done: make(chan outcome, 1)}
+	t := queued{question: question, calm: calm, done: make(chan outcome, 1)}
 	b.add(t)
 	return <-t.done
 }
@@ -115,13 +121,23 @@ func (b *batcher) add(t queued) {
 	defer b.mu.Unlock()
 	b.next = append(b.next, t)
 	b.bytes += len(t.question.GetRequest())
-	switch {
+	switch dueAt := b.sentAt.Add(b.gap(t.calm)); {
 	case len(b.next) == envelope.MaxBatch || b.bytes >= batchBytes:
 		go b.send(b.takeLocked())
-	case len(b.next) == 1:
-		gap := max(batcherLimits[b.kind].gap, min(time.Duration(b.took.Load())/gapParts, longestGap))
-		time.AfterFunc(gap-time.Since(b.sentAt), func() { b.send(b.take()) })
+	case len(b.next) == 1 || dueAt.Before(b.dueAt):
+		if b.timer != nil {
+			b.timer.Stop()
+		}
+		b.dueAt, b.timer = dueAt, time.AfterFunc(time.Until(dueAt), func() { b.send(b.take()) })
 	}
+}
+
+// gap returns how long after the last batch a question may be sent.
+func (b *batcher) gap(calm bool) time.Duration {
+	if calm {
+		return calmGap
+	}
+	return max(batcherLimits[b.kind].gap, min(time.Duration(b.took.Load())/gapParts, longestGap))
 }
 
 func (b *batcher) take() []queued {
@@ -132,7 +148,9 @@ func (b *batcher) take() []queued {
 
 func (b *batcher) takeLocked() []queued {
 	batch := b.next
-	b.next, b.bytes, b.sentAt = nil, 0, time.Now()
+	if len(batch) > 0 {
+		b.next, b.bytes, b.sentAt = nil, 0, time.Now()
+	}
 	return batch
 }
 

@@ -16,7 +16,7 @@ func TestACallerThatLeavesIsHeldUntilItsQuestionHasAnOutcome(t *testing.T) {
 		b := &batcher{window: admit.NewGate(2), next: make([]queued, 1)}
 		ctx, leave := context.WithCancel(t.Context())
 		passed := make(chan outcome, 1)
-		go func() { passed <- b.pass(ctx, new(pb.Question)) }()
+		go func() { passed <- b.pass(ctx, new(pb.Question), false) }()
 		synctest.Wait()
 		leave()
 		time.Sleep(time.Second)

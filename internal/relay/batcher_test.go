@@ -1,0 +1,49 @@
+package relay
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+)
+
+func TestCalmQuestionsWaitLongerUnlessAnotherComes(t *testing.T) {
+	for want, calm := range map[time.Duration][]bool{calmGap: {true, true}, batcherLimits[envelope.Poll].gap: {true, false, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			start, sent := time.Now(), make(chan time.Duration, len(calm))
+			b := &batcher{kind: envelope.Poll, sentAt: start, choose: func() *uplink {
+				sent <- time.Since(start)
+				runtime.Goexit()
+				return nil
+			}}
+			for _, c := range calm {
+				b.add(queued{calm: c})
+			}
+			time.Sleep(time.Second)
+			if batches, first := len(sent), <-sent; batches != 1 || first != want {
+				t.Errorf("%v went in %d batches, the first after %v, want %v", calm, batches, first, want)
+			}
+		})
+	}
+}
+
+func TestOnlyAPollThatHasWaitedInVainHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := new(Relay)
+		r.state.Store(&state{announced: 2})
+		for watch, want := range map[*pb.WatchRequest]bool{
+			{AfterRevision: 2, WaitMs: 1000}: true, {AfterRevision: 1, WaitMs: 1000}: false, {AfterRevision: 2}: false,
+		} {
+			request, _ := proto.Marshal(watch)
+			if expired, err := r.hold(t.Context(), &pb.Question{Procedure: api.NodeServiceWatchProcedure, Request: request}, 0); expired != want || err != nil {
+				t.Errorf("{%v}: expired is %v, %v", watch, expired, err)
+			}
+		}
+	})
+}
