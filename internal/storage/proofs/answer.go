@@ -33,10 +33,7 @@ func (s *Store) Deliver(from uint64, data []byte) {
 	switch m.kind {
 	case kindKeep, kindFound:
 		if allIntact(m.body) {
-			s.writes.push(delivery{from: from, message: m}, len(data))
-		}
-	case kindWitness:
-		if allIntact(m.body) && m.splitOpenings() {
+			m.splitOpenings()
 			s.writes.push(delivery{from: from, message: m}, len(data))
 		}
 	case kindDone:
@@ -86,7 +83,7 @@ func (s *Store) Write() error {
 			s.tellStep(answer{from: d.from, kind: d.kind, nonce: d.nonce})
 			continue
 		}
-		if d.kind == kindKeep && d.rejected {
+		if d.rejected && len(d.openings) == 0 {
 			continue
 		}
 		if len(d.body) > 0 {

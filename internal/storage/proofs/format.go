@@ -31,9 +31,11 @@ const (
 type kind byte
 
 const (
-	// kindKeep holds records to make durable. One with none is a probe.
+	// kindKeep holds records to make durable. One with none is a probe. For a witness they are followed by
+	// an empty record with a digest of zeros, and then one that holds each proof's opening. The body of its answer
+	// is then the receiver's signature for those, or empty if it has found one false and kept none.
 	kindKeep kind = iota + 1
-	// kindDone answers a kindKeep or kindWitness once it is durable, and a kindFetch as soon as it arrives.
+	// kindDone answers a kindKeep once it is durable, and a kindFetch as soon as it arrives.
 	kindDone
 	// kindFetch holds the digests of proofs that the sender lacks.
 	kindFetch
@@ -41,31 +43,24 @@ const (
 	kindFound
 	// kindSeek is a kindFetch for proofs that may be on a keeper which the sender cannot reach. The receiver fetches what it lacks too.
 	kindSeek
-	// kindWitness is a kindKeep whose records are followed by as many more, which hold the proofs' openings.
-	// The body of its answer is the receiver's signature for them, or empty if it has found one false and kept none.
-	kindWitness
 )
 
 type message struct {
 	kind         kind
 	nonce, epoch uint64
 	body         []byte
-	// openings holds the second half of the records of a kindWitness, once splitOpenings has taken them from its body.
+	// openings holds the records that only a witness gets, once splitOpenings has taken them from its body.
 	openings []byte
 }
 
-// splitOpenings reports whether a body of intact records has two equal halves.
-func (m *message) splitOpenings() bool {
-	var offsets []int
-	for offset := range records(m.body) {
-		offsets = append(offsets, offset)
+// splitOpenings takes any openings from a body of intact records.
+func (m *message) splitOpenings() {
+	for offset, r := range records(m.body) {
+		if r.digest() == (Digest{}) {
+			m.body, m.openings = m.body[:offset], m.body[offset+len(r):]
+			return
+		}
 	}
-	if len(offsets) == 0 || len(offsets)%2 != 0 {
-		return false
-	}
-	half := offsets[len(offsets)/2]
-	m.body, m.openings = m.body[:half], m.body[half:]
-	return true
 }
 
 // newMessage returns the head of a message, with room for its body.

@@ -85,7 +85,7 @@ func (ls *links) ask(keeper, nonce uint64, message []byte, now time.Duration) bo
 		return false
 	}
 	parsed, _ := parseMessage(message)
-	l.open = append(l.open, request{nonce, len(message), now, parsed.kind == kindKeep || parsed.kind == kindWitness})
+	l.open = append(l.open, request{nonce, len(message), now, parsed.kind == kindKeep})
 	l.openBytes += len(message)
 	l.sentBytes += uint64(len(message))
 	return true

@@ -63,13 +63,6 @@ type unsaved struct {
 	done           func(*pb.Witness, error)
 }
 
-func (u unsaved) kind() kind {
-	if u.opening != nil {
-		return kindWitness
-	}
-	return kindKeep
-}
-
 func (u unsaved) recordBytes() int {
 	if u.opening != nil {
 		return 2*recordHeadBytes + len(u.proof) + len(u.encodedOpening)
@@ -77,8 +70,9 @@ func (u unsaved) recordBytes() int {
 	return recordHeadBytes + len(u.proof)
 }
 
+// encode leaves room for appendOpenings.
 func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
-	size := 0
+	size := recordHeadBytes
 	for _, u := range proofs {
 		size += u.recordBytes()
 	}
@@ -86,10 +80,14 @@ func encode(k kind, nonce, epoch uint64, proofs []unsaved) []byte {
 	for _, u := range proofs {
 		data = appendRecord(data, u.digest, u.proof)
 	}
-	if k == kindWitness {
-		for _, u := range proofs {
-			data = appendRecord(data, u.digest, u.encodedOpening)
-		}
+	return data
+}
+
+// appendOpenings returns the form of a message that a witness gets. The two share their memory.
+func appendOpenings(data []byte, proofs []unsaved) []byte {
+	data = appendRecord(data, Digest{}, nil)
+	for _, u := range proofs {
+		data = appendRecord(data, u.digest, u.encodedOpening)
 	}
 	return data
 }
@@ -164,23 +162,23 @@ func (s *saver) step(now time.Duration, roster []uint64, roundGap time.Duration)
 	return idlePause
 }
 
-// newBatch takes as many of the first proofs as fit, and are of one epoch and kind.
+// newBatch takes as many of the first proofs as fit, and are of one epoch, and alike in their need of a witness.
 func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 	b := &batch{nonce: s.links.newNonce(), expires: now + saveLife}
-	epoch, kind := proofs[0].epoch, proofs[0].kind()
+	epoch, witnessed := proofs[0].epoch, proofs[0].opening != nil
 	for _, u := range proofs {
-		if u.epoch != epoch || u.kind() != kind || b.size >= batchBytes {
+		if u.epoch != epoch || (u.opening != nil) != witnessed || b.size >= batchBytes {
 			break
 		}
-		if kind == kindWitness {
+		if witnessed {
 			b.openings = append(b.openings, u.opening)
 		}
 		b.done = append(b.done, u.done)
 		b.size += u.recordBytes()
 	}
 	b.message = encode(kindKeep, b.nonce, epoch, proofs[:len(b.done)])
-	if kind == kindWitness {
-		b.witnessMessage = encode(kindWitness, b.nonce, epoch, proofs[:len(b.done)])
+	if witnessed {
+		b.witnessMessage = appendOpenings(b.message, proofs[:len(b.done)])
 	}
 	return b
 }

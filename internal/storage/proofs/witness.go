@@ -83,10 +83,14 @@ func matchDigests(body []byte) bool {
 }
 
 // pairOpenings returns a message's openings with their proofs, unless one is of another epoch or proof.
+// A message with openings has one for each proof.
 func pairOpenings(m message) (openings []*pb.Opening, paired bool) {
 	proofs := m.body
 	for _, encoded := range records(m.openings) {
 		size, proof, _ := splitRecord(proofs, true)
+		if size == 0 {
+			return nil, false
+		}
 		proofs = proofs[size:]
 		o, digest := new(pb.Opening), record(proof).digest()
 		if proto.Unmarshal(encoded.content(), o) != nil || o.GetEpoch() != m.epoch || !bytes.Equal(o.GetProofDigest(), digest[:]) {
@@ -95,7 +99,7 @@ func pairOpenings(m message) (openings []*pb.Opening, paired bool) {
 		o.Proof = record(proof).content()
 		openings = append(openings, o)
 	}
-	return openings, true
+	return openings, len(openings) == 0 || len(proofs) == 0
 }
 
 // signedFor reports whether a keeper's acknowledgement has the signature that a batch needs, and keeps the first.

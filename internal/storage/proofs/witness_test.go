@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -89,4 +91,21 @@ func TestOnlyOneHolderChecksAnOpening(t *testing.T) {
 		t.Errorf("after %d checks the save gives {%v}, %v", checks.Load(), witness, err)
 	}
 	c.expectCopies(3, 3)
+}
+
+func TestAWitnessSignsOnlyIfEachProofHasOneOpening(t *testing.T) {
+	proof := []byte("sound")
+	digest := sha256.Sum256(proof)
+	opening := must(proto.Marshal(&pb.Opening{Epoch: epoch, Outputs: proof, ProofDigest: digest[:]}))
+	pair := []unsaved{{digest: digest, proof: proof, encodedOpening: opening}}
+	for _, test := range []struct{ proofs, openings int }{{1, 1}, {2, 1}, {1, 2}} {
+		data := encode(kindKeep, 1, epoch, slices.Repeat(pair, test.proofs))
+		m, _ := parseMessage(appendOpenings(data, slices.Repeat(pair, test.openings)))
+		m.splitOpenings()
+		d := delivery{from: 2, message: m}
+		newCluster(t, 1).machines[0].store.check(&d)
+		if signed := len(d.signature) > 0; signed != (test.proofs == test.openings) || d.rejected == signed {
+			t.Errorf("%+v: it signs: %v, and rejects: %v", test, signed, d.rejected)
+		}
+	}
 }
