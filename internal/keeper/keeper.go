@@ -61,11 +61,9 @@ const mib = 1 << 20
 const (
 	// burstGarbage is how much more garbage may gather between two collections.
 	burstGarbage = 128 * mib
-	// Before a seal, memory is prepared for each claim, and for each host that calls this keeper
-	// directly, up to mostBurstBytes. More would raise the peak.
-	burstBytesAClaim, burstBytesAHost, mostBurstBytes = 3500, 96 << 10, 1024 * mib
-	// mostBurstHosts keeps the hosts' part within burstGarbage, which the heap may take in any case.
-	mostBurstHosts = burstGarbage / burstBytesAHost
+	// Before a seal, memory is prepared for what each claim adds to the record, and for its garbage up to
+	// burstGarbage, which the heap takes in any case. More than mostBurstBytes in all would raise the peak.
+	burstBytesAClaim, garbageAClaim, mostBurstBytes = 3500, 32 << 10, 1024 * mib
 	// leastBurstClaims is the smallest epoch that is worth preparing for.
 	leastBurstClaims = 1024
 )
@@ -278,7 +276,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	headroom.Reserve(burstGarbage)
 	k.bursts.Bytes = func() int {
 		claims := int(k.core.View().Summary().GetCounts().GetClaims())
-		return min(claims*burstBytesAClaim+min(k.server.KnownKeys(), mostBurstHosts)*burstBytesAHost, mostBurstBytes)
+		return min(claims*burstBytesAClaim+min(claims*garbageAClaim, burstGarbage), mostBurstBytes)
 	}
 	k.members.UpdateAddresses()
 	group, ctx := errgroup.WithContext(parent)
