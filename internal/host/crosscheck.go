@@ -32,7 +32,7 @@ type Network[K Keeper] interface {
 }
 
 // CrossCheck returns an API for one host, on which no one keeper's word stands. Its checks end with life.
-func CrossCheck[K Keeper](life context.Context, network Network[K], log *slog.Logger) API {
+func CrossCheck[K Keeper](life context.Context, network Network[K], log *slog.Logger) API { // guard: cross-check
 	x := &crossChecked{API: network, life: life, log: log, usual: network, roster: network.Keepers, preferred: network.Preferred, shun: network.Shun}
 	x.testing = make(chan struct{}, 1)
 	x.via = func(keeper uint64) Keeper { return network.Via(keeper) }

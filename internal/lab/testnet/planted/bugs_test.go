@@ -42,6 +42,8 @@ var (
 	}()`)
 	// Each keeper gives up on its first ballot, as a cut-off keeper does, so no ballot has to arrive during the cut.
 	lostProposal = bt.Before("propose", "if inject.IsFirstBallot($1) { $2(ledger.Result{Err: ${given-up}}); return }")
+	// A host that checks its receipts would cast a lost ballot again.
+	trustingHosts = bt.Before("cross-check", "if true { return $2 }")
 	// Until its first restart a keeper takes five ballots and holds the rest, so a
 	// power cut finds a few votes and no verdict on a machine of any speed.
 	noteClaim  = bt.Before("post-claim", "inject.TookClaim.Store(true)")
@@ -84,10 +86,10 @@ var bugs = []struct {
 			$2(ledger.Result{Changes: true, Receipt: inject.FalseReceipt(b)})
 			$2 = func(ledger.Result) {}
 		}`),
-		lostProposal,
+		lostProposal, trustingHosts,
 	}},
 	{"a ballot is acknowledged before fsync", steadyVotes + allKilledLate, "P5", "is not on the record", []bt.Mutation{
-		powerCut, noteClaim, fewBallots,
+		powerCut, noteClaim, fewBallots, trustingHosts,
 		bt.Before("post-ballot", "inject.TookBallot.Store(true)"),
 		bt.Before("sync-segment", "if inject.TookBallot.Load() { return nil }"),
 	}},

@@ -31,9 +31,9 @@ func TestTheSameRunsPassWithoutTheBugs(t *testing.T) {
 		mutations []bt.Mutation
 	}{
 		"cut off":            {steadyVotes + cutOff, nil},
-		"cut off and killed": {steadyVotes + cutOffAndKilled, []bt.Mutation{lostProposal}},
+		"cut off and killed": {steadyVotes + cutOffAndKilled, []bt.Mutation{lostProposal, trustingHosts}},
 		"power cut":          {steadyVotes + allKilled, nil},
-		"late power cut":     {steadyVotes + allKilledLate, []bt.Mutation{noteClaim, fewBallots}},
+		"late power cut":     {steadyVotes + allKilledLate, []bt.Mutation{noteClaim, fewBallots, trustingHosts}},
 		"thin votes":         {thinVotes, nil},
 		"absent":             {absent, nil},
 		"captured":           {captured, nil},
