@@ -47,7 +47,9 @@ With 80 hosts the first strategy takes 1,574 s either way. None of the tournamen
 
 With keepers of 8 cores the worst strategy takes 5,429 s, and costs the cartel a fifth of its pay and honest hosts nothing.
 
-The real planner is tested in virtual time: 79 claims that are opened at the last moment settle within the period, and without the change they do not.
+The real planner is tested in virtual time: 79 claims that are opened at the last moment settle within the period, and without the change only 38 do.
+
+On real processes, one run each on four shared cores, we could show the cost but not the gain. With 80 of 100 hosts paused past the midpoint, keepers used 462 ms a host with the change and 461 without, so nothing ran twice. But the last claim was final after 36.5 s either way, as the hosts shared those cores. With 80 fakes that never opened, and an escalation window of 1 s to set it off, keepers used 45 s in place of 26.
 
 ## What remains
 

@@ -29,6 +29,6 @@ An outage that ends well before the seal need not move it at all, since work nee
 
 **Full queues on a majority can add 40 minutes, and then cost hosts pay.** While honest hosts are refused, the rules can wait or go on. Waiting for ever hands a flooder the network, and going on at once hands it the epoch. A forged post in a known host's name costs a signature check to tell, so no rule keeps it out. The remedy is capacity, and relays.
 
-**An upgrade refunds and redoes a frozen list that has no seed.** No committee, opening or fact exists for it yet. Each way to give those claims an outcome is worse for their hosts. To make the seed and close out abandons them all, so the epoch pays nobody. To carry them into rules 5 charges the unopened fee to hosts that did not outlast the upgrade, unless the live ledger gets a branch for that. Redone, they cost no fee and are paid. The state lasts one commit, and an upgrade under a hold never meets it.
+**An upgrade refunds and redoes a frozen list that has no seed.** No committee, opening or fact exists for it yet. To make the seed and close out would abandon all those claims, so that the epoch pays nobody. To carry them into rules 5 is sound, and is not built. It needs a lasting branch in the live ledger, to spare hosts that did not outlast the upgrade their fee, and it cannot take the wide openings of releases 1 and 2. Redone, the claims cost no fee and are paid. The state lasts one commit, and an upgrade under a hold never meets it.
 
 **Skipping second committees is usually free.** Keepers race them, so most of their slots are not needed in the end, and a validator that skips one looks like one that was slower than the keepers. Charging for those was [bug 69](late-votes.md). A bonus for done slots would pay a cartel for opening late, which causes calls. The tournament now plays it, and it earns exactly what honest play does. No sizing counts on second committees.
