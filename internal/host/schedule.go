@@ -16,6 +16,8 @@ const (
 	// A host that waited for a time in the keepers' queue posts queueFactor times that long before the seal.
 	// All hosts' last posts then arrive at no more than two thirds of the rate that the keepers have shown.
 	queueFactor = 3
+	// slowestPostMs is the most that one post adds to a queue.
+	slowestPostMs = 1
 	// quarters divide the work phase.
 	quarters = 4
 	// The early posts come after these percentages of the work phase. A host that a flood then shuts
@@ -68,6 +70,9 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	spareMs := max(length/safeParts, leastSpareMs)
 	aloneMs := (p.building + p.quickest).Milliseconds()
 	queuedMs := max(p.crowded-p.quickest, 0).Milliseconds()
+	if claims := int64(p.epoch.GetCounts().GetClaims()); claims > 0 {
+		queuedMs = min(queuedMs, claims*slowestPostMs) // the rest is the log's, whose commits vary
+	}
 	if p.inDoubt() {
 		queuedMs = 0
 	}

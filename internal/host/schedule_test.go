@@ -88,3 +88,14 @@ func TestLastPostsFitBeforeTheSealAtAnyRateOfTheKeepers(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewHostsTakeNoSlowCommitForAQueue(t *testing.T) {
+	const quickest = 100 * time.Millisecond
+	for claims, want := range map[uint32]int64{25: ClosingMargin(quickest).Milliseconds(), 2000: closingSlackMs + queueFactor*200} {
+		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: claims}}
+		_, closingMs := postPlan{epoch: e, postTimes: postTimes{crowded: 3 * quickest, quickest: quickest, earlyPosts: 2}}.margins()
+		if closingMs != want {
+			t.Errorf("one of %d hosts leaves %d ms, not %d", claims, closingMs, want)
+		}
+	}
+}
