@@ -75,8 +75,6 @@ The checks stay, since they are part of the sandbox and cost a tenth. I had hope
 
 ## Not done
 
-**Distrust is not stored.** A restart holds a new trial, which a rare bug may pass.
-
 **Dust and late openings were still bounded by the minimum score,** until [keepers worked ahead](dust.md). For 800,000 cores the advice falls from 131 cores' work to 7. One core's is out of reach of any rule that I found:
 
 - Half of those cores make 400,000 one-core claims, which look just like honest ones. If their owners also abstain, keepers run nearly all their samples: 400,000 × 128 × 1.4 ms is 2,000 s of 35 cores, even if they open at once.
@@ -85,5 +83,4 @@ The checks stay, since they are part of the sandbox and cost a tenth. I had hope
 
 What is left is more checking power: keepers' runners, which may stand for other machines, and a faster second engine, since the bonded samples of 400,000 claims alone take 35 cores 570 s.
 
-The faster interpreter is not in the product. Bonds rest on the interpreter, and its long differential run did not finish, so it waits as [a patch](../experiments/interpreter).
-[The whole scenario](version-5-measured.md) was timed without it.
+The interpreter's loop stayed [a patch](../experiments/interpreter), and [a faster second engine](faster-second-engine.md) took its place. [Distrust is now stored](engines-that-fail.md).

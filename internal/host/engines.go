@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/assay/puzzle/trust"
 )
 
-const adviceTwoEngines = "The bond is safe, but checks take some 20 times as long. Tell the market's operator."
+const adviceTwoEngines = "The bond is safe, but checks take several times as long. Tell the market's operator."
 
 // tryEngine runs the trial of the module's fastest engine. A term begins while its epoch still waits,
 // so the trial is over by the seal, and takes a core from the work only if the host starts late.

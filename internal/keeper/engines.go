@@ -59,7 +59,7 @@ func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, missed trust
 		}
 	})
 	if err := trust.Try(ctx, module); err != nil && ctx.Err() == nil {
-		k.log.Warn("the fastest engine is not trusted alone, so samples take some 20 times as long without a --runner", "reason", err)
+		k.log.Warn("the fastest engine is not trusted alone, so samples take several times as long without a --runner", "reason", err)
 	}
 	config := k.config.Runner
 	if len(config.Command) == 0 {
