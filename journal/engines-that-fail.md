@@ -34,4 +34,4 @@ A host with one core had reached 1.5 GB at a cost of 256 MiB. The library alloca
 | a memory limit of one unit more | 516, 5.5 | 772, 7.8 |
 | **a collection after each unit** | **260, 5.3** | **518, 6.8** |
 
-It is made only after a unit of 32 MiB or more, and only if the process has little else to scan, which spares a large keeper. A host may run its own check beside a duty, so it needs two units a core.
+It is made only after a unit of 32 MiB or more, and only if the process has little else to scan, which spares a large keeper. A real host with one core now peaks at 800 MiB. That is three units, where I had expected two, for its own check beside a duty.

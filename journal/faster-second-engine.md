@@ -48,9 +48,27 @@ Option 1 passed 60,000 random modules. On amd64 option 2 replaces it. It would g
 - It needs no executable memory, so it also serves a process that may not compile.
 - One test gives each handler 4,000 operands, rich in edges, and wants what Go gives. 60,000 random modules agreed in all three engines, and 20,000 others with Node.
 
-## The floor
+## The example's runner
 
-FLOOR
+It read each request with 33 calls of `scanf`, and flushed after each. It now parses by hand and flushes once for a batch. A sample takes it 38 to 43 µs, where it took 51 to 53.
+
+## Results and floors
+
+Seal to verdict, p99, in seconds, on the same machine and in the same way. A bracket marks the scenario's own windows, and the other runs had the short ones. Matmul's figures for version 4 are [from before](version-5-measured.md), so they were not taken in turns with these.
+
+| module | version 4 | the binary alone | floor | native runners | floor |
+| --- | --- | --- | --- | --- | --- |
+| matmul, cost 2 | [64.7, 74.2, 72.3] | [4.81], 5.92, 5.63 | 3.0 | [1.99], 2.31, 2.20 | 0.9 |
+| sort, cost 3 | [55.5] | 4.47 | 2.4 | 2.35 | |
+| n-body, cost 2 | 29.0 | 4.88 | 3.1 | 1.52 | |
+
+Matmul's runs are of `bae7d9c` with the new runner, so they include other work on the keepers. By the medians it is 13 and 33 times sooner. The worst runner's run against the best old one is 28 times. The floats gain only 6 times, since the compiler is slow at them and so the interpreter never was far behind. Keepers ran 6 to 8% of the samples.
+
+The floor is the engines' time alone, over 32 threads. Hosts run 263,000 samples for votes and 32,000 of their own, at 0.30 ms for matmul on a busy core. About 5,000 also run in the interpreter, at 1.4 ms. With runners, the votes' samples take 0.04 ms.
+
+With the binary alone, hosts kept 26 threads busy from the seal to the verdict, and in a profile of a smaller run 84% of their time was compiled code. So little is left but wazero's code itself, and a runner is the way past that. With runners, the largest part is each host's check of its own opening, which [must not use its runner](one-engine.md#runners).
+
+`checks.toml`, which has no module, took 4.58 and 5.01 s, in turns with version 4's 4.94 and 4.80.
 
 ## Silence
 
@@ -60,7 +78,9 @@ With the heaviest quarter silent, every claim was final after 5.1 s, and after 2
 
 ## A host 1,000 times as fast as a core
 
-DUTIES
+`bench/fast-host/duties` gives one host a runner of a million units a second, on a module of 1 ms, and nearly all the weight beside 500 small claims. All 64,128 slots had voted 44 s into the window of 600, as soon as the last claim was opened. That was one run, with three keepers and all hosts on four busy cores. Its process, which held 250 other hosts too, peaked at 440 MB.
+
+The small hosts' trials starved its runner in the work phase, and it was once taken for hung. So it scored 14 million of a possible 50, though its duties were those of 50. [Memory at higher scores](host-memory.md) was measured before.
 
 ## The audit
 

@@ -37,7 +37,7 @@ With real processes and 120 s, a runner of 2,000 units a second and a steady 1.3
 
 ## What it costs
 
-- A hang is noticed after 3 s and three times what the request should take: up to 33 s, and 12 s in a phase of a minute. It was 3 s.
+- A hang is noticed after 3 s and three times what the request should take: up to 33 s, and 12 s in a phase of a minute. It was 3 s. That now holds only for a runner that [writes nothing meanwhile](engines-that-fail.md#a-runner-that-hangs-in-its-work).
 - A crash or a stop loses the requests in flight, up to 10 s of work.
 - A runner that becomes over three times slower from one request to the next may be taken for hung, and is started again.
 - Latency still costs its share of each request. Only a second copy hides that.
