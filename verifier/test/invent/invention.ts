@@ -122,8 +122,9 @@ export class Invention {
     const stamp = commands[0]?.case === "order" && books.now > 0n && dice.oneIn(2) ? books.now : this.stamp();
     if (stamp - books.now >= books.timetable.outageMs) this.servingSince = stamp;
     // Some seals wait long enough for a claim to count after seal_at.
+    const overdueMs = stamp - books.clock.seal.due;
     const sealWaits =
-      scene.replay.stage.phase === "work" && books.epoch % 3n === 0n && stamp < books.clock.seal.due + 500n;
+      scene.replay.stage.phase === "work" && books.epoch % 3n === 0n && overdueMs >= 0n && overdueMs < 500n;
     const beat = signed && !sealWaits && heartbeat(scene, this.servingSince, stamp);
     if (beat) commands.splice(Math.min(1, commands.length), 0, beat);
     const batch = create(pb.BatchSchema, {
