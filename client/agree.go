@@ -54,6 +54,7 @@ func (a agreement[T]) reach(ctx context.Context, c *Client) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	keepers, opinions := c.Keepers(), make(chan opinion[T])
+	a.keepers = min(a.keepers, len(keepers))
 	var asking sync.WaitGroup
 	for _, k := range keepers {
 		asking.Go(func() { a.keepAsking(ctx, c, k.GetId(), opinions) })
@@ -62,7 +63,6 @@ func (a agreement[T]) reach(ctx context.Context, c *Client) (none T, _ error) {
 		asking.Wait()
 		close(opinions)
 	}()
-	a.keepers = min(a.keepers, len(keepers))
 	latest := map[uint64]opinion[T]{}
 	for o := range opinions {
 		latest[o.keeper] = o

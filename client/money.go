@@ -25,7 +25,7 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.
 	repeats := agreement[*pb.PostOrderResponse]{
-		ask:     repeater(r),
+		ask:     repeater(proto.CloneOf(r)), // slower keepers are still asked after the call has returned
 		gist:    func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
 		keepers: secondOpinion,
 	}

@@ -13,12 +13,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-const (
-	// Sound keepers' readings of record time are within clockToleranceMs of each other.
-	clockToleranceMs = 1000
-	// A sound keeper that lacks news for staleMs says that it lags.
-	staleMs = 5000
-)
+// Sound keepers' readings of record time are within clockToleranceMs of each other.
+const clockToleranceMs = 1000
 
 // Watch fails with errMisled, once, if the host has acted on a false answer.
 func (x *crossChecked) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
@@ -90,7 +86,7 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchRespons
 	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) {
 		return misleading
 	}
-	if falseTime(said, other) || withholds(said.WatchResponse, later.GetEpoch()) {
+	if falseTime(said, other) {
 		return untrue
 	}
 	if poorer(said.WatchResponse, earlier) && poorer(said.WatchResponse, later) {
@@ -163,13 +159,6 @@ func falseStanding(said, later *pb.WatchResponse) bool {
 func falseTime(said news, other *second) bool {
 	passed := other.seen.GetNow() - said.GetNow()
 	return passed > other.heardAt.Sub(said.madeAfter).Milliseconds()+clockToleranceMs || passed < other.askedAt.Sub(said.heardAt).Milliseconds()-clockToleranceMs
-}
-
-// withholds reports whether an answer lacks a challenge or a seed that was old by then.
-func withholds(said *pb.WatchResponse, later *pb.Epoch) bool {
-	e := said.GetEpoch()
-	isOld := func(at int64) bool { return at != 0 && at < said.GetNow()-staleMs }
-	return isOld(later.GetWorkAt()) && e.GetWorkAt() != later.GetWorkAt() || isOld(later.GetSeedAt()) && e.GetSeedAt() != later.GetSeedAt()
 }
 
 // poorer reports whether one answer leaves the host less to stake than another of the same epoch.

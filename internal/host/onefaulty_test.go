@@ -312,3 +312,21 @@ func TestFundsThatGoAndComeBackAccuseNoKeeper(t *testing.T) {
 		h.log.wantCalm(t)
 	})
 }
+
+// An entry is stamped before it is committed, so news can be old by its stamp when it first shows.
+func TestNewsThatWasSlowToCommitAccusesNoKeeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		keepers := newFiveKeepers(r)
+		for _, k := range keepers.all {
+			k.lie = alteringNews(sealed, func(a *pb.WatchResponse) { a.Epoch.SeedAt -= 20_000 })
+		}
+		h := r.start(0, honest, keepers.install)
+		r.sleepUntil(r.until(working).GetSealAt() - 200)
+		if err := h.watch(t.Context(), 0, 0); err != nil {
+			t.Fatal(err)
+		}
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.wantCalm(t)
+	})
+}
