@@ -45,6 +45,13 @@ func newFailures(patience time.Duration) *failures {
 	}
 }
 
+func (f *failures) noteTry(closedPort bool) {
+	f.closedPorts++
+	if !closedPort {
+		f.closedPorts = 0
+	}
+}
+
 func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 
 // pause waits before the next try, and for least if a crowd is to spread its dials. Once pauses have grown as long as a stay, none is cut shorter
@@ -87,10 +94,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if failed == nil || progress || c.Relays() != relays {
 			failed = newFailures(c.options.Patience)
 		}
-		failed.closedPorts++
-		if wasConnected || e.connected() || time.Since(start) > hedge.LongestQuiet {
-			failed.closedPorts = 0
-		}
+		failed.noteTry(!wasConnected && !e.connected() && time.Since(start) <= hedge.LongestQuiet)
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
 		// Every endpoint gets a try, however short the patience, unless they hang.
 		hangs := time.Since(start) >= hedge.Limit/2 && failed.over()
@@ -107,15 +111,19 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			continue
 		}
 		failed.unpaused = 0
-		var least time.Duration
-		if failed.closedPorts >= len(c.cluster.members.Load().endpoints) {
-			c.route.stranded.Store(true)
-			least = min(time.Duration(c.signed.hosts())*hedge.QueueAnOpening, longestPause)
-		}
-		if err := failed.pause(ctx, least, err); err != nil {
+		if err := failed.pause(ctx, c.strand(failed), err); err != nil {
 			return err
 		}
 	}
+}
+
+// strand notes it if every server's port is closed. It then returns the time over which the hosts are to spread their dials.
+func (c *Client) strand(failed *failures) time.Duration {
+	if failed.closedPorts < len(c.cluster.members.Load().endpoints) {
+		return 0
+	}
+	c.route.stranded.Store(true)
+	return min(time.Duration(c.signed.hosts())*hedge.QueueAnOpening, longestPause)
 }
 
 // asksOnly reports whether no other endpoint may answer in the place of e.

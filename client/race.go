@@ -183,13 +183,29 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 			return false
 		}
 		paid, readyAt := route.payForHedge(now, e)
-		if !s.Reached(now, readyAt) {
+		if !s.Reached(now, readyAt) && !r.firstIsDead(now, s) {
 			return false
 		}
 		r.enter(e, paid)
 		return true
 	}
 	return false
+}
+
+// firstIsDead pings a lone first entrant, ever more rarely, and reports whether a ping is late. Then one hedge needs no token.
+func (r *race) firstIsDead(now time.Time, s *hedge.Step) bool {
+	n := r.first
+	if len(r.open) > 1 || r.open[0] != n || n.Stage != hedge.Sent {
+		return false
+	}
+	if answered := !n.HeardAt.Before(n.ProbedAt); answered {
+		if !n.ProbedAt.IsZero() && !s.Reached(now, n.ProbedAt.Add(n.ProbedAt.Sub(n.DueAt))) {
+			return false
+		}
+		n.ProbedAt = now
+		n.lane().ping(n.ctx)
+	}
+	return s.Reached(now, n.ProbedAt.Add(r.terms.Delay))
 }
 
 // enter connects to a further endpoint. A poll that is late waits no longer there, unless its wait is not the client's to choose.

@@ -198,3 +198,16 @@ func TestACrowdGetsPastALostSiteSoonAfterAnElection(t *testing.T) {
 		must[any](t)(nil, claimWithin(t, c, 5*hedge.LeastDelay))
 	})
 }
+
+func TestAClientWithNoHedgeLeftStillLeavesAServerThatHangs(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		for range hedge.MostLost {
+			c.route.hedges.Take(time.Now())
+		}
+		preferred[0].paused.Store(true)
+		must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+	})
+}
