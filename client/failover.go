@@ -157,6 +157,9 @@ func (c *Client) next() *endpoint {
 func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *failures) (atOnce bool) {
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED:
+		if c.route.leaveForWarm(e) {
+			return true
+		}
 		servesNone := c.route.noteOverload(e)
 		refusesThis := failed.overload.refused(time.Now(), e, min(overloadLimit, c.options.Patience/2))
 		if servesNone || refusesThis {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestShortCallsLeaveAnOverloadedServer(t *testing.T) {
@@ -64,6 +66,20 @@ func TestShortCallsStayWithAKeeperThatHasRoomForSome(t *testing.T) {
 		}
 		if got := total(preferred[1:], claimsOf); got != 0 {
 			t.Errorf("other keepers got %d calls", got)
+		}
+	})
+}
+
+func TestAnOverloadedKeeperIsLeftAtOnceOnlyForAnOpenConnection(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		must[*pb.GetStatusResponse](t)(c.At(preferred[2].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		preferred[0].onClaim = overload
+		dials := total(mocks, dialsOf)
+		if err := claimWithin(t, c, time.Millisecond); err != nil || total(mocks, dialsOf) != dials {
+			t.Errorf("after %d dials: %v", total(mocks, dialsOf)-dials, err)
 		}
 	})
 }

@@ -167,9 +167,7 @@ func (n *entrant) look(first bool) {
 func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 	route := r.client.route
 	home := route.current()
-	others := route.others(home)
-	warm := slices.DeleteFunc(slices.Clone(others), func(e *endpoint) bool { return e.avoided() || !e.connected() })
-	for _, e := range slices.Concat([]*endpoint{home}, warm, others) {
+	for _, e := range slices.Concat([]*endpoint{home}, route.warm(home), route.others(home)) {
 		entered := slices.ContainsFunc(r.open, func(n *entrant) bool { return n.endpoint == e })
 		// If the last relay has gone, only the keeper that a call names may answer it.
 		if entered || r.client.named != 0 && !e.relay || !s.Reached(now, r.restUntil[e]) {

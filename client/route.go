@@ -117,6 +117,25 @@ func (r *route) others(e *endpoint) []*endpoint {
 	return append(sound, beaten...)
 }
 
+// warm returns those of the others that are not avoided, and need no handshake.
+func (r *route) warm(e *endpoint) []*endpoint {
+	return slices.DeleteFunc(r.others(e), func(other *endpoint) bool { return other.avoided() || !other.connected() })
+}
+
+// leaveForWarm moves to a warm endpoint, if there is one and the client has a hedge to spend on it.
+func (r *route) leaveForWarm(e *endpoint) (left bool) {
+	warm := r.warm(e)
+	if len(warm) == 0 || r.current() != e {
+		return false
+	}
+	paid, _ := r.payForHedge(time.Now(), warm[0])
+	if paid {
+		e.avoid()
+		r.move(e, warm[0])
+	}
+	return paid
+}
+
 func (e *endpoint) avoid() { e.beatenAt.Store(new(time.Now())) }
 
 // avoided reports whether the endpoint was lately beaten. Going back to it may cost a hedge.
