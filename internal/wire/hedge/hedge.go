@@ -108,7 +108,12 @@ func (s *Step) Reached(now, at time.Time) bool {
 func (t Terms) Next(now time.Time, tries []Try) Step {
 	// A slow handshake shows that the client's own link is full, or that other servers are as busy.
 	for _, held := range tries {
-		if held.Stage == Connected {
+		switch {
+		case held.Stage != Connected:
+		case t.Segments > 0 && held.Handshake > t.Delay:
+			// A full link drops packets, and TCP then waits for several round trips. A copy would fill it further.
+			t.Delay = SlowFactor * SlowFactor * held.Handshake
+		default:
 			t.Delay = max(t.Delay, SlowFactor*held.Handshake)
 		}
 	}

@@ -95,3 +95,12 @@ func TestAClientThatRunsLateProbesBeforeItHedges(t *testing.T) {
 		t.Errorf("the step is %+v", s)
 	}
 }
+
+func TestAnUploadOutlastsTCPsPauseOnlyOnAFullLink(t *testing.T) {
+	for roundTrip, copied := range map[time.Duration]bool{200 * time.Millisecond: true, 2 * time.Second: false} {
+		tries := []Try{{Stage: Sent, DueAt: origin}, {Stage: Connected, Handshake: roundTrip}}
+		if s := termsOfAnOpening(60).Next(origin.Add(8*roundTrip), tries); (s.Send != nil) != copied {
+			t.Errorf("with a round trip of %v: %+v", roundTrip, s)
+		}
+	}
+}
