@@ -35,7 +35,9 @@ type failures struct {
 	unpaused int
 	// closedPorts counts the tries in a row that found no server, and did not wait for one.
 	closedPorts int
-	overload    overloadStay
+	// paid is set if it has spent a hedge on leaving the last server that had no room.
+	paid     bool
+	overload overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
@@ -82,8 +84,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		progress, err := try(e)
 		c.cluster.noteOutcome(e, err)
 		if err == nil {
-			c.route.noteAnswer(e)
-			c.cluster.catchUp(e)
+			c.noteServed(e, failed)
 		}
 		if errors.Is(err, errKeeperGone) {
 			return c.askOtherRelays(ctx, e, try)
@@ -114,6 +115,15 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if err := failed.pause(ctx, c.strand(failed), err); err != nil {
 			return err
 		}
+	}
+}
+
+// noteServed notes a call's success. Its failures may be nil.
+func (c *Client) noteServed(e *endpoint, failed *failures) {
+	c.route.noteAnswer(e)
+	c.cluster.catchUp(e)
+	if failed != nil && failed.paid {
+		c.route.refundHedge()
 	}
 }
 
@@ -157,7 +167,8 @@ func (c *Client) next() *endpoint {
 func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *failures) (atOnce bool) {
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED:
-		if c.route.leaveForWarm(e) {
+		failed.paid = c.route.leaveForWarm(e)
+		if failed.paid {
 			return true
 		}
 		servesNone := c.route.noteOverload(e)

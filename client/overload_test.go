@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -80,6 +81,9 @@ func TestAnOverloadedKeeperIsLeftAtOnceOnlyForAnOpenConnection(t *testing.T) {
 		dials := total(mocks, dialsOf)
 		if err := claimWithin(t, c, time.Millisecond); err != nil || total(mocks, dialsOf) != dials {
 			t.Errorf("after %d dials: %v", total(mocks, dialsOf)-dials, err)
+		}
+		if c.route.hedges.ReadyAt().After(time.Now().Add((1 - hedge.MostLost) * hedge.LostEvery)) {
+			t.Error("a move that was served has cost a hedge")
 		}
 	})
 }

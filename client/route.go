@@ -130,7 +130,6 @@ func (r *route) leaveForWarm(e *endpoint) (left bool) {
 	}
 	paid, _ := r.payForHedge(time.Now(), warm[0])
 	if paid {
-		e.avoid()
 		r.move(e, warm[0])
 	}
 	return paid
