@@ -154,6 +154,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Slack](slack.md) | Keepers put off batches and surveys by a 128th of the time since the seed. Three other orders of work lost. |
 | [Frames](frames.md) | A lean protocol beside HTTP/2, memory that is ready before the seal, and why signs of life did not pay. |
 | [The ledger's speed](ledger-speed.md) | 12.8 million votes: shards, reading entries ahead of the log, and Go's nil checks. |
+| [What every keeper repeats](counting.md) | Hashing ahead of the log, signatures checked once, a glance for the survey, and why 16 cores gain only 4 to 6 times. |
 | [A keeper's processor time](keeper-cpu.md) | Giving synced pages back, faster signing and unsealing, and false claims that passed for silence. |
 | [The speed of an audit](audit-speed.md) | Items are verified on all cores, and rulings re-run with full lanes. |
 

@@ -54,7 +54,7 @@ Two keepers for every sample would double the keepers' work under silence. With 
 | check that openings are witnessed | every keeper | 347 µs, from 15 | 2.6 µs more |
 | witness openings of score 65,536, less their digests | two keepers | 5.5 ms | 43 µs |
 
-By arithmetic, a host with one claim and one ballot costs five keepers 0.33 ms more in all, and each further claim 0.1 ms. The proposer checks its own batches again, which keeps it in step with the others if its memory fails between the two checks.
+By arithmetic, a host with one claim and one ballot costs five keepers 0.33 ms more in all, and each further claim 0.1 ms. The proposer checks its own batches again, which keeps it in step with the others if its memory fails between the two checks. It now [remembers hosts' signatures](counting.md#signatures), whole.
 
 One run of each build, with 1,000 hosts at cost 256 and 30% silent, on four shared cores at a load near 100: keepers ran 54.7% of the samples under version 4, and 54.9% now. Their CPU went from 5.7 to 8.1 ms a host, and p99 from 3.0 to 3.6 s. The new build also had heartbeats and signed acknowledgements in the log, so that is not the cost of these checks alone.
 

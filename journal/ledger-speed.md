@@ -1,5 +1,7 @@
 # Applying 12.8 million votes
 
+> **Later:** [The shards are gone](counting.md), and early votes are hashed ahead too.
+
 **Problem.** An epoch of 100,000 hosts has 12.8 million votes, and every keeper applies them all, in the log's order. Each ballot's votes are on
 claims far apart, so nearly every step misses the processor's caches. On five 8-core virtual machines, the one goroutine that applies the log used
 4.8 s of CPU in the 6.4 s after the seal, while the keeper's cores were 72% busy. The same work sets the time of a restart and of an audit.
