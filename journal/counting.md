@@ -72,7 +72,7 @@ Reading takes about 38 µs a host, where a model took 5. The model hashes no bri
 
 ## The survey
 
-Every survey worked out every open claim's cover, and most of that time went to misses on its status. A list of changed claims would gain little, since each claim gets 128 votes during about as many surveys. A *glance* reads two flat arrays. The full look follows only after a ruling or call, a long silence, or enough votes to leave few samples uncovered. A test wants the same jobs as a planner that always looks.
+Every survey worked out every open claim's cover, and a third of that time went to misses on its status. A list of changed claims would gain little, since each claim gets 128 votes during about as many surveys. A *glance* reads two flat arrays. The full look follows only after a ruling or call, a long silence, or enough votes to leave few samples uncovered. A test wants the same jobs as a planner that always looks.
 
 The profile above had 238 and 252 µs a host before, and about 55 after. That last run was starved, and had only 3,830 claims.
 
