@@ -16,6 +16,8 @@
 
 Beside these, a claim that is stamped up to 2 s after `seal_at` counts as in time, since a queue or an election is not its host's doing.
 
+A model that tested this found a loss that it had brought in. Keepers came back from an outage, made the challenge and failed again 1.5 s later. They had "told" it to hosts that had not dialled again yet, and those lost 35%. A keeper now says so only if its hosts have had as long to come back as its last break took, up to 30 s. It still cannot know of links that go dark in the moment of the challenge.
+
 One wrong turn: a keeper's word that it had not served used up its turn, so its return was reported 15 s later. Two tests of the archive hung on that.
 
 ## Not mended, and why

@@ -137,6 +137,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p, heard := &c.pulse, view.Heard(c.config.ID)
 	p.noteLandings(now.Now, heard)
 	p.retract()
+	p.telling.noteBreak(now.Now, millis(now.Record-p.servedUntil()))
 	justTold := p.telling.note(now, p.lookedAt, view)
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
 	if now.Ready() && (now.Lagging || now.OutOfService) {

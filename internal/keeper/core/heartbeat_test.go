@@ -222,3 +222,16 @@ func TestAKeeperThatLagsStillReports(t *testing.T) {
 		t.Errorf("it has reported up to %d: {%v}", r.View().Heard(1), e)
 	}
 }
+
+func TestAChallengeJustAfterAnOutageIsNotTakenForTold(t *testing.T) {
+	r := newRig(time.Minute)
+	r.runUntil(pb.Phase_PHASE_WAITING, time.Hour)
+	r.now.Now += 2 * time.Minute
+	r.runUntil(pb.Phase_PHASE_WORK, time.Minute)
+	r.work(1500 * time.Millisecond)
+	r.now.Now += 30 * time.Second
+	r.work(10 * time.Minute)
+	if e := r.View().Summary(); e.GetNumber() != 2 || e.GetAttempt() != 1 {
+		t.Errorf("hosts may not have been back, and the epoch is {%v}", e)
+	}
+}
