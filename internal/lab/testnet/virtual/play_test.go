@@ -12,17 +12,26 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 	"kestrelgrid.example/assay/internal/lab/testnet/virtual"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 var (
-	schedules = flag.Int64("schedules", 0, "how many schedules TestBadDays plays")
-	firstSeed = flag.Int64("first", 1, "the seed of the first schedule")
+	schedules = flag.Int64("schedules", 3, "how many schedules TestBadDays plays")
+	firstSeed = flag.Int64("first", 2, "the seed of the first schedule")
 	file      = flag.String("scenario", "", "a scenario for TestAFile to play")
 	keep      = flag.String("keep", "", "a folder that keeps each run's history and logs")
 )
 
 // play fails the test unless every promise held, and honest hosts got their pay.
-func play(t *testing.T, s *scenario.Scenario) (r *report.Report) {
+func play(t *testing.T, s *scenario.Scenario) *report.Report {
+	r := playOut(t, s)
+	if failure := soak.Judge(s, r, nil); failure != "" {
+		t.Error(failure)
+	}
+	return r
+}
+
+func playOut(t *testing.T, s *scenario.Scenario) (r *report.Report) {
 	dir := t.TempDir()
 	if *keep != "" {
 		dir = filepath.Join(*keep, t.Name())
@@ -31,8 +40,8 @@ func play(t *testing.T, s *scenario.Scenario) (r *report.Report) {
 		defer time.Sleep(time.Hour) // the last timers and connections end
 		var err error
 		r, err = virtual.Play(t.Context(), s, dir, t.Output())
-		if failure := soak.Judge(s, r, err); failure != "" {
-			t.Error(failure)
+		if err != nil {
+			t.Error(err)
 		}
 	})
 	if r == nil {
@@ -53,7 +62,27 @@ puzzle = {cost = 1}
 hosts = {count = 20, mean_score = 20000}
 fault = [%s]`
 
+func withFault(t *testing.T, relays int, hostDelay time.Duration, fault string) *scenario.Scenario {
+	s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, relays, hostDelay, fault), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestKnownIssueSlowChallenge(t *testing.T) {
+	t.Parallel()
+	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
+	r := playOut(t, s)
+	if len(r.Violations) > 0 {
+		t.Errorf("promises were broken: %v", r.Violations)
+	}
+	failure := soak.Judge(s, r, nil)
+	knownbug.Want(t, failure == "", "with a log that is slow just as it commits the challenge, %s", failure)
+}
+
 func TestHonestHostsLoseNoPay(t *testing.T) {
+	t.Parallel()
 	fault := func(action, target, at string) string {
 		return fmt.Sprintf(`{epoch = 1, action = %q, target = %q, at = %q, for = "5s"}`, action, target, at)
 	}
@@ -69,16 +98,13 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, c.relays, c.delay, c.fault), "")
-			if err != nil {
-				t.Fatal(err)
-			}
-			play(t, s)
+			play(t, withFault(t, c.relays, c.delay, c.fault))
 		})
 	}
 }
 
 func TestBadDays(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
