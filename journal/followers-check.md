@@ -84,7 +84,7 @@ From the source of etcd/raft 3.7.0, and from flipping bits:
 The high count was found only by the flips, in 4 of 400 seeds. Two more came from thinking about them: a flipped index in a request for votes would elect a keeper that lacks
 committed entries, so a vote signs the log that it was asked for; and one bit told an old disk from a trusted one, so it is now written twice.
 
-`go test ./internal/consensus/replica -run EveryGuard -guards` removes each check in turn, and wants a test to fail.
+`go test ./internal/lab/testnet/planted -run EveryGuard -guards` removes each check in turn, and wants a test to fail.
 
 ## Cost
 

@@ -295,3 +295,10 @@ A model that did not write them read these. It found the first and third as stri
 | `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | Now `...RestartsNoWork`: strict again. |
 | The vector "a heartbeat of no time" | It now counts, as a keeper's word that it did not serve. |
 | The checker of overtime, and the fee in the ledger's property test | They follow the new rules: up to 2 s come off a late stamp, and a stake follows the pace. Where an outage moved the seal after a claim's stamp, the checker accepts any time within those 2 s. |
+
+## Tests changed for second opinions
+
+| test | change |
+| --- | --- |
+| The two planted bugs that acknowledge a ballot too early, and their controls | Their hosts no longer check receipts. Hosts that do cast the lost ballot again, and P5 then has nothing to report. Faults, limits and the words that P5 must say are the same. |
+| `TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused` | Eleven keepers no longer hold 100,000 direct hosts, as each has two connections. A new test has the bound. |

@@ -28,7 +28,7 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 	}
 	_, live := m.Others()
 	for _, rival := range slices.DeleteFunc(live, func(id uint64) bool { return id == donor }) {
-		if ctx.Err() == nil && m.take(ctx, from, rival, f, checks) == nil { // guard: overtake-donor
+		if ctx.Err() == nil && m.take(ctx, from, rival, f, checks) == nil {
 			cancel()
 			if err := <-taken; errors.Is(err, context.Canceled) {
 				from.demote(donor)

@@ -1,4 +1,4 @@
-package replica
+package planted
 
 import (
 	"flag"
@@ -9,10 +9,30 @@ import (
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
 )
 
-var removeGuards = flag.Bool("guards", false, "build the package without each check of another keeper in turn, which takes minutes")
+var removeGuards = flag.Bool("guards", false, "build without each check of another keeper in turn, which takes minutes")
 
-// guards takes out each check of another keeper. Some TestOneFaulty must then fail.
-var guards = map[string]bt.Mutation{
+// guards takes out each check of a keeper. Some TestOneFaulty of the package must then fail.
+var guards = map[string]map[string]bt.Mutation{
+	"internal/consensus/replica": guardsOfTheLog,
+	"internal/ledger": {
+		"a batch's signature":  bt.Rewrite("signed-batch", "$err != nil", "false && $0"),
+		"an opening's witness": bt.Rewrite("witnessed-opening", "$check($batch)", "nil"),
+		"a word's name":        bt.Rewrite("own-name", "$a != $b", "false && $0"),
+	},
+	"client": {
+		"four keepers for a debit": bt.Drop("debit-keepers"),
+		"two for earnings":         bt.Never("agreed-earnings"),
+	},
+	"internal/host": {
+		"a second refusal":          bt.Always("second-refusal"),
+		"leaving a liar":            bt.Never("leave-liar"),
+		"an acknowledgement's test": bt.Always("test-acknowledgement"),
+		"the challenge":             bt.Rewrite("verify-challenge", "$err != nil", "false"),
+	},
+	"deploy": {"a keeper's own look at its backup": bt.Rewrite("own-backup", "!$lacks", "true || $lacks")},
+}
+
+var guardsOfTheLog = map[string]bt.Mutation{
 	"a copy's hash":              bt.Rewrite("same-copy", "$missing || $other", "$missing"),
 	"a leader's votes":           bt.Never("leader-was-elected"),
 	"a vote's signature":         bt.Never("vote-is-signed"),
@@ -45,24 +65,28 @@ var guards = map[string]bt.Mutation{
 
 // TestEveryGuardIsNeeded only checks that each guard is in the code, unless it is run so:
 //
-//	go test ./internal/consensus/replica -run EveryGuard -guards -v -timeout 0
+//	go test ./internal/lab/testnet/planted -run EveryGuard -guards -v -timeout 0
 func TestEveryGuardIsNeeded(t *testing.T) {
-	failed := regexp.MustCompile(`(?m)^--- FAIL: TestOneFaulty\w+`)
-	for name, guard := range guards {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			overlay, err := bt.Overlay(t.TempDir(), guard)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if !*removeGuards {
-				return
-			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-failfast", "-run", "TestOneFaulty").CombinedOutput()
-			if !failed.Match(out) {
-				t.Fatalf("no test needs it:\n%.2000s", out)
-			}
-			t.Logf("%s", failed.Find(out))
-		})
+	for folder, ofFolder := range guards {
+		for name, guard := range ofFolder {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				wantNeeded(t, "kestrelgrid.example/assay/"+folder, guard)
+			})
+		}
 	}
+}
+
+func wantNeeded(t *testing.T, pkg string, guard bt.Mutation) {
+	overlay, err := bt.Overlay(t.TempDir(), guard)
+	check(t, err)
+	if !*removeGuards {
+		return
+	}
+	out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-failfast", "-run", "TestOneFaulty", pkg).CombinedOutput()
+	failed := regexp.MustCompile(`(?m)^--- FAIL: TestOneFaulty\w+`).Find(out)
+	if failed == nil {
+		t.Fatalf("no test needs it:\n%.2000s", out)
+	}
+	t.Logf("%s", failed)
 }

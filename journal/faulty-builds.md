@@ -1,0 +1,62 @@
+# P11, judged and played
+
+## The checker
+
+A history names its faulty keeper. The other checkers then leave out that keeper's receipts, reads and rulings, so P1 to P10 stay as strict for everything else.
+P11 judges bonds, fakes, honest pay, the bank's books against a sound keeper's statements, and each sound keeper's last status. Twelve doctored histories fail it.
+
+## The runs
+
+One build holds every fault, and the keepers' environment chooses. It also decides the first elections, so the faulty keeper leads or follows as the run needs.
+Each run has five keepers, 100 hosts and 10 fakes, and ends with the deployment page's payout script. It fails unless a log shows that the fault struck.
+
+    go test -tags external ./internal/lab/testnet/planted -run OneFaulty -faulty
+
+| keeper 1 | as follower | as leader |
+| --- | --- | --- |
+| forges claims and orders, inverts its rulings | kept, named | kept, named |
+| drops its hosts' posts; as leader, all that name one host | kept | kept, deposed |
+| acknowledges falsely, invents earnings, gives stale read indexes | kept, also behind relays | kept |
+| tells hosts a time 4 s behind, stamps an hour ahead | kept | kept, deposed |
+| sends false snapshots, files and fingerprints | kept | kept; the wiped keeper need not catch up |
+| signs two histories | | kept, named |
+
+The set was played three times, six or seven runs at once on four cores. In the first, both runs with a wiped disk failed, as the scenario never restarted that keeper.
+Otherwise these twelve passed each time. In the last two sets honest hosts lost 0.000% of their pay in them. Hosts reach their scores at once here, so a lost raise would not show.
+The second history is never committed in that run. Two that are have tests in virtual time: the keepers halt, and three against two confirm no debit.
+
+**A thirteenth run failed one time in two.** With a work phase of 4 s, the censor's victim and one other host lost their claims. The leader is deposed after 3.4 to 4.5 s, and meanwhile
+it and two followers go on serving, so the seal does not wait. That run is now `TestKnownIssueCensorHoldsALatePost`. The likely mend is for beats to carry
+each follower's oldest waiting proposal, and for a heartbeat to wait behind those of two followers. It changes the service clock under load, and was not tried.
+
+## Each way to cheat
+
+`go test ./internal/lab/testnet/planted -run EveryGuard -guards` removes a guard, and requires a `TestOneFaulty` to fail. Eleven guards were added to it, and each was played once.
+
+| a keeper | `TestOneFaulty`... |
+| --- | --- |
+| flips a bit of a batch or an opening | `FlippedBitHaltsNoKeeper`, `FlippedOutputBurnsNoBond` |
+| logs shares, rulings, calls or joins in others' names | `KeeperSpeaksInNoOtherName` |
+| rules a fake clean, or gives a claim up | `RulingPaysNoFake`, `KeeperGivesUpNoClaim` |
+| forges claims or ballots | `KeeperForgesNoClaimOrBallot` |
+| stretches a window | `KeeperNeitherStretchesNorShortensAWindow` |
+| sends two copies, a false count of time, or a higher term | `FollowersCopiesForkNoLog`, `FollowerCannotMoveRecordTime`, `FollowerCannotLeadUnelected` |
+| stamps ahead or behind, or changes the voters | `LeaderCannotMoveRecordTime`, `LeaderThatHoldsTimeBackIsDeposed`, `LeaderCannotRemoveTheOthers` |
+| acknowledges falsely, or gives a false challenge | `KeeperCostsItsHostNoPay`, with 24 lies |
+| invents earnings or a debit | `KeeperInventsNoEarningsOrPayee`, `KeeperAcknowledgesNoDebit` |
+| blocks its removal | `DealerBlocksNoChangeOfKeepers`, `FollowerCausesNoEndlessElections`, `LeaderCannotBlockItsOwnRemoval` |
+| drops posts, signs two logs, or invents a snapshot | `LeaderThatDropsProposalsIsDeposed`, `LeaderThatCommitsTwoHistoriesIsNamedAndTheOthersStop`, `LeaderCannotInventASnapshot` |
+| calls every claim, gives false verdicts, learns a challenge early, cosigns both sides of a fork, leaks outputs, lies about its disk | **no guard**; [stated limits](../docs/security.md#one-faulty-keeper) |
+
+Bits are flipped in all 16 sorts of the log's messages, and in every bit of a batch. The simulation flips only the log's messages, and not those about proofs, files or cosignatures.
+
+## Smaller gaps
+
+| gap | now | cost |
+| --- | --- | --- |
+| Evidence went with the log, and names with a restart. | The first proof of each kind against each keeper is a file in the data folder. | one write |
+| A leader that the roster had dropped could simply never step down. | Followers depose it after 60 s. It can still starve a newcomer, so remove it first and add after. | a comparison a tick |
+| A donor could send a file drop by drop. | After 30 s a second is asked too, and the first to finish wins. A least speed would fail thin links. | up to twice the bytes on a slow link |
+| A follower had three rules for passed-over proposals. | One function says whether a proposal is excused, but it keeps all three conditions: each has a test that needs it. | |
+
+A flood of the log or of proofs by one keeper has no guard yet.
