@@ -119,6 +119,13 @@ func (l *Link) Serve(ctx context.Context, listener net.Listener, target string) 
 	}
 }
 
+// Dial returns at once with a connection that leads over the link to the one that connect makes. It lasts no longer than ctx.
+func (l *Link) Dial(ctx context.Context, connect func() (net.Conn, error)) net.Conn {
+	near, wire := net.Pipe()
+	go l.Carry(ctx, wire, connect)
+	return near
+}
+
 // Carry joins a connection to the one that connect makes. It ends both as soon as either has ended and its data has arrived.
 func (l *Link) Carry(ctx context.Context, near net.Conn, connect func() (net.Conn, error)) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -145,10 +145,8 @@ func shareOfMemory(swarms int) (env string) {
 // lasting condition needs one, and returns the arguments that make it dial them.
 func (c *cluster) route(ctx context.Context, m *fault.Member) (args []string, err error) {
 	s, isHost := c.Scenario, m.Keeper == 0
-	lasting := proxy.Condition{Delay: s.Network.KeeperDelay.Duration, Loss: s.Network.Loss}
-	if isHost {
-		lasting.Delay = s.Network.HostDelay.Duration
-	}
+	delay, loss := s.Network.OnLinks(isHost)
+	lasting := proxy.Condition{Delay: delay, Loss: loss}
 	if !s.NeedsLinks(isHost) {
 		return nil, nil
 	}

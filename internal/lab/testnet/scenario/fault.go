@@ -82,11 +82,8 @@ func (s *Scenario) Strikes(hosts bool, kind func(Action) bool) bool {
 
 // NeedsLinks reports whether a fault or a lasting condition works on the connections that hosts make, or else keepers.
 func (s *Scenario) NeedsLinks(hosts bool) bool {
-	delay := s.Network.KeeperDelay
-	if hosts {
-		delay = s.Network.HostDelay
-	}
-	return delay.Duration > 0 || s.Network.Loss > 0 || s.Strikes(hosts, Action.OnLinks) || s.Strikes(false, Isolate.Is)
+	delay, loss := s.Network.OnLinks(hosts)
+	return delay > 0 || loss > 0 || s.Strikes(hosts, Action.OnLinks) || s.Strikes(false, Isolate.Is)
 }
 
 // Is reports whether other is the same action. It makes one action a kind for Strikes.

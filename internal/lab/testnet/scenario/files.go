@@ -44,7 +44,7 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	case population.Processes() < needed:
 		remedy = fmt.Sprintf("%d swarms cannot hold them: set swarms = %d", s.Swarms, needed)
 	case s.NeedsLinks(true) && 2*connections > room:
-		remedy = "the runner cannot put delays or faults on them: use fewer hosts"
+		remedy = "the runner cannot put delays or faults on them: use fewer hosts, or network.in_swarms for delays"
 	default:
 		return &fitted, nil
 	}

@@ -98,6 +98,21 @@ type Network struct {
 	KeeperDelay Duration `toml:"keeper_delay,omitempty"`
 	HostDelay   Duration `toml:"host_delay,omitempty"`
 	Loss        float64  `toml:"loss,omitempty"`
+	// InSwarms has each host process impose the hosts' conditions on its own connections, so that they hold for any
+	// number of hosts and on separate machines. It is off because a swarm that is short of cores then delays
+	// by more than was asked. Turn it on when `assay run` cannot hold all connections. See journal/target.md.
+	InSwarms bool `toml:"in_swarms,omitempty"`
+}
+
+// OnLinks returns the lasting conditions of the links outside the hosts' processes, or else of those between keepers.
+func (n Network) OnLinks(hosts bool) (delay time.Duration, loss float64) {
+	switch {
+	case !hosts:
+		return n.KeeperDelay.Duration, n.Loss
+	case n.InSwarms:
+		return 0, 0
+	}
+	return n.HostDelay.Duration, n.Loss
 }
 
 // Hosts describes the hosts that hold weight at the start.

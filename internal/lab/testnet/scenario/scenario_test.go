@@ -117,13 +117,14 @@ func TestKeepersHoldTwoConnectionsOfEachHost(t *testing.T) {
 
 func TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"swarms = 24":                         "with 11 relays",
-		"swarms = 24\nkeepers = 11":           "with 11 relays",
-		"swarms = 24\nrelays = 5":             "5 relays cannot hold them: set relays = 11",
-		"swarms = 24\nrelays = 6":             "with 6 relays",
-		"swarms = 2":                          "set swarms = 6",
-		"swarms = 2\nown_connections = false": "with 0 relays",
-		"swarms = 6\nnetwork = {loss = 0.1}":  "the runner cannot",
+		"swarms = 24":                                          "with 11 relays",
+		"swarms = 24\nkeepers = 11":                            "with 11 relays",
+		"swarms = 24\nrelays = 5":                              "5 relays cannot hold them: set relays = 11",
+		"swarms = 24\nrelays = 6":                              "with 6 relays",
+		"swarms = 2":                                           "set swarms = 6",
+		"swarms = 2\nown_connections = false":                  "with 0 relays",
+		"swarms = 6\nnetwork = {loss = 0.1}":                   "the runner cannot",
+		"swarms = 6\nnetwork = {loss = 0.1, in_swarms = true}": "with 11 relays",
 	} {
 		fitted, err := mustParse(t, text+"\n[hosts]\ncount = 100000").FitOpenFiles(20_000)
 		got := fmt.Sprint(err)

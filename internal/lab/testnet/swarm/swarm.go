@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/behaviour"
+	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -124,7 +125,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	var connections *client.Client
 	for _, member := range members {
 		if connections == nil || s.Scenario.OwnConnections {
-			if connections, err = s.connect(s.record.connected); err != nil {
+			if connections, err = s.connect(ctx, s.record.connected); err != nil {
 				return err
 			}
 		}
@@ -168,7 +169,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	if len(members) == 0 {
 		return nil
 	}
-	connections, err := s.connect(func(conn net.Conn) net.Conn { return conn })
+	connections, err := s.connect(ctx, func(conn net.Conn) net.Conn { return conn })
 	if err != nil {
 		return err
 	}
@@ -211,7 +212,7 @@ func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections
 }
 
 // connect returns a client that follows the routes, and passes each connection that it makes through accepted.
-func (s *swarm) connect(accepted func(net.Conn) net.Conn) (*client.Client, error) {
+func (s *swarm) connect(life context.Context, accepted func(net.Conn) net.Conn) (*client.Client, error) {
 	routed := func(ctx context.Context, network, address string) (net.Conn, error) {
 		target := cmp.Or(s.Routes[address], address)
 		if resolved, found := s.resolved.Load(address); found {
@@ -224,5 +225,14 @@ func (s *swarm) connect(accepted func(net.Conn) net.Conn) (*client.Client, error
 		s.resolved.Store(address, conn.RemoteAddr().String())
 		return accepted(conn), nil
 	}
-	return client.New(s.Network, client.Options{Dial: routed})
+	conditions := s.Scenario.Network
+	if !conditions.InSwarms {
+		return client.New(s.Network, client.Options{Dial: routed})
+	}
+	link := new(proxy.Link)
+	link.Impose(proxy.Condition{Delay: conditions.HostDelay.Duration, Loss: conditions.Loss})
+	overLink := func(_ context.Context, network, address string) (net.Conn, error) {
+		return link.Dial(life, func() (net.Conn, error) { return routed(life, network, address) }), nil
+	}
+	return client.New(s.Network, client.Options{Dial: overLink})
 }

@@ -87,9 +87,10 @@ func (w *world) dialer(p *program, links map[string]*proxy.Link) dial.Func {
 	}
 }
 
-func (w *world) newLink(delay scenario.Duration) *proxy.Link {
+func (w *world) newLink(m *fault.Member) *proxy.Link {
+	delay, loss := w.Scenario.Network.OnLinks(m.Keeper == 0)
 	link := new(proxy.Link)
-	link.Impose(proxy.Condition{Delay: delay.Duration, Loss: w.Scenario.Network.Loss})
+	link.Impose(proxy.Condition{Delay: delay, Loss: loss})
 	return link
 }
 
@@ -101,7 +102,7 @@ func (w *world) startKeeper(listed *pb.Keeper) error {
 	}
 	links := map[string]*proxy.Link{}
 	for _, k := range w.Network.GetKeepers() {
-		link := w.newLink(w.Scenario.Network.KeeperDelay)
+		link := w.newLink(m)
 		m.Links[k.GetId()], links[k.GetPeerAddress()] = link, link
 	}
 	data := memdisk.New()
@@ -162,11 +163,11 @@ func (w *world) startRelay(listed *pb.Relay) error {
 func (w *world) startSwarm(index int) error {
 	m, links := &fault.Member{Links: map[uint64]*proxy.Link{}}, map[string]*proxy.Link{}
 	for _, k := range w.Network.GetKeepers() {
-		link := w.newLink(w.Scenario.Network.HostDelay)
+		link := w.newLink(m)
 		m.Links[k.GetId()], links[k.GetAddress()] = link, link
 	}
 	for _, r := range w.Network.GetRelays().GetRelays() {
-		link := w.newLink(w.Scenario.Network.HostDelay)
+		link := w.newLink(m)
 		m.RelayLinks, links[r.GetAddress()] = append(m.RelayLinks, link), link
 	}
 	w.hosts = append(w.hosts, m)

@@ -103,6 +103,21 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 	}
 }
 
+func TestHostsAreAsFarAwayWhoeverDelaysThem(t *testing.T) {
+	const delay = 300 * time.Millisecond
+	for _, inSwarms := range []bool{false, true} {
+		s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, 0, delay, ""), "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Network.InSwarms = inSwarms
+		wait := time.Duration(play(t, s).Epochs[0].ClaimAckMS.P50) * time.Millisecond
+		if wait < 2*delay || wait >= 3*delay {
+			t.Errorf("with in_swarms = %v a claim waited %v, at %v each way", inSwarms, wait, delay)
+		}
+	}
+}
+
 func TestBadDays(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
