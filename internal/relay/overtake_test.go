@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
@@ -130,6 +132,28 @@ func TestFrozenKeepersLoseTheirCallsWhileTheOthersElect(t *testing.T) {
 		for i, calls := range frozen {
 			if calls.Err() == nil || !r.passedOver(uplinks[i]) || r.leastBusy() == uplinks[i] {
 				t.Errorf("keeper %d still gets calls", i+1)
+			}
+		}
+	})
+}
+
+// unreadKeeper's answer lies unread, since the relay gets no core until after the probe's limit.
+type unreadKeeper struct {
+	api.RecordServiceClient
+	over time.Duration
+}
+
+func (k unreadKeeper) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	time.Sleep(silenceLimit + k.over)
+	return nil, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+}
+
+func TestAStarvedRelayTakesNoKeeperForSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for over, want := range map[time.Duration]bool{0: true, time.Second: false} {
+			u := &uplink{record: unreadKeeper{over: over}}
+			if silent := u.probe(t.Context()); silent != want || (u.condition() == unreachable) != want {
+				t.Errorf("a relay that runs %v late takes it for silent: %v", over, silent)
 			}
 		}
 	})

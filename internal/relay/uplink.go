@@ -185,7 +185,7 @@ func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 func (u *uplink) probe(ctx context.Context) (silent bool) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	before := u.heard.Load()
+	before, dueAt := u.heard.Load(), time.Now().Add(silenceLimit)
 	status, err := u.record.GetStatus(ctx, new(pb.GetStatusRequest))
 	if err == nil {
 		u.roster.Store(status.GetRoster())
@@ -197,7 +197,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	}
 	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 	switch {
-	case late && u.heard.Load() > before:
+	case late && (u.heard.Load() > before || ranLate(dueAt)):
 		return false
 	case client.Serves(status) || connect.CodeOf(err) == connect.CodeResourceExhausted:
 		u.note(ready)
@@ -208,6 +208,9 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	}
 	return late
 }
+
+// ranLate reports whether the relay has itself missed a time. It is then short of CPU, and a keeper's answer may lie unread.
+func ranLate(dueAt time.Time) bool { return time.Since(dueAt) > hedge.LeastDelay }
 
 func (u *uplink) note(c condition) { u.known.Store(int32(c)) }
 
