@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -106,8 +108,8 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	feed, cancel := context.WithCancelCause(u.calls.Load())
 	defer cancel(nil)
 	// The keeper may answer probes while its feed hangs.
-	silence := time.AfterFunc(holdLimit, func() { cancel(errSilent) })
-	defer silence.Stop()
+	fed := make(wake.Nudge, 1)
+	go func() { cancel(awaitSilence(feed, fed)) }()
 	now := r.state.Load()
 	stream, err := u.quick.Follow(feed, &pb.FollowRequest{
 		Token: r.identity.Token, Relays: now.relays, TableId: now.tableID, Rows: uint32(len(now.table) / keySize),
@@ -120,7 +122,7 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	defer cancel(nil) // first, or Close would wait for the keeper to finish
 	for marked := false; stream.Receive(); marked = stream.Msg().GetMarks() != nil {
 		u.heard.Add(1)
-		silence.Reset(holdLimit)
+		fed.Send()
 		next, err := r.state.Load().after(stream.Msg(), marked)
 		if err != nil {
 			return err
@@ -128,6 +130,23 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 		r.publish(ctx, next)
 	}
 	return cmp.Or(context.Cause(feed), stream.Err(), errors.New("the keeper ended the feed"))
+}
+
+// awaitSilence returns once ctx ends, or a feed has brought nothing for holdLimit while the relay ran on time.
+func awaitSilence(ctx context.Context, fed <-chan struct{}) error {
+	for {
+		dueAt := time.Now().Add(holdLimit)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-fed:
+		case <-time.After(holdLimit):
+			runtime.Gosched() // Go runs timers ahead of the network
+			if len(fed) == 0 && !ranLate(dueAt) {
+				return errSilent
+			}
+		}
+	}
 }
 
 // publish makes a state the relay's, and wakes those whom its changes concern.
