@@ -41,6 +41,8 @@ class Machine:
         self.names = [f"{kind}-{i + 1}" for kind in ("keeper", "relay") for i in range(len(plan[kind + "s"]))]
         self.names += [f"hosts-{i + 1}" for i in range(len(plan["hosts"]))]
         places = [place.split(":")[0] for place in plan["keepers"] + plan["relays"] + plan["hosts"]]
+        if unknown := set(args.kill) - {"leader", "relay", *(name for name in self.names if not name.startswith("hosts"))}:
+            raise SystemExit(f"--kill: the plan has no {', '.join(sorted(unknown))}")
         self.mine = [name for name, place in zip(self.names, places) if place == args.me]
 
     def parts(self) -> list[Callable[[], None]]:
@@ -107,7 +109,8 @@ class Machine:
             if "sealed_at" not in figures and is_sealed(state):
                 figures["sealed_at"] = time.time()
                 self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
-                if self.args.kill == "leader" and samples[-1].get("leader") == index + 1:
+                led = bool(samples) and samples[-1].get("leader") == index + 1
+                if name in self.args.kill or led and "leader" in self.args.kill:
                     process = self.kill_and_restart(name, line, process)
                     figures["restart_s"] = self.time_to_serve(address)
             if state.get("heap", 0) > 1.1 * figures.get("heap", 0):
@@ -149,7 +152,7 @@ class Machine:
         return time.time() - began
 
     def await_seal(self) -> None:
-        self.wait_for("the seal", lambda: is_sealed(keeper_state(self.plan["keepers"][0])), SAMPLE_PAUSE / 2)
+        self.wait_for("the seal", lambda: any(is_sealed(keeper_state(keeper)) for keeper in self.plan["keepers"]), SAMPLE_PAUSE / 2)
 
     def relay(self, name: str, index: int) -> None:
         self.wait_for("the keepers", lambda: self.marked("keeper-1.ready"))
@@ -158,10 +161,12 @@ class Machine:
         process = self.start(name, line, len(self.mine))
         await_ready(name, process)
         self.tell(f"{name}.ready")
-        if index == 0 and (self.args.profile or self.args.kill == "relay"):
+        dies = name in self.args.kill or index == 0 and "relay" in self.args.kill
+        if dies or index == 0 and self.args.profile:
             self.await_seal()
+        if index == 0:
             self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
-        if index == 0 and self.args.kill == "relay":
+        if dies:
             process = self.kill_and_restart(name, line, process)
         self.wait_for("the end of the run", lambda: self.marked("observed"))
         self.tell(f"{name}.json", usage(process.pid))
@@ -239,7 +244,8 @@ def await_ready(name: str, process: Process) -> None:
 def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
     lines = [f"violations={len(report['violations'])} {report['violations'][:3]} connections_per_host={report['connections_per_host']}"]
     figures = ("honest_final_s", "honest_verdict_s", "honest_opened_s", "seed_s", "ballot_sent_s", "settled_s", "clock_offset_ms", "ballots", "ack_ms",
-               "validator_samples", "keeper_samples", "keeper_sample_share", "keeper_cpu_ms_per_host", "honest_hosts_without_claim")
+               "validator_samples", "keeper_samples", "keeper_sample_share", "keeper_cpu_ms_per_host", "honest_hosts_without_claim",
+               "honest_pay_lost", "honest_pay_lost_by")
     for epoch in report["epochs"]:
         lines.append(" ".join(f"{key}={count}" for key, count in epoch["honest"].items() if count))
         lines += [f"{key}={epoch[key]}" for key in figures if key in epoch]

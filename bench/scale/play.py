@@ -90,7 +90,7 @@ def main() -> None:
     r.add_argument("--out", type=Path, required=True, help="a folder for logs, samples, profiles and the report")
     r.add_argument("--keep", action="store_true", help="keep the data")
     r.add_argument("--profile", action="store_true", help="take each keeper's CPU profile from the seal on, and its heap at its largest")
-    r.add_argument("--kill", choices=["leader", "relay"], help="kill the keeper that led before the seal, or the first relay, and start it again")
+    r.add_argument("--kill", type=machines, default=[], help="kill these and start them again: leader, relay (the first), or as in keeper-1..2,relay-1..4")
     r.add_argument("--kill-after", type=float, default=1, help="seconds from the seal to the kill")
     r.add_argument("--down", type=float, default=2, help="seconds from the kill to the restart")
     r.add_argument("--patience", type=float, default=1800, help="seconds after which the run is given up")
