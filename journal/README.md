@@ -105,6 +105,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The keeper sets the pace](pacing.md) | One queue, whose window follows what finishes: 93% of capacity at four times the load, against 55%. |
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
 | [The hedge](hedge.md) | A late call goes to the next server too. What holds a crowd's hedges back, and what each change gained. |
+| [What a hedge may go by](hedge-by-facts.md) | Lossy servers, crowds that dial at once, starved relays and thin links. The client did not shrink. |
 | [Leaving a keeper](contest.md) | Before the hedge, a client moved only when another keeper answered while its own sent nothing. |
 | [The dial storm](dial-storm.md) | Before the hedge, a client left a late relay only for one that proved prompt. Each of its rules, with and without. |
 | [Admission](admission.md) | Fair turns by address and connection, in place of a rate limit. |

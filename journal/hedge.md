@@ -1,5 +1,7 @@
 # One hedge in place of the client's guesses
 
+> **Later:** [What a hedge may go by](hedge-by-facts.md) replaced the waits for crowds, and met most of the misses here.
+
 ## The problem
 
 The client guessed why a server was late. Silent, slow, starved, stalled and never in time each had a test, a state and constants of their own, and each ended by cutting the call and sending it again elsewhere. A wrong guess was therefore dear, so every guess was slow:

@@ -213,6 +213,18 @@ A model that wrote none of [the hedge](hedge.md) read these. Those that count po
 | `TestSlowLinkThatCarriesBytesIsNotLeft` | Without frames, the claim that waits 20 s behind the export is hedged, at one dial. The export still stays. |
 | `TestKnownIssueStarvedKeeperHoldsAChallenge` | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |
 
+## Tests changed for what a hedge may go by
+
+Nobody else has read [these](hedge-by-facts.md) yet.
+
+| test | change |
+| --- | --- |
+| `TestOnlyACrowdWaitsLongerAfterASlowAnswerOrAMove`, `TestACrowdHoldsNoSecondWatch` | Deleted with the rules that they stated. `TestALargeNetworkLeavesAHungRelayWithinASecond` and `TestACrowdGetsPastALostSiteSoonAfterAnElection` want the opposite. |
+| `TestASecondWatchBringsTheChallengeThatAHungRelayHolds` | Deleted with the timed second poll. `client/standby_test.go` tests what replaces that. |
+| `TestAClientThatRunsLateProbesBeforeItHedges` | It has 40,000 hosts, not 16,000, which gives the same 2 s of silence. |
+| `TestARemovedKeeperIsNotBelieved` | Its last case has a delay of 125 ms, not 100: still half of the wait. |
+| The mock servers of `client` | One that is paused or slow now holds a ping too, and a ping during a call counts as a probe. |
+
 ## Tests changed for one engine
 
 A model that wrote none of these read them, and P8's new rule. Fewer bonds burn, by design, and the checks of which ones are exact.
