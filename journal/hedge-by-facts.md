@@ -49,6 +49,9 @@ All relays restart for 2 s, just after the seal:
 | 16,000 on three relays | the same | a collapse |
 | 16,000 | dials get 2 ms a host once all ports were closed; the search for relays waits too | a collapse |
 | 16,000 | **the swarm records a connection outside its dial** | all pass in 40 s. One swarm of four made 1.03 connections a host at the start, and 1.04 after the restart. |
+| 16,000 | the last build, to the end of the run | 2.65 connections a host in all, the start included; p99 of 32 s |
+
+The last row ran for two minutes after the restart. Its further 0.6 connections fit hosts that go back to their first choice, but we did not count them by cause.
 
 Counting dials by their cause showed that nearly all hedges were for a dial with no reply. We blamed the kernel's search for ports, which was a symptom. A dump of the goroutines showed dials that had connected, and queued for the lock of the swarm's history. So part of what [the first hedge](hedge.md#a-cold-start) measured, and put its waits back for, may have been the rig. We did not play the earlier rows again with the rig mended.
 
