@@ -47,3 +47,63 @@ A wrong guess: that signing under the replica's lock was the cause. It was 4% of
 - **A longer gap for claims.** A host plans its last post by how long the earlier ones took, so the gap shrinks towards the seal.
 - **One system call for many TLS records** between keepers. On 32 cores those calls are 1.5% of the time.
 - **One signed root for many receipts.** Receipts are 25 to 39 µs, and the change would reach both verifiers and every stored receipt.
+
+## Where it stands
+
+On an idle machine of 32 cores. `capacity.toml` had phases of 24 and 12 s. Each value is one run.
+
+| | `6be6c20` | with the steps down to `wake.Tick`, but for the polls |
+| --- | --- | --- |
+| `capacity.toml`: keepers, µs a host | 1,131 | 1,608, 1,581 |
+| its final p99, s | 1.90 | 2.50, 2.53 |
+| its keepers over the whole run, s | 101 | 105, 117 under `perf` |
+
+Rounds are then a small part. Of 1,555 µs in that profile:
+
+| work | µs |
+| --- | --- |
+| reading, counting and surveying votes, and decoding entries | 490 |
+| hosts' signatures: a ballot's on every keeper, an opening's on two | 270 |
+| the links between keepers, Raft and the disks | 175 |
+| HTTP/2, decoding and answering relays' batches, with receipts at 25 | 220 |
+| checking and hashing proofs, at the door and the witness | 95 |
+| unsealing | 82 |
+| the collector and the scheduler | 105 |
+
+Page faults were 90 of all that, and a collection fell into the burst. A keeper allocates 62 KB a claim after the seal, and had prepared 3.5 KB for one that came through a relay. It now prepares up to 128 MiB more, which the heap takes in any case. That moves work before the seal, and saves none.
+
+Over the whole run, most of the keepers' time is **waking**: threads that spin, sleep and are woken, and one system call for each small message. In the work phase the scheduler took 668 of 1,903 µs a host.
+A relay took 661 µs from the seal on, of which 233 were system calls. It answers about 21 calls a host in a short epoch, where it was 12 before hosts asked a second keeper.
+
+The next runs have all steps, and the ledger's own. Hosts have a score of 4,096, and a connection each. They were stopped once 99% were accepted, so no promise was checked.
+
+| | `6be6c20`, 100,000 hosts | 100,000 | 250,000 |
+| --- | --- | --- | --- |
+| relays, swarms | 16, 32 | 16, 32 | 36, 64 |
+| seal to 99% accepted, s | 11.1 | 13.6 | 71.4 |
+| keepers, µs a host | 1,273 | 1,643 | 2,892 |
+| relays | 646 | 819 | 2,416 |
+| swarms | 1,454 | 1,719 | 3,657 |
+| CPU from the start: keepers, relays, swarms, s | 202, 272, 434 | 273, 401, 696 | 1,050, 1,553, 2,314 |
+| peak memory: keepers, relays, swarms, GB | 4.2, 11.0, 34.1 | 5.1, 12.1, 31.7 | 9.7, 32.2, 65.4 |
+
+So **version 5 still costs 1.3 times as much as `6be6c20`, where the goal was a third.** The machine held 250,000 hosts, but only 200,000 claims were sealed, which is the default of `max_claims`.
+The other 50,000 were refused all through the run, and the swarms stood at their limit of memory. So that column is no measure of a calm network.
+
+The case of 60,000 hosts on four cores gave no result in the 190 s that it was given. With 40,000 direct hosts on four crowded cores, the start alone took 90 s of handshakes, and openings then came at 1,300 a second, where the case needs 1,500.
+
+What is left is flat, apart from two parts. Curve arithmetic is a quarter: a signature takes 31 µs even in a batch, of which 14 decompress its two points. And hosts' calls set the cost of relays, so only fewer calls can halve it.
+
+## Thin links between keepers
+
+A tester limited what each keeper sends to the others to 2 Mbit/s, with 100 hosts. The epoch needs 8 MB. A keeper that owes an answer for 300 ms is suspect, so each batch went to all four, and the log starved behind them.
+
+| build | openings in 40 s | MB sent |
+| --- | --- | --- |
+| `6be6c20` | 59; the tester had 97 | 38 |
+| version 5 before any step on this page | 0 | 39 |
+| with all of them | 0 | 40 |
+| and batches no larger than what was saved in the last 150 ms (`experiments/thin-links`) | 0 | 43 |
+
+The guess that larger batches were the cause was wrong. **It is not mended**, and why version 5 is worse is not known. Small batches still fill a window of 8 MiB, and the last then waits for over 2 s.
+The likely cure is a window that follows the link's rate, and a receiver that reports bytes as they come, as the log's lane does. `TestKnownIssueThinKeeperLinks` shows the needless copies.

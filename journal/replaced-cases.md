@@ -314,3 +314,11 @@ A model that did not write them read these. It found the first and third as stri
 | --- | --- |
 | The two planted bugs that acknowledge a ballot too early, and their controls | Their hosts no longer check receipts. Hosts that do cast the lost ballot again, and P5 then has nothing to report. Faults, limits and the words that P5 must say are the same. |
 | `TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused` | Eleven keepers no longer hold 100,000 direct hosts, as each has two connections. A new test has the bound. |
+
+## Changes with fewer rounds
+
+| test | change |
+| --- | --- |
+| `TestServersWithNoRoomForHostsAlertButNotForAStranger` | The relays of the tests in `deploy` have a limit of 4 GiB, not 1, since it covers the heap of all tests in the process. [The stall](bug-58-leads.md#a-stall-in-a-test-of-version-5) was mended in the server first, and the unchanged test passed. |
+| `TestASavedProofSurvivesAPowerCutAtAnyMoment` | Its victim steps a round's gap ahead, not 2 ms, so that its write still begins before the cut. |
+| `TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch` | Its rule is gone. `TestPostsWaitForOthersOnlyAfterARoundOfSeveral` holds the new one. |

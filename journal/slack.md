@@ -3,6 +3,8 @@
 **Decision.** After the seed, a keeper may put off a batch or a survey by a 128th of the time that has passed. It prepares memory for the hosts that call it directly. The runner gives a heavy swarm more cores.
 With [a faster kernel](lanes.md#later-a-kernel-for-a-chains-steps), `checks.toml` is 9.4 times faster than at `5291f35`, where the goal is 10.
 
+Batches have since got a longer gap: see [the cost of a round](cost-of-a-round.md).
+
 ## Method
 
 Virtual machines with 32 AMD EPYC threads, SHA-NI and no AVX-512, running nothing else. Their hosts had other tenants, so a hash's time drifts by a tenth within minutes. Compare only within a table, whose builds ran in turns. Each value is one run.
