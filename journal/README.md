@@ -57,6 +57,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The first weights](first-weights.md) | One token claim could take the whole table in epoch 1. The fix, and a safer cap that we left out. |
 | [Freezing rules 1 and 2](frozen-rules.md) | The old ledger only replays, and hands its state over in mid-epoch. |
 | [Fees and bonds](economics.md) | The fee, the bonds and the minimum score, chosen by a tournament of cheats. |
+| [The tournament's full results](tournament-results.md) | The odds on the real ledger, all 59 strategies, floods and outages. |
 | [The weight table](weight-table.md) | Under rules 2, weights moved by a fifth only under mass absence. |
 | [Pay](pay.md) | Under rules 2, a score was paid as the weight that it brought did its duties. |
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
@@ -106,6 +107,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
 | [The hedge](hedge.md) | A late call goes to the next server too. What holds a crowd's hedges back, and what each change gained. |
 | [What a hedge may go by](hedge-by-facts.md) | Lossy servers, crowds that dial at once, starved relays and thin links. The client did not shrink. |
+| [The timing rules in full](tuning.md) | What a call is charged, when a keeper lags, and when a client or relay moves. |
 | [Leaving a keeper](contest.md) | Before the hedge, a client moved only when another keeper answered while its own sent nothing. |
 | [The dial storm](dial-storm.md) | Before the hedge, a client left a late relay only for one that proved prompt. Each of its rules, with and without. |
 | [Admission](admission.md) | Fair turns by address and connection, in place of a rate limit. |

@@ -4,7 +4,7 @@
 
 **Decision.** A unit earns 10. A claim must score 65,536, pays a fee of 16,000, and locks 10,000 plus 20 a unit. When claims outnumber places, 15/16 of the places go to known hosts by weight, and the rest to anyone by score.
 
-[docs/security.md](../docs/security.md) has the results for every strategy, and the command behind all figures here. [weight-table.md](weight-table.md) and [pay.md](pay.md) have the rules that the tournament changed.
+[The tournament's page](tournament-results.md) has the results for every strategy, and the command behind all figures here. [weight-table.md](weight-table.md) and [pay.md](pay.md) have the rules that the tournament changed.
 
 ## The problem
 

@@ -150,3 +150,25 @@ In the second run's sixth epoch, which had a sound module and two cuts, about 30
 - An owner's fee past 16 orders, other than in the two runs above, and a repeat of a payout without `skip_short`.
 - Proofs of lines, runners, modules that loop or take memory, and `--at-once`.
 - All that the third check does not show.
+
+## What each rig covers
+
+The simulation, the real processes and the fault check all write one kind of history, which `assay check` holds against the promises.
+
+| test | command | covers |
+| --- | --- | --- |
+| simulation | `go test ./internal/lab/sim` | lost and torn writes, old, empty and full disks, one-way partitions, slow and jammed links, hung disks and keepers, wrong clocks and changes of keepers, in virtual time; also that no proof is lost |
+| real processes | `assay run scenarios/faults.toml`, `assay soak` | kills, pauses, partitions, old and empty disks and wrong clocks, judged from what clients saw |
+| gray failures | `assay run scenarios/gray.toml`, `assay soak` | blocked logs, stuck apply loops, hung disks, starved processes and keepers cut off from everything |
+| planted bugs | `go test -tags external ./internal/lab/testnet/planted` | that each promise's checker catches a bug |
+| the fault check | `internal/lab/faultcheck/check BINARY` (root) | kills, pauses, partitions, old, empty and full disks, failing relays and the upgrade, with 300 hosts; also proofs, pay, the secrecy of outputs, and [money, keys and modules](../docs/faults.md#money-keys-and-modules) |
+| emulated machines | `experiments/machines/play` (root, qemu) | power cuts that lose the page cache, one-way partitions, full and replaced disks, with 100 hosts |
+
+To test your own machines, stage `scenarios/steady.toml` ([scenarios.md](../docs/scenarios.md#separate-machines)), cause faults while votes flow, and run
+`assay check` and `assay audit`. `bench/ack-gaps` shows how long each fault paused receipts. The fault check can be
+[spread over machines](../internal/lab/faultcheck/README.md#on-separate-machines) too.
+
+With version 3, that check was played twice on separate virtual machines (AMD EPYC, ext4, one site), with 2,000 hosts and two relays, while their power was cut. A cut there kills the node and drops
+every write that was not synced. All five keepers lost power at once 12 times, and up to two disks came back empty. In 13 epochs P1 to P10 held, and so did the promises
+about funds, keys and modules ([journal](fault-check-4.md#on-separate-machines)).
+No test has pulled the plug of a physical disk, whose own cache may lose or tear a write; only the simulation covers torn writes.

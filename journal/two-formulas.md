@@ -5,7 +5,7 @@
     next_weight = (4 * weight + pace) / 5
     reward      = rate * (4 * pace + min(weight, pace) * slots_done / slots_owed) / 5
 
-[Security](../docs/security.md) has every strategy's result, and the command. [The first weights](first-weights.md) has the one rule that the tournament changed. Figures are for a cartel with 49.9% of 40 machines over 100 epochs, as a percentage of honest play.
+[The tournament's page](tournament-results.md) has every strategy's result, and the command. [The first weights](first-weights.md) has the one rule that the tournament changed. Figures are for a cartel with 49.9% of 40 machines over 100 epochs, as a percentage of honest play.
 
 ## The problem
 
