@@ -1,5 +1,7 @@
 # Measuring the pay that honest hosts lose
 
+> **Later:** The baseline was too low by one trip. [Two paths](two-paths.md) corrects it, and splits each loss by cause.
+
 ## The problem
 
 A scenario's hosts reached a fixed score in the first moments of the work phase. No late challenge or lost raise could cost them anything, and the report counted hosts, not amounts. So a hung relay that cost real hosts a quarter of their pay showed as a clean run.
