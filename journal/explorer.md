@@ -75,3 +75,63 @@ epoch far cheaper, but each host's voted slots would be an estimate until settle
   A part too small to see is drawn 1.5% high, or one failed claim in a column of 1,000 would not show.
 - The script fetches the same address again and patches the page in place. So there is one renderer, names are escaped
   in one place, and focus and open lists survive an update.
+
+## The limits in full
+
+The explorer shields the keepers from its viewers. Viewers who ask for the same page at the same time share one reading of the record.
+
+| what | limit |
+| --- | --- |
+| readings for one page | 10 a second |
+| reads of the open epoch from a quorum | 50 a second |
+| reads of all keepers' status | 10 a second |
+| a host's page | 25 epochs and 75 lines |
+| downloads | 4 at once, 200 lines a call. One that fails is cut off, so that it does not look complete. |
+| all other calls to keepers | 200 a second and 2 at once |
+| censuses | one at a time, 250 hosts a call. After a census of the open epoch, the explorer rests for 1 s plus 9 times what it took. |
+| search | Each search spends up to 1 s on epochs that no search has read yet, newest first. Until all are read, the page says how many are, and updates itself. The explorer remembers the hosts that it found until it restarts. |
+| connections, and requests under way | 4,096 |
+| time to make a page | 8 s, and 4 s more without a quorum. Past this or the limit above, the answer is "Too busy" with status 503 |
+| answers about single hosts, and names, kept for an outage | the last 4,096 of each |
+| epochs whose verdicts and census are kept in memory | 6. For the last 2 that were viewed, their charts and lists are kept too. |
+
+The limits are shared, so one client that asks for many different pages can make the explorer busy for all.
+
+## Speed
+
+    go test ./internal/record/explorer -run '^$' -bench Scale -benchtime 1x -hosts 100000    # about 4 min
+
+This plays one epoch of 100,000 honest hosts of equal weight on one real keeper with a simulated disk. The figures are from one run with
+`GOMAXPROCS=8` on the [busy machine](../docs/performance.md#method), at a load average of 70 to 100.
+
+| page, median of 5 | open / archived epoch | size |
+| --- | --- | --- |
+| live | 15 / 14 ms | 24 KB |
+| an epoch | 33 / 21 ms | 24 KB |
+| a list of hosts: first page, last page, or by part of a name | 24 to 33 ms | 34 KB |
+| a claim | 7 / 8 ms | 55 KB |
+| search by part of a name, once the epoch is read | 21 / 17 ms | 21 KB |
+| odds | 16 ms | 4 KB |
+| epochs, history, keepers | under 5 ms | 3 KB |
+| the first view of an epoch | 0.3 / 0.5 s | |
+| its census, which lists of hosts and the turnout chart wait for | 1.8 / 1.9 s | |
+
+A search reads an epoch about as fast as a census does. So after a restart, a search of a long history at this size takes
+hours to be complete, though it finds recent hosts first. Any account, even one that is gone, is found at once by its whole name.
+
+Viewers do not slow the voting. The same run casts 1,000 ballots a second, for 4 s at a time, while each viewer asks for a page a second. No page was refused. Each trial starts a new `assay explore`, so a census is under way whenever there are viewers.
+
+| viewers | time to a ballot's receipt, median | 99% |
+| --- | --- | --- |
+| none | 1.5 ms (1.4 to 2.1) | 61 ms (7 to 848) |
+| 1 | 1.6 ms (1.5 to 2.0) | 14 ms (9 to 99) |
+| 2,000 | 1.9 ms (1.7 to 2.7) | 27 ms (13 to 380) |
+
+Each cell is the median and range of six trials. The 99% figures show the machine's other load more than the viewers. The keeper,
+the explorer and the viewers shared that machine; run a public explorer on its own.
+
+## Tests
+
+    go test ./internal/record/explorer
+    go test -tags external ./internal/record/explorer                     # needs chromium and tsc on PATH
+    go test -tags external ./internal/record/explorer -screenshots DIR    # also saves what the browser saw

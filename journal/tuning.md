@@ -174,3 +174,38 @@ also to those under way, so its hosts move to the others. Only the status, metri
 certificates still work. It goes on voting and storing entries if it can, and serves again by itself once it has caught up.
 
 A leader also resigns once an entry has been overdue, or the time unknown, for 5 s, if another keeper has sound links and knows the time.
+
+## Exports through a relay
+
+An export through a relay ends well only with the right epoch's last checkpoint, after that checkpoint's last entry and all its facts. Otherwise the client goes on from another relay:
+
+| if a relay | then |
+| --- | --- |
+| ends the export early | It becomes the last choice. |
+| sends nothing for 40 s, or falls that far behind 8 KiB/s | It becomes the last choice. The next gets twice as long, up to 320 s. |
+| is not ready | It is left only for a relay that is, since one keeper can serve a settled epoch. |
+| refuses it for good | Every other relay is asked once. |
+| has sent a beginning that the keeper does not confirm when the export [resumes](../docs/api.md#exports) | `Export` ends with `client.ErrExportAgain`. `assay export` begins its file again, up to four times in all, and fails if it writes to standard output. |
+
+## Pace
+
+A relay sends no faster than the keepers answer. It gathers questions into batches by kind, and each kind may have only so many at the keepers at once. The rest wait in the relay, where addresses and connections take turns.
+
+If a keeper is overloaded, the relay waits and sends again, so a host uploads only once. When the relay's own memory is full, it refuses calls before reading them, as a keeper [does](../docs/limits.md#pools).
+
+| kind | calls | largest request | at the keepers at once | least gap between batches |
+| --- | --- | --- | --- | --- |
+| polls | `Watch`; `GetBriefs` for what the relay may not answer | 1 KiB; 24 KiB | 4,096 | 10 ms |
+| posts | claims and goodbyes; ballots | 1 KiB; 64 KiB | 2,048 | 10 ms |
+| openings | `PostOpening` | 256 KiB | 512 for each keeper | 20 ms |
+| orders | `PostOrder` | 2 MiB | 1 | none |
+| look-ups | all others | 4 KiB | 64 | 1 ms |
+
+- While keepers are slow, the gap grows to half of the time that the kind's last batch took, up to 100 ms. It is always that long for polls that bring no news, or name their keeper.
+- A batch goes at once if it has 512 questions or 512 KiB. It goes to the ready keeper with the fewest questions under way.
+- A list has at most 1,000 relays. If it has more than 16 when a relay starts, that relay keeps fewer questions at the keepers, in proportion, down to an eighth.
+- Connections on which a known host has posted have these limits to themselves. All other connections share a second set. A host that has just moved is among those until its next post. They get at most half of the relay's [room at a keeper](../docs/limits.md#cores).
+- Long polls wait in the relay. A keeper hears of one only when there is news, or its time is over.
+- If a keeper sends nothing for 1.5 s while the relay runs on time, its batches go to the other keepers. Openings that were encrypted to it go back to their hosts, which encrypt them to another.
+- The same happens sooner if a keeper is silent, not ready or behind in the log for 250 ms, and a majority is not. From the seal on, it has 0.2 ms a claim more, up to 1 s. So it does for a deposed leader, and if it leaves a batch of known hosts' posts unanswered, while a majority each answer a later one in a third of that time. For the next 5 s it gets no posts, and only the questions that name it.
+- A relay that no keeper has served for 3 s refuses all calls but the look-ups that one keeper can answer alone, such as those of settled epochs.
