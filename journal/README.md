@@ -189,7 +189,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |
 | [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
-| [The first two testers of version 5](testers-of-version-5.md) | What they tried and found, and what became of each find. |
+| [The testers of version 5](testers-of-version-5.md) | What they tried and found, and what became of each find. |
 | [Version 5 against version 4](version-5-measured.md) | A module's verdict is 12 times sooner, and keepers take 1.6 times the CPU on a cheap puzzle. |
 | [Checking rules 3 from the outside](checking-rules-3.md) | The checkers mark every tag, cover every claim and search for outputs. |
 | [Checking bonds](checking-bonds.md) | P10 follows each honest host's funds, since payouts alone miss three bugs of four. |

@@ -1,6 +1,8 @@
-# The first two testers of version 5
+# The testers of version 5
 
-Both were models that had written none of it. Each showed its finds on real processes, repeated them, and ran a control.
+All were models that had written none of it. Each showed its finds on real processes, repeated them, and ran a control.
+
+## The first two
 
 | find | what became of it |
 | --- | --- |
@@ -27,3 +29,27 @@ The second played 100 epochs with 31,207 look-ups and 1,845 credits, fast hosts 
 **Not tried.** Real overload, slow links, a hung backup volume, a leader that signs two histories, `--founded-from`, and the one-engine checks of modules, which came later.
 
 **What it taught.** Six of the second tester's seven reports needed one faulty keeper, and each got past a guard whose own test had a cruder fault.
+
+## The third and fourth
+
+The third began at 53d22ca3, on checks of modules, the hedge and backups. The fourth followed the changes as they landed, up to 2b17c4e7.
+
+| find | what became of it |
+| --- | --- |
+| A right runner with uneven latency got 54 to 60% of its pay, where 6be6c20 paid in full. Its trial went by its best time. | [Fixed](engines-that-fail.md). The fourth tester played it again. |
+| A runner that turned slow after its trial kept the votes, which cost 15%. | Fixed, and played again. |
+| With 4,000 keys, two dark keepers and a stall of 5 s before the seal, 4 of 24 hosts lost 25%. A crowd waited 5 s and then 15 s for dials. | [Fixed](hedge-by-facts.md), and played again with the default phases. |
+| Two followers that returned made up an outage of 10 to 14 s. | [Fixed](overtime.md), and played again. |
+| A debit that was credited back made all hosts accuse a sound keeper and give up their hedge. A dark site then cost some 25%. | Fixed, and played again. The code was minutes old. |
+| A seed that took 5 s to commit made all hosts accuse sound keepers. They took a stamp for the time of the commit. | Fixed, and played again. |
+| Keepers returned from an outage, made the challenge and failed again. Hosts that had not redialled lost 35%, as the challenge counted as told. | [Fixed](overtime.md), and played again once. The rule was an hour old. |
+| On links of 2 Mbit/s between keepers, 0 to 52 of 100 openings landed, where 6be6c20 lands 59 to 97. Proofs go to every peer, time out and are sent again. | See the README's known issues, or the index if it is no longer there. |
+
+**What held.** The third checked 4,534 look-ups, 938 credits, 24 payouts and 25 audits through 76 faults and 7 refoundings, with a module, runners and a hanging backup volume.
+The fourth checked about 200,000 votes, 18,000 look-ups and 775 orders through 58 faults, direct and through relays. It planted no bug to test its checker. No verdict, confirmed order or honest bond was lost.
+
+**Unexplained.** In the third tester's run hosts lost duties' pay in several epochs. It suspects engines' trials on crowded cores with windows of 12 s, and did not prove that.
+
+**Not tried.** Delay on links, full queues, wrong clocks, lying keepers, changes of keepers, upgrades, real crowds, `--founded-from`, and new modules on the assembly interpreter.
+
+**What it taught.** Five of the eight finds cost pay, and each of those came from a guess: a best time for a mean, a tick for "hosts have heard", a balance for "never falls and rises". Three were in code under two hours old, which its authors' tests had passed.
