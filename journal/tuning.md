@@ -47,7 +47,7 @@ counts twice, so it can take only 27%. One large call may go beyond that, and sh
 A call that finds no room is refused with `REASON_OVERLOADED`, and told to wait 1 s. If there is no room for the refusal either, the
 connection is closed. Refusing a [framed call](../docs/api.md#framed-calls) takes no memory, because the keeper stops reading that connection until the refusal is sent.
 
-A client cannot hold memory by being slow. A call has *stalled* if, in 5 s, its client sends under 4 KiB of the body or reads under
+A client cannot hold memory by being slow. A call has *stalled* if, in 5 s, its client sends under 4 KiB of the body or reads under 64 KiB of the answer. Once a pool is over half full, the keeper closes the connections of stalled calls in it.
 
 ## Cores
 
@@ -174,6 +174,8 @@ also to those under way, so its hosts move to the others. Only the status, metri
 certificates still work. It goes on voting and storing entries if it can, and serves again by itself once it has caught up.
 
 A leader also resigns once an entry has been overdue, or the time unknown, for 5 s, if another keeper has sound links and knows the time.
+
+Each such resignation doubles that keeper's limit, up to 80 s, until 5 minutes pass without one. So does each term past the second that its election took. The limit also grows by the time of three writes on the quickest majority, and no election begins until a majority have stored their votes of the last. So disks that are all slow cause only a few elections.
 
 ## Exports through a relay
 
