@@ -87,6 +87,19 @@ The next runs have all steps, and the ledger's own. Hosts have a score of 4,096,
 | CPU from the start: keepers, relays, swarms, s | 202, 272, 434 | 273, 401, 696 | 1,050, 1,553, 2,314 |
 | peak memory: keepers, relays, swarms, GB | 4.2, 11.0, 34.1 | 5.1, 12.1, 31.7 | 9.7, 32.2, 65.4 |
 
+At `f4b958d`, three runs of each in turns, with promises checked. Phases were cut to 6 and 4 s for `kestrel.toml`, and to 22 and 10 s for `capacity.toml`. Other tenants disturbed the last pair.
+
+| | `6be6c20` | `f4b958d` |
+| --- | --- | --- |
+| `kestrel.toml`: keepers, ms a host | 1.29, 1.32, 1.27 | 1.75, 1.69, 1.87 |
+| final p99, s | 0.32, 0.33, 0.34 | 0.42, 0.40, 0.46 |
+| keepers over the whole run, s | 51, 42, 41 | 54, 54, 58 |
+| `capacity.toml`: keepers, ms a host | 1.20, 1.22, 1.27 | 1.48, 1.53, 1.71 |
+| final p99, s | 1.95, 2.03, 2.20 | 2.45, 2.52, 3.00 |
+| keepers over the whole run, s | 108, 87, 97 | 91, 92, 101 |
+
+One `bench/compare scenarios/kestrel.toml` gave 0.41 s, and 0.77 s for CometBFT: 1.9 times, where the goal is 3. The peer shares all these steps.
+
 So **version 5 still costs 1.3 times as much as `6be6c20`, where the goal was a third.** The machine held 250,000 hosts, but only 200,000 claims were sealed, which is the default of `max_claims`.
 The other 50,000 were refused all through the run, and the swarms stood at their limit of memory. So that column is no measure of a calm network.
 
@@ -96,14 +109,25 @@ What is left is flat, apart from two parts. Curve arithmetic is a quarter: a sig
 
 ## Thin links between keepers
 
-A tester limited what each keeper sends to the others to 2 Mbit/s, with 100 hosts. The epoch needs 8 MB. A keeper that owes an answer for 300 ms is suspect, so each batch went to all four, and the log starved behind them.
+A tester limited what each keeper sends to the others to 2 Mbit/s, with a queue of 30 packets and 100 hosts. The epoch needs 8 MB, but the links were full in every run, and the leader changed again and again. **It is not mended.**
 
-| build | openings in 40 s | MB sent |
-| --- | --- | --- |
-| `6be6c20` | 59; the tester had 97 | 38 |
-| version 5 before any step on this page | 0 | 39 |
-| with all of them | 0 | 40 |
-| and batches no larger than what was saved in the last 150 ms (`experiments/thin-links`) | 0 | 43 |
+| build | openings in 40 s, or 30 where marked |
+| --- | --- |
+| `6be6c20` | 59, 60; the tester had 97 |
+| version 5 before any step on this page | 0 |
+| with all of them | 0 |
+| batches of proofs no larger than what was just saved (`small-batches.patch`) | 0 |
+| no keeper is suspect for 9 s, so no proof has extra copies | 0 in 30 s |
+| a window of 8 KiB for proofs | 0 in 30 s |
+| a proposal is not repeated for 14 s | 100 in 30 s; 9 |
+| each repeat doubles the wait (`fewer-repeats.patch`) | 22, 46 |
+| that, and no suspects | 8 |
+| that, and appends wait 10 s for their copies | 0 |
+| that, and a lane may miss pulses for 12 s, not 3 | 100 |
 
-The guess that larger batches were the cause was wrong. **It is not mended**, and why version 5 is worse is not known. Small batches still fill a window of 8 MiB, and the last then waits for over 2 s.
-The likely cure is a window that follows the link's rate, and a receiver that reports bytes as they come, as the log's lane does. `TestKnownIssueThinKeeperLinks` shows the needless copies.
+The first two guesses were wrong: that larger batches were the cause, and that extra copies of proofs were. There are such copies, which `TestKnownIssueThinKeeperLinks` shows.
+But counting bytes by lane showed that **most are the log's**. The leader queued 5, 10 and then 13 MB in successive spans of 2 s, for a link that carries 0.5.
+Each keeper repeats every batch once a second while nothing commits, and the leader logs the repeats and sends them to four followers. Lanes whose pulses are lost in the full queue are dialled again, which loses what they held.
+
+The patches are in `experiments/thin-links`. Runs vary too much for any of them to count as a cure, and each changes how soon a real fault is noticed.
+The next things to try are a leader that logs no proposal twice in its term, and a lane that counts acknowledged bytes as a pulse.
