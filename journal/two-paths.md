@@ -51,16 +51,16 @@ Each forgives a delay that nobody can verify. A cheat then spends that time on w
 
 ## Results
 
-**100 schedules in virtual time,** seeds 1 to 100, one run each. Both columns use the corrected baseline. The second is from before the cap of 1 ms a claim.
+**100 schedules in virtual time,** seeds 1 to 100, once in each column. All use the corrected baseline.
 
-| | before | after |
-| --- | --- | --- |
-| mean loss, % | 0.222 | **0.056** |
-| schedules that lose 0.1% or more | 44 | **11** |
-| the worst host in an epoch, % | 5.75 | 4.09 |
-| work phases that start again | 1 | 1 |
+| | before | without the cap of 1 ms a claim | with it, at 28ab8289 |
+| --- | --- | --- | --- |
+| mean loss, % | 0.222 | 0.056 | **0.042** |
+| schedules that lose 0.1% or more | 44 | 11 | **10** |
+| the worst host in an epoch, % | 5.75 | 4.09 | 3.72 |
+| work phases that start again | 1 | 1 | **1** |
 
-All kept every promise. Of the 11, five lost to a late challenge, five to a lost raise, and one to the margin. No missed vote cost any pay.
+All kept every promise. Of the 11, five lost to a late challenge, five to a lost raise, and one to the margin. No missed vote cost any pay. Seeds 12, 15, 27, 56, 64, 84 and 95 failed in both later columns, and the rest by chance. The quick tests play seeds 2 to 4, whose faults are seconds away from the last post.
 
 **`scenarios/bad-day.toml`,** one run on an idle machine of 32 cores. The same scenario ran beside it with no faults, for three epochs.
 
@@ -75,7 +75,7 @@ No raise was lost, and no work started again. But the calm run reads worse than 
 
 **`scenarios/site-loss.toml`,** one run on that machine: the p99 is 1.75 s when calm, 2.39 s when the site loses power, and **4.91 s** when it freezes. The last misses the goal of 2 s more, and we did not trace it. On four cores the three were 8.1, 10.4 and 10.5 s.
 
-**Real processes.** 24 schedules, twelve at a time on four cores of a busy machine, kept every promise and all missed the goal, by 0.14 to 2.7%. Calm posts took up to twice their time there. On those cores, epoch 1 of the bad day lost 1.8%.
+**Real processes.** Of seeds 1 to 16, all at once on the idle machine with their data in memory, 14 passed. Seeds 5 and 12 lost 0.19 and 0.34% to lost raises, as in virtual time. 24 schedules, twelve at a time on four cores of a busy machine, also kept every promise, but all missed the goal, by 0.14 to 2.7%. Calm posts took up to twice their time there. On those cores, epoch 1 of the bad day lost 1.8%.
 
 ## What it costs
 
