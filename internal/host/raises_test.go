@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -151,12 +152,12 @@ func TestAKeeperThatHangsNearTheSealCostsAHostLittle(t *testing.T) {
 		for _, beforeSealMs := range []int64{4500, 3000} {
 			synctest.Test(t, func(t *testing.T) {
 				r := tunedRecord(t, func(p *pb.Params) { p.Cost, p.WorkMs = 16, work.Milliseconds() }, testScore)
-				hangsAt, left := r.until(working).GetSealAt()-beforeSealMs, false
+				hangsAt := r.until(working).GetSealAt() - beforeSealMs
+				var left atomic.Bool
 				hanging := distant{delay: func() time.Duration {
-					if left || r.clock.now() < hangsAt {
+					if r.clock.now() < hangsAt || left.Swap(true) {
 						return 0
 					}
-					left = true
 					return change
 				}}
 				r.start(0, steadyPlan(), oneCore, hanging.install)

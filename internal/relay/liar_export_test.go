@@ -25,6 +25,7 @@ func (l *liar) Export(ctx context.Context, r *pb.ExportRequest, stream *connect.
 	if err != nil {
 		return err
 	}
+	l.lied.Store(true)
 	told, refusal := l.export(truth)
 	for _, message := range told {
 		if err := stream.Send(message); err != nil {

@@ -189,7 +189,10 @@ func (n *network) startLiar(told lie) (*liar, *line) {
 	n.t.Cleanup(func() { _ = server.Close() })
 	file := proto.CloneOf(n.file())
 	file.GetRelays().GetRelays()[0].Address = listener.Addr().String()
-	return l, n.connect(file, listener.Addr().String(), false)
+	line := n.connect(file, listener.Addr().String(), false)
+	// A call that is merely late would take the client away from the liar before its lie.
+	line.confinedUntil.Store(&l.lied)
+	return l, line
 }
 
 func TestNoLieOfARelayCostsAHostAnything(t *testing.T) {
@@ -200,8 +203,6 @@ func TestNoLieOfARelayCostsAHostAnything(t *testing.T) {
 	names := slices.Sorted(maps.Keys(lies))
 	for i, name := range names {
 		l, line := n.startLiar(lies[name])
-		// A call that is merely late would take the host away from the liar before its lie.
-		line.confinedUntil.Store(&l.lied)
 		liars, players = append(liars, l), append(players, &player{Host: n.Hosts[i], line: line, t: t})
 		t.Logf("the relay of %s %s", n.Hosts[i].Name, name)
 	}
