@@ -218,18 +218,19 @@ func checkOvertime(r *run, rec *record, result *Result) {
 	}
 }
 
-// mayCountAt reports whether a claim with a stamp may be paced by a time. From rules 5, up to five ticks or 2 s are
-// taken off, but none before the seal_at of that moment. That is the final one, unless an outage has moved it since.
-func (rec *record) mayCountAt(stamp, pacedAt int64) bool {
+// mayCountAt reports whether a claim may be paced by a time. From rules 5, up to five ticks or 2 s are
+// taken off its stamp, but none before the seal_at of that moment.
+func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
 	p := rec.summary.GetParams()
-	usualSeal := rec.summary.GetWorkAt() + p.GetWorkMs()
 	var passageMs int64
 	if rec.hasServiceClock() {
 		passageMs = min(5*max(min(p.GetWorkMs(), p.GetValidationMs(), p.GetEscalationMs())/40, 50), 2000)
 	}
-	earliest := max(stamp-passageMs, usualSeal)
-	latest := max(min(stamp, rec.summary.GetSealAt()), earliest)
-	return pacedAt == latest || stamp <= rec.log.clock.sealMovedAt && earliest <= pacedAt && pacedAt < latest
+	countsAt := func(sealAt int64) int64 {
+		return max(min(at.stamp, sealAt), at.stamp-passageMs, rec.summary.GetWorkAt()+p.GetWorkMs())
+	}
+	least, most := rec.log.clock.work.sealThen(at, rec.summary.GetSealAt())
+	return countsAt(least) <= pacedAt && pacedAt <= countsAt(most)
 }
 
 // checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.

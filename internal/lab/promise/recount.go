@@ -20,7 +20,7 @@ type recount struct {
 	// openings has all that the log holds, whether or not they counted.
 	openings []*pb.Opening
 	// claimedAt is when each claim was first logged.
-	claimedAt map[claimPost]int64
+	claimedAt map[claimPost]claimTime
 	// takenBack holds the keys that were replaced in the work phase, and whose claims were refunded.
 	takenBack map[signedBy]bool
 	// receipts holds the one that each ballot should get, by its hash.
@@ -42,6 +42,9 @@ type claimPost struct {
 	signedBy
 	root string
 }
+
+// claimTime is a claim's stamp, with seal_at as it was then recounted.
+type claimTime struct{ stamp, sealAt int64 }
 
 // loggedClaim is what the log says of a sealed claim.
 type loggedClaim struct {
@@ -68,8 +71,8 @@ type loggedRuling struct {
 func (rec *record) readLog(log *history.Log) *recount {
 	l := &recount{
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
-		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}},
-		claimedAt: map[claimPost]int64{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
+		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}, work: newWorkClock(rec.summary, log)},
+		claimedAt: map[claimPost]claimTime{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}
 	for _, a := range log.Before.GetAccounts() {
@@ -141,12 +144,12 @@ func (l *recount) inForce(host, signer []byte) bool { return l.signers[string(ho
 func (l *recount) readClaim(entry *pb.Entry, c *pb.Claim) {
 	post := claimPost{signedBy{string(c.GetHost()), string(c.GetSigner())}, string(c.GetRoot())}
 	if bytes.Equal(c.GetChallenge(), l.rec.summary.GetChallenge()) {
-		l.claimedAt[post] = cmp.Or(l.claimedAt[post], entry.GetStamp())
+		l.claimedAt[post] = cmp.Or(l.claimedAt[post], claimTime{entry.GetStamp(), l.clock.work.seal.due})
 	}
 }
 
-// sealedClaimAt returns when a host's sealed claim was first logged, or 0 if it never was.
-func (l *recount) sealedClaimAt(h *pb.HostRecord) int64 {
+// sealedClaimAt returns when a host's sealed claim was first logged, or zeros if it never was.
+func (l *recount) sealedClaimAt(h *pb.HostRecord) claimTime {
 	key := string(h.GetKey())
 	return l.claimedAt[claimPost{signedBy{key, l.sealedSigners[key]}, string(h.GetClaim().GetRoot())}]
 }

@@ -26,6 +26,15 @@ const (
 
 type milestone struct{ due, published, graceUsed int64 }
 
+// makeUpFor returns what an outage adds to a window, if this is the next milestone.
+func (m *milestone) makeUpFor(outage span, windowAt int64) int64 {
+	lost := max(outage.until-max(outage.since, windowAt), 0)
+	backAt := outage.until + min(outage.until-outage.since, mostGraceMs)
+	grace := min(max(backAt-m.due-lost, 0), mostGraceMs-m.graceUsed)
+	m.graceUsed += grace
+	return lost + grace
+}
+
 // serviceClock works out a sealed epoch's times from the keepers' heartbeats. It takes the time of the seal from the record.
 type serviceClock struct {
 	summary *pb.Epoch
@@ -33,8 +42,7 @@ type serviceClock struct {
 	// servedUntil is 0 until the snapshot is frozen.
 	servedUntil, windowAt int64
 	times                 [milestones]milestone
-	// workServed stands in for servedUntil in the work phase, and sealMovedAt is the last stamp at which that had an outage.
-	workServed, sealMovedAt int64
+	work                  workClock
 }
 
 func (c *serviceClock) set(which int, due, stamp int64) {
@@ -148,11 +156,8 @@ func (c *serviceClock) served(keepers []uint64) (served []span) {
 
 // serve moves the clock to the end of a served span. An outage before that puts off every open milestone.
 func (c *serviceClock) serve(s span, stamp int64) {
-	if c.servedUntil == 0 && stamp >= c.summary.GetWorkAt() && s.until > c.workServed {
-		if s.since > c.workServed {
-			c.sealMovedAt = stamp
-		}
-		c.workServed = s.until
+	if c.servedUntil == 0 && stamp >= c.summary.GetWorkAt() {
+		c.work.serve(s, stamp)
 	}
 	if c.servedUntil == 0 && stamp == c.summary.GetSealedAt() && s.until >= c.summary.GetSealAt() {
 		c.servedUntil = s.until
@@ -161,12 +166,10 @@ func (c *serviceClock) serve(s span, stamp int64) {
 	if open == nil {
 		return
 	}
-	if outage := s.since - c.servedUntil; outage > 0 {
-		next, lost := &c.times[open[0]], max(s.since-max(c.servedUntil, c.windowAt), 0)
-		grace := min(max(s.since+min(outage, mostGraceMs)-next.due-lost, 0), mostGraceMs-next.graceUsed)
-		next.graceUsed += grace
+	if s.since > c.servedUntil {
+		addedMs := c.times[open[0]].makeUpFor(span{c.servedUntil, s.since}, c.windowAt)
 		for _, which := range open {
-			c.set(which, c.times[which].due+lost+grace, stamp)
+			c.set(which, c.times[which].due+addedMs, stamp)
 		}
 	}
 	c.servedUntil = s.until
