@@ -72,6 +72,27 @@ func TestARelayThatHangsHoldsNoUrgentCallBack(t *testing.T) {
 	}
 }
 
+// The home ends each poll that has no news, and hangs only when it has some.
+func TestARelayThatHoldsOnlyTheNewsDelaysItByNothing(t *testing.T) {
+	for _, after := range []time.Duration{time.Millisecond, 3 * time.Second, 65 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				r := newStandbyRig(t, 25)
+				r.poll(Urgently(t.Context()), t)
+				newsAt := time.Now().Add(after)
+				r.newsAt.Store(&newsAt)
+				time.AfterFunc(after-1, func() { r.relays[0].paused.Store(true) })
+				for time.Now().Before(newsAt) {
+					r.poll(Urgently(t.Context()), t)
+				}
+				if late, dials := time.Since(newsAt), total(r.relays, dialsOf); late != 0 || dials != 2 {
+					t.Errorf("the news came %v late, after %d dials", late, dials)
+				}
+			})
+		})
+	}
+}
+
 func TestAStandbyThatFailsIsReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*mock){"killed": (*mock).stop, "paused": func(m *mock) { m.paused.Store(true) }} {
 		t.Run(name, func(t *testing.T) {

@@ -215,7 +215,7 @@ A model that wrote none of [the hedge](hedge.md) read these. Those that count po
 
 ## Tests changed for what a hedge may go by
 
-Nobody else has read [these](hedge-by-facts.md) yet.
+[The reasons](hedge-by-facts.md) have their own page, and [a second reading](#a-second-reading-of-the-changes-since-53d22ca) is below.
 
 | test | change |
 | --- | --- |
@@ -306,13 +306,13 @@ A model that did not write them read these. It found the first and third as stri
 | The simulation's check that a keeper vouches for no time without a leader | In schedule 144, after all clocks had jumped an hour, a new leader's time was 650 ms behind a follower's guess, and the check allowed 500. The keeper had served in the time that it named. The moment without a leader now steps back with record time. The limit and the seed are unchanged. |
 | `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | Now `...RestartsNoWork`: strict again. |
 | The vector "a heartbeat of no time" | It now counts, as a keeper's word that it did not serve. |
-| The checker of overtime, and the fee in the ledger's property test | They follow the new rules: up to 2 s come off a late stamp, and a stake follows the pace. Where an outage moved the seal after a claim's stamp, the checker accepts any time within those 2 s. |
+| The checker of overtime, and the fee in the ledger's property test | They follow the new rules: up to 2 s come off a late stamp, and a stake follows the pace. |
 
 ## Tests changed for second opinions
 
 | test | change |
 | --- | --- |
-| The two planted bugs that acknowledge a ballot too early, and their controls | Their hosts no longer check receipts. Hosts that do cast the lost ballot again, and P5 then has nothing to report. Faults, limits and the words that P5 must say are the same. |
+| The two planted bugs that acknowledge a ballot too early, and their controls | Their hosts no longer check receipts. Hosts that do cast the lost ballot again, and P5 then reports its receipt in other words. Faults, limits and the words that P5 must say are the same. |
 | `TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused` | Eleven keepers no longer hold 100,000 direct hosts, as each has two connections. A new test has the bound. |
 
 ## Changes with fewer rounds
@@ -322,3 +322,41 @@ A model that did not write them read these. It found the first and third as stri
 | `TestServersWithNoRoomForHostsAlertButNotForAStranger` | The relays of the tests in `deploy` have a limit of 4 GiB, not 1, since it covers the heap of all tests in the process. [The stall](bug-58-leads.md#a-stall-in-a-test-of-version-5) was mended in the server first, and the unchanged test passed. |
 | `TestASavedProofSurvivesAPowerCutAtAnyMoment` | Its victim steps a round's gap ahead, not 2 ms, so that its write still begins before the cut. |
 | `TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch` | Its rule is gone. `TestPostsWaitForOthersOnlyAfterARoundOfSeveral` holds the new one. |
+
+## A second reading of the changes since 53d22ca
+
+A model that wrote none of them read every changed or deleted line of a test, checker, planted bug, vector or scenario.
+
+**Looser, and now restored.** The product passes each strict form.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| The checker of overtime | For a claim that a later outage followed, it took any time within 2 s. | It recounts `seal_at` from the heartbeats, and wants one time. `TestAClaimBetweenTwoOutagesCountsAtOneTime` fails on the loose form. In 500 schedules the recount gave the record's `seal_at` in all 734 epochs that it was sure of. It was unsure of 107, whose work began late or again. A range of at most 2 s stays for such epochs. |
+| The two planted bugs of P5, and their controls | No bug was planted beside the hosts that all other runs have. | Both are also played with real hosts, and so are the controls. P5 catches both, by a receipt that names the wrong entry. |
+| `TestALowerMinimumScoreLetsDustOverrunThePeriod` | Its successors play the advised settings. It also held that at the default minimum, dust that opens at the midpoint costs honest hosts exactly nothing, and late dust makes no epoch late. | `TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody` has those two checks again. |
+| `TestASecondWatchBringsTheChallengeThatAHungRelayHolds` | Its successor had no news that comes several polls late. | `TestARelayThatHoldsOnlyTheNewsDelaysItByNothing` plays such waits, and allows no delay. |
+
+**Looser, and left so.**
+
+| test | how |
+| --- | --- |
+| Runs of swarms and of the fault check | A host posts a lost claim or opening again, and the history records only the first post. P5 then finds it on the record. A lost ballot still shows, and all three take the same way to the log. |
+| Scenarios with `steady_work`, such as `bad-day.toml` | Epoch 1 begins 8 s later, so a cold start no longer counts as lost pay. It had cost up to 1.2%. Figures from before do not compare, and no test judges the pay of a cold start. |
+| The baseline of lost pay | It times the margin by posts before the sealed one, which hides up to 0.06%. The correction for a host's clock makes it 0.2 to 0.5% stricter. See [the two paths](two-paths.md). |
+| The client's second poll | Only a `Watch` that is marked `Urgently` gets one, as a host's is. The deleted test promised it to every caller, and no second dial before the challenge was due. |
+| `TestAskingAllKeepersCostsOneDialEachAndLittleTime` | A paused keeper may cost 250 ms, not 200. The limit is the client's own wait, which rose. |
+| The relays in `deploy`, with 4 GiB | The alerts are checked as before, but no longer with a pool that one order overfills. `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress` holds that case. |
+| The tournament's keepers | They now work ahead, as real ones do, in every match. The tournament plays a model of that, and only `checks/ahead_test.go` plays the code. |
+
+**As strict.**
+
+- The simulation's check of heartbeats has the same 500 ms and seeds. Its planted bug, "vouch for time without service", still fails schedules 0 to 3.
+- The property test's fee and the vector of an empty heartbeat follow new rules, and are still exact. The slow-log test is stricter.
+- The two other deleted client tests stated rules that are gone. The two rescaled ones keep their ratios. Mock servers that hold pings are harder on the client.
+- The swarm still counts each connection, unless it is made just as the history closes. `FitOpenFiles` has a test on each side of its new bound.
+- `TestNoOtherKeyRunsAnOperatorsCommand` leaves out only `served_until`, which heartbeats move.
+- The row deleted from `TestAControlTotalSettlesADoubtOnlyIfItMatches` was there twice. The client's other renamed limits have the same values.
+- P8 overlooks a keeper's false rulings only in a run that names it as faulty.
+
+**Changed after they were first written.** `TestBadDays` starts at seed 2, and `TestHonestHostsLoseNoPay` has 20 hosts, not 12. Seed 1 passed four times of four, and the 12 hosts once of once.
+Its three seeds are no proof of the goal, which 11 of the first 100 miss.

@@ -72,6 +72,22 @@ func TestWithTheAdvisedSettingsNoCartelMakesAnEpochLateOrGains(t *testing.T) {
 	}
 }
 
+// These are a hundredth of the hosts, with keepers that are as much slower.
+func TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody(t *testing.T) {
+	t.Parallel()
+	defaults := protocol.DefaultParams()
+	setting := tournament.Setting{Hosts: productionHosts / 100, Share: half, Epochs: 1}
+	setting.Tune = func(p *pb.Params) { p.MinScore = defaults.GetMinScore() }
+	honest, r := tournament.Play(t, tournament.Strategy{}, setting), tournament.Play(t, strategy(t, "dust, opened at the midpoint, abstaining"), setting)
+	if r.Others.Net != honest.Others.Net {
+		t.Errorf("honest hosts earn %d beside dust, and %d without", r.Others.Net, honest.Others.Net)
+	}
+	setting.SampleTime = 100 * tournament.DefaultSampleTime
+	if longestMs := tournament.Play(t, strategy(t, lateDust), setting).LongestMs; longestMs > protocol.PeriodMs(defaults) {
+		t.Errorf("an epoch took %d ms", longestMs)
+	}
+}
+
 // This is why the advice names the keepers' cores.
 func TestWithSmallerKeepersDustMakesAnEpochLateButCostsNoHostItsPay(t *testing.T) {
 	t.Parallel()

@@ -50,6 +50,25 @@ var (
 	fewBallots = bt.Before("post-ballot", "if err := inject.HoldBallot($1); err != nil { return nil, err }")
 )
 
+func ackBeforeCommit() []bt.Mutation {
+	return []bt.Mutation{
+		bt.Before("new-core", "inject.Network = $1.Network"),
+		bt.Before("propose", `if b := $1.GetBallot(); b != nil {
+			$2(ledger.Result{Changes: true, Receipt: inject.FalseReceipt(b)})
+			$2 = func(ledger.Result) {}
+		}`),
+		lostProposal,
+	}
+}
+
+func ackBeforeSync() []bt.Mutation {
+	return []bt.Mutation{
+		powerCut, noteClaim, fewBallots,
+		bt.Before("post-ballot", "inject.TookBallot.Store(true)"),
+		bt.Before("sync-segment", "if inject.TookBallot.Load() { return nil }"),
+	}
+}
+
 var bugs = []struct {
 	name, scenario string
 	// The promise's checker must use these words.
@@ -80,19 +99,11 @@ var bugs = []struct {
 	{"no verdict is said without a quorum", steadyVotes + cutOff, "P4", "gave none", []bt.Mutation{
 		bt.Rewrite("confirm-no-verdict", "$f($a, $b, $c, $d)", "${read-own-copy}($a, $b, $c, $d)"),
 	}},
-	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", []bt.Mutation{
-		bt.Before("new-core", "inject.Network = $1.Network"),
-		bt.Before("propose", `if b := $1.GetBallot(); b != nil {
-			$2(ledger.Result{Changes: true, Receipt: inject.FalseReceipt(b)})
-			$2 = func(ledger.Result) {}
-		}`),
-		lostProposal, trustingHosts,
-	}},
-	{"a ballot is acknowledged before fsync", steadyVotes + allKilledLate, "P5", "is not on the record", []bt.Mutation{
-		powerCut, noteClaim, fewBallots, trustingHosts,
-		bt.Before("post-ballot", "inject.TookBallot.Store(true)"),
-		bt.Before("sync-segment", "if inject.TookBallot.Load() { return nil }"),
-	}},
+	{"a ballot is acknowledged before it is committed", steadyVotes + cutOffAndKilled, "P5", "is not on the record", append(ackBeforeCommit(), trustingHosts)},
+	{"a ballot is acknowledged before fsync", steadyVotes + allKilledLate, "P5", "is not on the record", append(ackBeforeSync(), trustingHosts)},
+	// Real hosts cast some or all of the lost ballots again, so P5 may report lost votes or false receipts.
+	{"hosts mend a ballot that was not committed", steadyVotes + cutOffAndKilled, "P5", "", ackBeforeCommit()},
+	{"hosts mend a ballot that was not synced", steadyVotes + allKilledLate, "P5", "", ackBeforeSync()},
 	{"a committee is served before the seal", "", "P6", "does not come from the seal", []bt.Mutation{
 		bt.Rewrite("committee-needs-claim", "$claim, $err := $find($epoch, $host)", `if $epoch.Summary().GetPhase() == pb.Phase_PHASE_WORK {
 			return &pb.GetCommitteeResponse{SealId: $epoch.Summary().GetChallenge(), Slots: []*pb.Slot{{Name: "host-1"}}}, nil

@@ -30,13 +30,15 @@ func TestTheSameRunsPassWithoutTheBugs(t *testing.T) {
 		scenario  string
 		mutations []bt.Mutation
 	}{
-		"cut off":            {steadyVotes + cutOff, nil},
-		"cut off and killed": {steadyVotes + cutOffAndKilled, []bt.Mutation{lostProposal, trustingHosts}},
-		"power cut":          {steadyVotes + allKilled, nil},
-		"late power cut":     {steadyVotes + allKilledLate, []bt.Mutation{noteClaim, fewBallots, trustingHosts}},
-		"thin votes":         {thinVotes, nil},
-		"absent":             {absent, nil},
-		"captured":           {captured, nil},
+		"cut off":                             {steadyVotes + cutOff, nil},
+		"cut off and killed":                  {steadyVotes + cutOffAndKilled, []bt.Mutation{lostProposal, trustingHosts}},
+		"power cut":                           {steadyVotes + allKilled, nil},
+		"late power cut":                      {steadyVotes + allKilledLate, []bt.Mutation{noteClaim, fewBallots, trustingHosts}},
+		"cut off and killed, with real hosts": {steadyVotes + cutOffAndKilled, []bt.Mutation{lostProposal}},
+		"late power cut, with real hosts":     {steadyVotes + allKilledLate, []bt.Mutation{noteClaim, fewBallots}},
+		"thin votes":                          {thinVotes, nil},
+		"absent":                              {absent, nil},
+		"captured":                            {captured, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
