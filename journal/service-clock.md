@@ -54,7 +54,7 @@ A keeper that refuses known hosts does not count the next 3 s. Junk can fill a q
 
 ## Results
 
-Five real keepers on one shared machine, at a load of about 100 on 32 cores, with the default phases. Each row is one run. A calm epoch takes 1,200 s.
+These are of the first version; [later runs](#played-again-after-the-last-change-of-the-rules) follow. Five real keepers on one shared machine, at a load of about 100 on 32 cores, with the default phases. Each row is one run. A calm epoch takes 1,200 s.
 
 | fault | settled | honest hosts paid in full |
 | --- | --- | --- |
@@ -69,6 +69,40 @@ Five real keepers on one shared machine, at a load of about 100 on 32 cores, wit
 | its record in the archive | 48 kB | 89 kB |
 
 The deadline takes one more commit. The record grew though it has fewer entries, since every batch now has a signature; we did not measure the two changes apart.
+
+## Played again, after the last change of the rules
+
+A model that wrote none of the code played these at 2b17c4e7. Four networks of five real keepers shared four cores, on a machine with a load of 30 to 200. All three phases were the default 600 s.
+Each row is a first and only run. A seccomp filter held the syncs, in copies of the finders' cases that go on to the settlement. They are outside this repository.
+
+| fault | settled after | honest hosts paid in full |
+| --- | --- | --- |
+| none | 1,200 s | 5 of 5 |
+| three disks stall for 6.5 s every 150 s, 52 s in all | 1,210 s | 5 of 5 |
+| syncs of 3 s on three followers, from the challenge on | 1,251 s, with one election | 5 of 5 |
+| one follower's syncs take 0.75 s, and a cartel holds back 16 openings | 1,500 s | 3 of 3 |
+
+No work started again in the first three, and their scores, rewards and weights were the same. The stalls added less than their length: the first three, in the idle part of the work phase, moved no deadline.
+The cartel's 1,500 s is the time of abandonment, which any unopened claim can make an epoch wait for. Its late opening added 0 s to that. The first came 10 s before, and was paid. The other 15 were abandoned.
+
+**A capped host of version 4 loses pay.** Two hosts of 6be6c20 and two of this build had `--max-score 1000`, with phases of 60 s. All keepers were paused for 55 s from the 44th second.
+If the hosts had claimed before, all got 10,000, as they did with pauses from the 16th and 20th. When they were paused too, and so reached their limit during the outage, the old ones got a pace of 602 and 6,020.
+The new ones worked on to a score of 1,906, and got 9,584: epoch 1 scales the weights to the paces, which the old hosts had lowered. The changelog lacked this, and now says to upgrade such hosts.
+
+**The other known bugs.** All 16 cases of bugs 59 to 70 and 72 to 79 passed at their first run, and so did their controls. Bug 78 has no case, and [was never reproduced](bug-78-status-wait.md). These tests passed too.
+
+| what | tests |
+| --- | --- |
+| the finders' ten tests of bugs 59 to 61 | the same names, in `onefaulty_test.go` of `internal/keeper` and `internal/consensus/replica` |
+| their four of bugs 60, 69 and 76 | `TestOneFaultyBatchOfRulingsBurnsNoBond`, `TestABallotThatALeavingKeeperHeldIsPaid`, `TestALateVoteTakesFewBytes`, `TestAnExportWithAFullSocketMakesWay` |
+| 63 | `TestEachHostIsPaidOnceAtWhateverStepThreeDisksAreLost`. Its keepers run in the test's process, and each successor has one keeper. |
+| 70 | `TestATornSectorLosesNothingThatWasSynced`, `TestRootFollowsNoLinkOutOfAServicesFolder` |
+| 74 | `TestBallotsThatQueueForTheKeepersAreNoSilence`, `TestAShortPauseInCostlyVotesIsNoSilence` |
+| 75 | `TestPagesOfTheFirstEpochKeepWhatTheyShowedAndRecover` |
+| 79 | `TestAMissingOrOldBackupAlerts`, `TestRecordTimeThatJumpedAlertsBeforeAndAfterTheClocksAreSet`, `TestAnAuditThatComesAfterTheProofsArePrunedAlerts`, `TestTheKeepersUnitBacksUpToAFolderThatItMayWrite` |
+| four releases' data | `go test ./internal/lab/upgrade`, which upgrades 60 stopped networks |
+
+`go run ./cmd/assay demo` passed 196 honest claims and failed 14 fakes in each epoch. `assay run scenarios/kestrel.toml` passed all 4,000, with a p99 of 1.06 s on 12 shared cores. Both kept every promise, and cost no honest pay.
 
 ## Wrong guesses
 
