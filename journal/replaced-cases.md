@@ -360,3 +360,15 @@ A model that wrote none of them read every changed or deleted line of a test, ch
 
 **Changed after they were first written.** `TestBadDays` starts at seed 2, and `TestHonestHostsLoseNoPay` has 20 hosts, not 12. Seed 1 passed four times of four, and the 12 hosts once of once.
 Its three seeds are no proof of the goal, which 11 of the first 100 miss.
+
+## Tests that failed under the race detector after hosts gained a second path
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestARelayNeverSeesOutputs` | A hedge took the opening past the spying relay. | Every liar's client is confined to it until it has lied, as one test's already was. |
+| `TestAKeeperThatHangsNearTheSealCostsAHostLittle` | Two posts now share the mock's flag. | The flag is atomic. |
+| `TestHostsLoseNothingWhenARelayAndAKeeperStop` | By its log, the last ballot settled the epoch while one keeper took a snapshot, and the ballot's answer was "too late". | The helpers that vote take that answer only if the settled payout has all the host's slots. |
+| `TestKeeperThatLagsRefusesACallThatIsInsideAHungRead` | Keeper 3 was still copying the epoch from keeper 1 when the test hung keeper 1's disk, so two of three were out. | It first waits until all three have the epoch. The stall that it showed is [a lead](bug-58-leads.md). |
+| three keepers' tests, on an overloaded machine | The helper that makes a ballot asked the leader only once. | It asks again while the leader is unavailable. |
+
+The race detector's tests of whole keepers now run before the fault check and the planted bugs, and not beside them, a third as many at once.

@@ -244,7 +244,10 @@ func TestKeeperThatLagsRefusesACallThatIsInsideAHungRead(t *testing.T) {
 				}
 			}})
 			c.Play()
-			get(exportOf(t, c, 1, 1))
+			// The other two are the quorum below, so neither may still be copying the epoch from keeper 1.
+			for id := range uint64(3) {
+				awaitExport(t, c, id+1, 1)
+			}
 			e := c.Epoch()
 			reads.Lock()
 			defer reads.Unlock()

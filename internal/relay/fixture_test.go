@@ -216,7 +216,7 @@ func (p *player) vote(e *pb.Epoch) error {
 		ballot.BriefsHash = round.BriefsHash(ballot.GetVotes(), func(claim uint32) vote.Brief { return briefs[slices.Index(claims, claim)] })
 		_, err = p.PostBallot(p.t.Context(), &pb.PostBallotRequest{Ballot: p.Signer.Ballot(ballot)})
 		if pb.ReasonOf(err) != pb.Reason_REASON_DRIFTED {
-			return err
+			return p.UnlessCounted(e, err)
 		}
 	}
 }

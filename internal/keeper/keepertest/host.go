@@ -51,7 +51,7 @@ func (h *Host) Opening(e *pb.Epoch) *pb.PostOpeningRequest {
 func (h *Host) Ballot(e *pb.Epoch, spared ...uint32) *pb.PostBallotRequest {
 	c, ctx := h.cluster, h.cluster.t.Context()
 	// A quorum read on the same keeper first, so that it has the seal and every acknowledged opening.
-	leader := c.Client.At(c.Leader().GetKeeper())
+	leader := c.Client.PatientlyAt(c.Leader().GetKeeper())
 	progress, err := leader.GetProgress(ctx, &pb.GetProgressRequest{Epoch: e.GetNumber()})
 	c.must(err)
 	watched, err := leader.Watch(ctx, &pb.WatchRequest{Rules: protocol.Version, Host: h.Public()})
