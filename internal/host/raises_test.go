@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -143,6 +144,27 @@ func slowFirstPost(wait time.Duration) func(*Config) {
 			return post()
 		}}
 	}
+}
+
+func TestKnownIssueSlowEarlyPosts(t *testing.T) {
+	const wait = 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		r := timedRecord(t)
+		e := r.until(working)
+		slowUntil := postPlan{epoch: e}.earlyAt(secondPostPercent) + wait.Milliseconds()/2
+		slowEarly := func(post func() error) error {
+			if r.clock.now() < slowUntil {
+				time.Sleep(wait)
+			}
+			return post()
+		}
+		r.start(0, steadyPlan(), oneCore, func(c *Config) { c.API = aroundClaim{c.API, slowEarly} })
+		share := r.shareOfPossible(r.settle())
+		if share < secondPostPercent/100.0-0.01 {
+			t.Errorf("the host lost its second post too: %.3f of the work was accepted", share)
+		}
+		knownbug.Want(t, share >= 0.99, "after both early posts waited %v, %.3f of the work was accepted", wait, share)
+	})
 }
 
 func TestAKeeperThatHangsNearTheSealCostsAHostLittle(t *testing.T) {

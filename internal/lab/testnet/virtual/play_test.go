@@ -70,15 +70,27 @@ func withFault(t *testing.T, relays int, hostDelay time.Duration, fault string) 
 	return s
 }
 
-func TestKnownIssueSlowChallenge(t *testing.T) {
-	t.Parallel()
-	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
+// losePay is play for a known issue: every promise must hold, but honest hosts are expected to lose pay.
+func losePay(t *testing.T, s *scenario.Scenario, cause string) {
 	r := playOut(t, s)
 	if len(r.Violations) > 0 {
 		t.Errorf("promises were broken: %v", r.Violations)
 	}
 	failure := soak.Judge(s, r, nil)
-	knownbug.Want(t, failure == "", "with a log that is slow just as it commits the challenge, %s", failure)
+	knownbug.Want(t, failure == "", "with %s, %s", cause, failure)
+}
+
+func TestKnownIssueSlowChallenge(t *testing.T) {
+	t.Parallel()
+	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
+	losePay(t, s, "a log that is slow just as it commits the challenge")
+}
+
+func TestKnownIssueBothPathsLost(t *testing.T) {
+	t.Parallel()
+	// The scenario's seed gives each of the two faults another relay.
+	const freeze = `{epoch = 1, action = "pause", target = "relay", at = "seal-700ms", for = "5s"},`
+	losePay(t, withFault(t, 3, 100*time.Millisecond, freeze+freeze), "two of three relays frozen just before the closing post")
 }
 
 func TestHonestHostsLoseNoPay(t *testing.T) {
