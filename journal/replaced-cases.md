@@ -375,7 +375,7 @@ The race detector's tests of whole keepers now run before the fault check and th
 
 A model that did not write these read them. The first two are as strict. The others are looser:
 
-- **The answer "too late" was the product's fault.** P5 and the table of refusals promise a logged ballot its first receipt, even once its epoch is settled. `UnlessCounted` now hides a breach of that in every test that votes through the helpers.
+- **If that ballot was logged, "too late" was the product's fault.** P5 and the table of refusals promise a logged ballot its first receipt, even once its epoch is settled. `UnlessCounted` now hides a breach of that in every test that votes through the helpers. A short reading of `answerIfSettled` found no cause, and it was not reproduced.
 - **The stall was the product's too.** One hung disk of three stopped the log for two minutes. The test now avoids that moment, and no other test holds it.
 - The helper's patience hides a leader that is unavailable for a moment, which those tests are not about. The race tests bear less load than before.
 
