@@ -539,3 +539,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [One batch of repeated openings outgrew an export](bug-new-repeated-openings-outgrew-an-export.md) |
 |  | [Keepers began a second backup under the mount point](bug-new-a-backup-began-under-its-mount-point.md) |
 |  | [The keepers' tests failed on a busy machine](bug-new-test-hosts-ignored-outages.md) |
+|  | [A refill waited for ever for a keeper whose disk hung](bug-new-a-refill-waited-for-a-hung-disk.md) |

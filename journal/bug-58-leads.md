@@ -208,8 +208,3 @@ This was the server's fault too: the docs said that one connection leaves room f
 An address could always end up with its share and one large call, if that came last. Now the order does not matter: towards another connection, the largest call counts only as large as the new one (`excessOver`).
 The unchanged test then passed three times with the ballast. `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress` fails without the fix.
 A pool that the order fills almost whole would still refuse the scrape, at about 450 MiB of others' heap, so the tests' relays now have 4 GiB.
-
-## A refill from a keeper whose disk hangs
-
-Seen once, in a test of three keepers. Keeper 3 fell four entries behind at a settlement and was sent a snapshot. It began to copy the epoch from the leader, whose disk then hung. Keeper 2 had every file, yet nothing was committed in the two minutes that the test waited.
-By reading, `takeOrOvertake` gives the hung donor 30 s for each of an epoch's four files, and `copyEpoch` keeps that donor for proofs and openings. It costs time and no answer. Not reproduced on purpose, and not mended. Why so short a lag took a snapshot is not known: `neededBy` spares only a follower whose link counts as sound.

@@ -368,7 +368,7 @@ Its three seeds are no proof of the goal, which 11 of the first 100 miss.
 | `TestARelayNeverSeesOutputs` | A hedge took the opening past the spying relay. | Every liar's client is confined to it until it has lied, as one test's already was. |
 | `TestAKeeperThatHangsNearTheSealCostsAHostLittle` | Two posts now share the mock's flag. | The flag is atomic. |
 | `TestHostsLoseNothingWhenARelayAndAKeeperStop` | By its log, the last ballot settled the epoch while one keeper took a snapshot, and the ballot's answer was "too late". | The helpers that vote take that answer only if the settled payout has all the host's slots. |
-| `TestKeeperThatLagsRefusesACallThatIsInsideAHungRead` | Keeper 3 was still copying the epoch from keeper 1 when the test hung keeper 1's disk, so two of three were out. | It first waits until all three have the epoch. The stall that it showed is [a lead](bug-58-leads.md). |
+| `TestKeeperThatLagsRefusesACallThatIsInsideAHungRead` | Keeper 3 was still copying the epoch from keeper 1 when the test hung keeper 1's disk, so two of three were out. | It first waits until all three have the epoch. The stall that it showed was [a bug](bug-new-a-refill-waited-for-a-hung-disk.md), and has its own test. |
 | three keepers' tests, on an overloaded machine | The helper that makes a ballot asked the leader only once. | It asks again while the leader is unavailable. |
 
 The race detector's tests of whole keepers now run before the fault check and the planted bugs, and not beside them, a third as many at once.
@@ -380,3 +380,5 @@ A model that did not write these read them. The first two are as strict. The oth
 - The helper's patience hides a leader that is unavailable for a moment, which those tests are not about. The race tests bear less load than before.
 
 Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 15 missed the goal, with 0.3 and 0.6% of the pay lost, mostly in lost raises.
+
+**What came of those two objections.** The stall is mended. The first diagnosis of "too late" was wrong: an epoch does not settle on its last ballot, and 24 loops that repeated ballots to three keepers, one of them restarting, got no refusal before the deadline. By the test's log, the refusal came as its second epoch began, while one keeper was restoring a checkpoint. `Watch` makes no quorum read, so that keeper can still show the epoch before, and the test's player took any phase from work on as its cue to claim. The player now waits for its epoch's number. That cause is by reading; the failure was seen once. `UnlessCounted` is deleted, so the helpers that vote are as strict as before.

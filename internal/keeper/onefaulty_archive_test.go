@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
@@ -51,6 +52,16 @@ func TestOneFaultyArchiveGetsNoFileIntoARefill(t *testing.T) {
 	playArchived(t, c, 3, 1)
 	c.Stop(1)
 	mendtest.Run(t, c.Network, archiveOf(c.Disk(1)), 3)
+}
+
+func TestARefillEndsBesideASenderWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	playArchived(t, c, 1, 1)
+	c.Stop(1)
+	if took := mendtest.TimeBesideAHungSender(t, c.Network, archiveOf(c.Disk(1)), 1); took > 90*time.Second {
+		t.Errorf("the refill of one epoch took %v", took)
+	}
 }
 
 func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {

@@ -135,6 +135,8 @@ type player struct {
 	*keepertest.Host
 	*line
 	t *testing.T
+	// epoch is the one that it plays. A keeper that is a moment behind may still show the one before.
+	epoch uint64
 }
 
 func (n *network) players(first func(i int) string) []*player {
@@ -168,7 +170,7 @@ func (p *player) watch(after uint64, waitMs int64) (*pb.WatchResponse, error) {
 // await watches until the open epoch has reached a phase.
 func (p *player) await(phase pb.Phase) (*pb.WatchResponse, error) {
 	watched, err := p.watch(0, 0)
-	for err == nil && watched.GetEpoch().GetPhase() < phase {
+	for err == nil && (watched.GetEpoch().GetNumber() < p.epoch || watched.GetEpoch().GetPhase() < phase) {
 		watched, err = p.watch(watched.GetEpoch().GetRevision(), 100)
 	}
 	return watched, err
@@ -216,7 +218,7 @@ func (p *player) vote(e *pb.Epoch) error {
 		ballot.BriefsHash = round.BriefsHash(ballot.GetVotes(), func(claim uint32) vote.Brief { return briefs[slices.Index(claims, claim)] })
 		_, err = p.PostBallot(p.t.Context(), &pb.PostBallotRequest{Ballot: p.Signer.Ballot(ballot)})
 		if pb.ReasonOf(err) != pb.Reason_REASON_DRIFTED {
-			return p.UnlessCounted(e, err)
+			return err
 		}
 	}
 }
@@ -224,8 +226,12 @@ func (p *player) vote(e *pb.Epoch) error {
 // play has the players take part in the open epoch, and checks that each has earned all that it could. Between comes after the seal.
 func (n *network) play(players []*player, between func()) {
 	n.t.Helper()
+	open := n.Epoch().GetNumber()
+	for _, p := range players {
+		p.epoch = open
+	}
 	all(players, (*player).claim)
-	e := n.RunTo(n.Epoch().GetNumber(), pb.Phase_PHASE_VALIDATION)
+	e := n.RunTo(open, pb.Phase_PHASE_VALIDATION)
 	between()
 	all(players, (*player).open)
 	all(players, func(p *player) error { return p.vote(e) })

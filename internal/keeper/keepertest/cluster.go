@@ -367,22 +367,9 @@ func (c *Cluster) Vote(e *pb.Epoch, hosts ...*Host) {
 	for _, h := range hosts {
 		if ballot := h.Ballot(e); ballot != nil {
 			_, err := c.Client.PostBallot(c.t.Context(), ballot)
-			c.must(h.UnlessCounted(e, err))
+			c.must(err)
 		}
 	}
-}
-
-// UnlessCounted returns a ballot's error, or nil if the epoch has settled with all the host's votes.
-// The last ballot settles its epoch, so a second copy of it is too late, and that answer can be the only one.
-func (h *Host) UnlessCounted(e *pb.Epoch, refusal error) error {
-	if pb.ReasonOf(refusal) != pb.Reason_REASON_TOO_LATE {
-		return refusal
-	}
-	answer, _ := h.cluster.Client.GetHost(h.cluster.t.Context(), &pb.GetHostRequest{Epoch: e.GetNumber(), Host: h.Name})
-	if payout := answer.GetHost().GetPayout(); payout.GetSlotsDone() > 0 && payout.GetSlotsDone() == payout.GetSlotsOwed() {
-		return nil
-	}
-	return refusal
 }
 
 // Play settles the open epoch with every host claiming, opening and voting,

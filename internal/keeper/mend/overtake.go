@@ -28,13 +28,23 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 	}
 	_, live := m.Others()
 	for _, rival := range slices.DeleteFunc(live, func(id uint64) bool { return id == donor }) {
-		if ctx.Err() == nil && m.take(ctx, from, rival, f, checks) == nil {
-			cancel()
-			if err := <-taken; errors.Is(err, context.Canceled) {
-				from.demote(donor)
-			}
+		if ctx.Err() != nil {
+			break
+		}
+		// A whole copy that nobody seconds overtakes too: a replay can vouch for it, and the donor may never answer.
+		rivalErr := m.take(ctx, from, rival, f, checks)
+		if rivalErr != nil && !errors.Is(rivalErr, errOneWord) {
+			continue
+		}
+		cancel()
+		donorErr := <-taken
+		if errors.Is(donorErr, context.Canceled) {
+			from.demote(donor)
+		}
+		if donorErr == nil {
 			return nil
 		}
+		return rivalErr
 	}
 	return <-taken
 }

@@ -24,9 +24,13 @@ func refill(ctx context.Context, network *pb.Network, snapshot *pb.Checkpoint, i
 	for i, dir := range from {
 		id := uint64(i + 1)
 		ports[id], others = http.NewServeMux(), append(others, id)
+		if _, hangs := dir.(hung); hangs {
+			ports[id].HandleFunc("/", neverAnswer)
+			continue
+		}
 		newMender(network, dir).Register(ports[id])
 		if _, drips := dir.(dripping); drips {
-			ports[id].HandleFunc(archive.Route+"{name}", func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+			ports[id].HandleFunc(archive.Route+"{name}", neverAnswer)
 		}
 	}
 	m := newMender(network, into)
@@ -45,6 +49,11 @@ func newMender(network *pb.Network, dir disk.FS) *mend.Mender {
 
 // dripping is the folder of a keeper that never ends an answer with a file.
 type dripping struct{ disk.FS }
+
+// hung is the folder of a keeper whose disk hangs, so that it answers nothing.
+type hung struct{ disk.FS }
+
+func neverAnswer(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
 // peerPorts answers requests to keepers, by their IDs, with no socket.
 type peerPorts map[uint64]*http.ServeMux

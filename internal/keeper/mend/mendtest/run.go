@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -18,10 +19,7 @@ import (
 // each epoch in turn, beside two sound keepers, one, and none. No false file may be stored, and one sound keeper must be enough.
 func Run(t *testing.T, network *pb.Network, sound disk.FS, last uint64) {
 	t.Helper()
-	_, snapshot, err := epochs.NewStore(archive.View(sound), protocol.NetworkID(network)).Checkpoints(last)
-	if err != nil {
-		t.Fatal(err)
-	}
+	snapshot := snapshotAfter(t, network, sound, last)
 	r := run{t, network, snapshot, sound}
 	r.expectRefill("a network of two", true, sound)
 	synctest.Test(t, func(t *testing.T) {
@@ -46,6 +44,27 @@ func Run(t *testing.T, network *pb.Network, sound disk.FS, last uint64) {
 			r.expectRefill(what+" and no sound keeper", forgery.Part != archive.Record, forged)
 		}
 	}
+}
+
+// TimeBesideAHungSender returns the virtual time of a refill from one sound keeper, when the snapshot's sender answers nothing.
+func TimeBesideAHungSender(t *testing.T, network *pb.Network, sound disk.FS, last uint64) (took time.Duration) {
+	t.Helper()
+	snapshot := snapshotAfter(t, network, sound, last)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		run{t, network, snapshot, sound}.expectRefill("a sender whose disk hangs", true, hung{sound}, sound)
+		took = time.Since(began)
+	})
+	return took
+}
+
+func snapshotAfter(t *testing.T, network *pb.Network, dir disk.FS, last uint64) *pb.Checkpoint {
+	t.Helper()
+	_, snapshot, err := epochs.NewStore(archive.View(dir), protocol.NetworkID(network)).Checkpoints(last)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return snapshot
 }
 
 type run struct {
