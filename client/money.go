@@ -15,12 +15,13 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// PostOrder carries out the operator's or an owner's order. For one with transfers it returns no one keeper's word:
-// a credit or a refusal takes two keepers, and a debit as many as Options.DebitKeepers says. If too few answer, the error is [Retryable].
+// PostOrder carries out the operator's or an owner's order. For one that can move funds it returns no one keeper's word: a credit, an owner's
+// order or a refusal takes two keepers, and a debit as many as Options.DebitKeepers says. If too few answer, the error is [Retryable].
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
 	transfers := r.GetOrder().GetTransfers()
-	if len(transfers) == 0 || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
+	movesFunds := len(transfers) > 0 || r.GetOwnerOrder() != nil // guard: owners-order
+	if !movesFunds || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
 		return first, firstErr
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.

@@ -148,3 +148,19 @@ func TestOneFaultyKeeperInventsNoEarningsOrPayee(t *testing.T) {
 		}
 	})
 }
+
+func TestOneFaultyKeeperDecidesNoOwnersOrder(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		for _, isRefused := range []bool{false, true} {
+			c, liar, sound := liarFirst(t)
+			liar.books.refuses = !isRefused
+			for _, m := range sound {
+				m.books.refuses = isRefused
+			}
+			_, err := c.PostOrder(t.Context(), &pb.PostOrderRequest{OwnerOrder: &pb.OwnerOrder{Nonce: 1}})
+			if isRefused && pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED || !isRefused && err != nil {
+				t.Errorf("the keepers have refused it: %v; the client has %v", isRefused, err)
+			}
+		}
+	})
+}
