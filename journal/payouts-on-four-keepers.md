@@ -14,7 +14,7 @@ that keeper's own record, after its own wait for the backup. If the first answer
 | --- | --- | --- |
 | a debit, with its short rows | 4 of 5; 3 of 4, 4 of 6, 5 of 7 | Two such sets share two keepers, and so a sound one. |
 | the same among three | 2 | All three would let any one stop payouts. So three keepers have no guard against two histories. |
-| a credit, or any refusal | 2 | No money leaves. A second debit under a new ID needs four in one history again. |
+| a credit, an owner's order, or any refusal | 2 | No money leaves. A second debit under a new ID needs four in one history again. |
 | a list of earnings; the key of a name | 2 | The debit checks the amounts again. Only keys, names, owners and payable amounts are compared, since stakes move all the time. |
 
 Only this was built. The others were weighed by reading.
@@ -38,11 +38,18 @@ Keeping each feeder's word on the record, and taking the second highest, lost on
 ## What stays
 
 - A keeper that invents a backup looks just like the only feeder of one that is down. Only the operator can tell, by removing it.
-- A feeder can write or delete the backup's files, and its copies of epochs get no second hash. That was not reached.
-- An owner's orders are one keeper's word. A repeat of one is refused once a later order has come, so agreement on repeats could call a finished order refused.
+  Two cures were weighed, and each trades a loud stop for a silent loss. If a listing took two keepers, a backup with one feeder would count as none.
+  If only a *further* listing did, the liar could take the first place and keep that backup out. A list that the operator signs has neither fault,
+  but then `--backup` alone would hold no payment.
+- A feeder can write or delete the backup's files at any time, so a second hash at the moment of copying would prove little. `assay keeper backup --verify`
+  compares each record and index with the local keeper's, by the fingerprints that a refill uses. That reads both copies once more, and was not timed.
+  Nothing runs it unasked, and a restore does not.
+- After two keepers have refused an owner's order for its nonce, `assay owner` looks at one keeper's account to see whether an earlier try did the same job.
 
 ## Wrong guesses
 
+- Owners' orders were first left to one keeper, for fear that a later order would make a repeat look refused. But the ledger keeps the hashes of an
+  owner's orders through their epoch, and after that says that it cannot tell. So they take two keepers like a credit, at six posts in place of one.
 - The first loop asked two keepers and widened on trouble. It was twice as long, and saved only load that is spread over keepers anyway.
 - `TOO_EARLY` first counted as a refusal. It is not final, so a liar could have paired it with a final one of its own.
 - The race detector found the count of keepers written after the askers had started. The ordinary runs, 30 of them, had all passed.

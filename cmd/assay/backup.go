@@ -47,7 +47,7 @@ answers. What could be copied is kept.`,
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
 	genesisFile := cmd.Flags().String("genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup")
-	verify := cmd.Flags().Bool("verify", false, "also read back all that earlier runs copied")
+	verify := cmd.Flags().Bool("verify", false, "also read back all that was copied before, and compare it with this keeper's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, genesis, err := file.readWithGenesis(*genesisFile)
 		if err != nil {
@@ -68,7 +68,7 @@ answers. What could be copied is kept.`,
 			err = errUnconfirmed
 		}
 		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
-			err = errors.Join(err, b.Verify(cmd.Context()))
+			err = errors.Join(err, verifyBackup(cmd.Context(), b, *data))
 		}
 		if err != nil {
 			return badIfDamaged(err)
@@ -80,6 +80,13 @@ answers. What could be copied is kept.`,
 		return err
 	}
 	return cmd
+}
+
+func verifyBackup(ctx context.Context, b *backup.Backup, data string) error {
+	if err := b.Verify(ctx); err != nil {
+		return err
+	}
+	return b.Compare(ctx, data)
 }
 
 var errUnconfirmed = fmt.Errorf("%w: no keeper with a quorum answers, so later epochs may have settled; what this keeper has archived is copied", backup.ErrIncomplete)

@@ -32,6 +32,15 @@ func (s *Store) Fingerprint(f archive.File, table *archive.Table) ([]byte, error
 	return sum.Sum(nil), nil
 }
 
+// FingerprintOfOwn is Fingerprint of the store's own copy.
+func (s *Store) FingerprintOfOwn(f archive.File) (fingerprint []byte, _ error) {
+	err := s.archive.Check(f, func(table *archive.Table) (err error) {
+		fingerprint, err = s.Fingerprint(f, table)
+		return err
+	})
+	return fingerprint, err
+}
+
 // fingerprintRecord leaves out the whole checkpoint that only some copies start with. The ending has its hash.
 func (e stored) fingerprintRecord(table *archive.Table) ([]byte, error) {
 	whole, ending, err := e.checkedEnds(table)

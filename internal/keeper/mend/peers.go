@@ -39,11 +39,8 @@ func (m *Mender) serveFingerprint(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
 		return
 	}
-	answer := new(wrapperspb.BytesValue)
-	err := m.Archive.Check(f, func(table *archive.Table) (err error) {
-		answer.Value, err = m.Core.Store().Fingerprint(f, table)
-		return err
-	})
+	fingerprint, err := m.Core.Store().FingerprintOfOwn(f)
+	answer := wrapperspb.Bytes(fingerprint)
 	peer.Answer(w, answer, err) // guard: serve-fingerprint
 }
 
