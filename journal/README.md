@@ -14,7 +14,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [No keeper's word alone](keepers-check-each-other.md) | Signed batches, witnesses of openings and stripes, and what each check costs. |
 | [A payout waits for four keepers](payouts-on-four-keepers.md) | Orders on funds are repeated at every keeper, and a backup's feeders look for themselves. |
 | [Second opinions](second-opinions.md) | Hosts have another keeper check each answer in the background, for 5 to 10% of keepers' CPU. |
-| [P11, judged and played](faulty-builds.md) | Twelve runs with a faulty keeper, one that still fails, and the test for each way to cheat. |
+| [P11, judged and played](faulty-builds.md) | Thirteen runs with a faulty keeper, the test for each way to cheat, and the four that have no guard. |
+| [Posts that the leader leaves out](censored-posts.md) | A follower passes such a post to the others, which propose it too and hold their heartbeats for it. |
 | [The odds of cover](cover-odds.md) | Exact for one committee. With a second, a proven bound, for which it needs 41 of 64. |
 | [The odds of cover, measured](cover-measured.md) | 6.8 million padded claims on the real ledger agree with the computed odds. |
 | [The compact opening](compact-opening.md) | 4-byte outputs and salted 16-byte nodes: 40% fewer bytes, and why that is safe. |

@@ -26,8 +26,7 @@ Otherwise these twelve passed each time. In the last two sets honest hosts lost 
 The second history is never committed in that run. Two that are have tests in virtual time: the keepers halt, and three against two confirm no debit.
 
 **A thirteenth run failed one time in two.** With a work phase of 4 s, the censor's victim and one other host lost their claims. The leader is deposed after 3.4 to 4.5 s, and meanwhile
-it and two followers go on serving, so the seal does not wait. That run is now `TestKnownIssueCensorHoldsALatePost`. The likely mend is for beats to carry
-each follower's oldest waiting proposal, and for a heartbeat to wait behind those of two followers. It changes the service clock under load, and was not tried.
+it and two followers go on serving, so the seal does not wait. [Pleas](censored-posts.md) mend that, and the run is back in the set.
 
 ## Each way to cheat
 
@@ -48,7 +47,7 @@ each follower's oldest waiting proposal, and for a heartbeat to wait behind thos
 | drops posts, signs two logs, or invents a snapshot | `LeaderThatDropsProposalsIsDeposed`, `LeaderThatCommitsTwoHistoriesIsNamedAndTheOthersStop`, `LeaderCannotInventASnapshot` |
 | calls every claim, gives false verdicts, learns a challenge early, cosigns both sides of a fork, leaks outputs, lies about its disk | **no guard**; [stated limits](../docs/security.md#one-faulty-keeper) |
 
-Bits are flipped in all 16 sorts of the log's messages, and in every bit of a batch. The simulation flips only the log's messages, and not those about proofs, files or cosignatures.
+Bits are flipped in all 17 sorts of the log's messages, and in every bit of a batch. The simulation flips only the log's messages, and not those about proofs, files or cosignatures.
 
 ## Smaller gaps
 
@@ -59,4 +58,13 @@ Bits are flipped in all 16 sorts of the log's messages, and in every bit of a ba
 | A donor could send a file drop by drop. | After 30 s a second is asked too, and the first to finish wins. A least speed would fail thin links. | up to twice the bytes on a slow link |
 | A follower had three rules for passed-over proposals. | One function says whether a proposal is excused, but it keeps all three conditions: each has a test that needs it. | |
 
-A flood of the log or of proofs by one keeper has no guard yet.
+## Four that have no guard
+
+None of these guards was built. Each was weighed by reading.
+
+| a keeper | what bounds the harm | the guard, and why it waits |
+| --- | --- | --- |
+| floods the log or the store of proofs | Nothing, if it repeats sound batches. | A ration for each keeper and epoch. One keeper may rightly carry every host, and repeats grow when the log is slow, so a wrong ration would refuse honest posts in an outage. Followers would have to hold a leader to it too. It needs figures from an overloaded network first. |
+| calls needless second committees | A claim is called once, and only for uncovered samples (`TestACallListsTheUncoveredSamplesForGood`). Nobody owes a slot once keepers have covered it (`TestASecondCommitteeThatWasNoLongerNeededCostsNoPay`). It costs validators time, and no pay. | Two keepers for a call. Each plans by its own stripe and speed, so a single slow keeper could then get no help. |
+| as leader, learns a challenge early | It must hold the others' shares back, and is deposed for that in about 4 s: 0.7% of a default work phase. Feigned slowness stretches that to 3 minutes. | Counting work from the first share's making. That would cost honest hosts the same seconds on every slow log. |
+| cosigns both sides of a fork | It needs two committed histories, on which the keepers halt within seconds. A watcher that sees both has the proof (`TestWatcherCatchesAKeeperThatShowsTwoHistories`). | Four cosigners of five. Proofs would then stop with two keepers down. It belongs with certificates on every entry. |

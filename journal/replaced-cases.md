@@ -382,3 +382,10 @@ A model that did not write these read them. The first two are as strict. The oth
 Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 15 missed the goal, with 0.3 and 0.6% of the pay lost, mostly in lost raises.
 
 **What came of those two objections.** The stall is mended. The first diagnosis of "too late" was wrong: an epoch does not settle on its last ballot, and 24 loops that repeated ballots to three keepers, one of them restarting, got no refusal before the deadline. By the test's log, the refusal came as its second epoch began, while one keeper was restoring a checkpoint. `Watch` makes no quorum read, so that keeper can still show the epoch before, and the test's player took any phase from work on as its cue to claim. The player now waits for its epoch's number. That cause is by reading; the failure was seen once. `UnlessCounted` is deleted, so the helpers that vote are as strict as before.
+## Tests changed for pleas
+
+| test | change |
+| --- | --- |
+| The tests in `onefaulty_censor_test.go`, and `TestFollowersAreNotReadyUnderALeaderThatCommitsNothing` | Their faults now also lose the victims' [pleas](censored-posts.md). With those, the posts got through, or the leader was deposed, before the state that each test examines. Limits and assertions are the same, and `TestNoFollowerComplainsOfALeaderThatIsOnlySlow` also forbids a plea. |
+| `TestKnownIssueCensorHoldsALatePost` | Now `TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers`, with the same fault and limit. |
+| `TestOneFaultyKeepersFlippedBitsHaltNobodyAndForkNothing` | It wants 17 sorts of message. |

@@ -20,6 +20,7 @@ const (
 	kindRaft
 	kindCopy
 	kindProbe
+	kindPlea
 )
 
 const (
@@ -49,10 +50,11 @@ type Message struct {
 	// With one of Raft's messages go the statement that it makes, and a leader's proofs of its election and its commits.
 	signed      signed
 	votes, acks []signed
-	// payloads has a hash for each entry of an append that has come, or one for a snapshot.
+	// payloads has a hash for each entry of an append that has come, or one for a snapshot or a plea.
 	payloads []digest
 
 	copy proposalCopy
+	plea []byte // a proposal
 	// A probe has the sender's tick, and that of the receiver's latest probe that has come.
 	probeTick, echoTick int64
 	// encoded is set on a copy that is being sent.
@@ -127,7 +129,7 @@ func decodeBeat(body []byte) beat {
 // are never urgent, however small, because they must stay in order.
 func (m Message) Urgent() bool {
 	t := m.raft.GetType()
-	return m.kind != kindCopy && m.kind != kindProbe && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
+	return (m.kind == kindBeat || m.kind == kindRaft) && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
 }
 
 // Encode returns the bytes to send. Several messages may share them, so they must not be modified.
@@ -139,6 +141,8 @@ func (m Message) Encode() ([]byte, error) {
 		return m.encodeCopy(), nil
 	case m.kind == kindRaft:
 		return m.encodeRaft()
+	case m.kind == kindPlea:
+		return append(m.header(0), frame(formatProposal, 0, m.plea)...), nil
 	case m.kind == kindProbe:
 		return append(appendWords(m.header(probeBytes), uint64(m.probeTick), uint64(m.echoTick)), make([]byte, probeBytes-2*8)...), nil
 	}
@@ -187,6 +191,7 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 }
 
 func (m *Message) decodeBody(body []byte) error {
+	isProposal := len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal
 	switch {
 	case m.kind == kindBeat && len(body) == beatSize:
 		m.beat = decodeBeat(body)
@@ -194,7 +199,10 @@ func (m *Message) decodeBody(body []byte) error {
 	case m.kind == kindProbe && len(body) == probeBytes:
 		m.probeTick, m.echoTick = int64(word(body, 0)), int64(word(body, 1))
 		return nil
-	case m.kind == kindCopy && len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal:
+	case m.kind == kindPlea && isProposal:
+		m.plea, m.payloads = bytes.Clone(body[prefixSize:]), []digest{payloadHash(body)}
+		return nil
+	case m.kind == kindCopy && isProposal:
 		m.copy = proposalCopy{number: word(body[1:], 0), data: bytes.Clone(body), hash: payloadHash(body)}
 		return nil
 	case m.kind == kindRaft && len(body) >= signedSize:

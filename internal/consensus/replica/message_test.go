@@ -28,6 +28,7 @@ func traffic(t testing.TB) (samples [][]byte) {
 	c.commit(2)
 	c.propose(2, large("a")[:2*maxSmallBytes])
 	must(c.keepers[2].Read())
+	c.pleadFalsely(2, "b", 3)
 	c.wipe(3)
 	c.run(3 * time.Second)
 	return samples

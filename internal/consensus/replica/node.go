@@ -111,6 +111,7 @@ type Node struct {
 	reach     reach
 	intake    intake
 	filling   filling
+	pleas     []plea // oldest first
 	reads     reads
 	snapshots snapshots
 	time      recordTime
@@ -227,6 +228,7 @@ func (n *Node) Tick() {
 			n.tickElection()
 		}
 		n.tickOffers()
+		n.tickPleas()
 		n.tickDropped()
 		n.deposeIfAccused()
 		n.haltIfForked()
@@ -257,6 +259,8 @@ func (n *Node) Step(m Message) {
 		case kindProbe:
 			from.path.probeTick = max(from.path.probeTick, m.probeTick)
 			from.path.returnedTick = min(m.echoTick, n.ticks)
+		case kindPlea:
+			n.takePlea(from, m)
 		case kindRaft:
 			if n.admit(from, m) {
 				n.route(from, m)
@@ -445,6 +449,7 @@ func (n *Node) queueWrite(w Write) {
 func (n *Node) queueApply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
 		n.err = cmp.Or(n.err, checkFormat(e))
+		n.endPleas(e)
 		if incarnation, ok := rejoinOf(e); ok && incarnation == n.self.incarnation { // guard: own-rejoin
 			n.rejoin()
 		}

@@ -33,15 +33,23 @@ type offers struct {
 	lateTicks int64
 	// newestCommitted is when the newest that is committed was first tried.
 	newestCommitted int64
-	passedOver      bool
+	// These say the same of the small and the large ones that are logged. The leader logs each sort in order.
+	newestSmall, newestLarge int64
+	// count is how many there have been.
+	count      uint64
+	passedOver bool
 	// accusesUntilTick is when the last proposal that was passed over stops counting against the leader.
 	accusesUntilTick int64
 }
 
 type offered struct {
-	made  reading
-	large bool
-	tries int
+	number uint64
+	data   []byte
+	// pleaded is set once the other followers have it. If it came from one of them, made says nothing of its stamp.
+	pleaded, isPlea bool
+	made            reading
+	large           bool
+	tries           int
 	// When it was first tried, tried for the passOverTries-th time, and last tried.
 	firstTick, triedTick, lastTick int64
 	// index is where it is logged, or zero.
@@ -49,11 +57,13 @@ type offered struct {
 }
 
 func (n *Node) noteOffer(proposal *pb.Entry, hash digest) {
-	all := n.following.conduct.offers.byHash
-	o := all[hash]
+	all := &n.following.conduct.offers
+	o := all.byHash[hash]
 	if o == nil {
-		o = &offered{made: n.takeReading(), large: isLarge(proposal), firstTick: n.ticks}
-		all[hash] = o
+		all.count++
+		o = &offered{number: all.count, data: proposal.GetData()[prefixSize:], made: n.takeReading(), large: isLarge(proposal), firstTick: n.ticks}
+		o.isPlea = n.hasPlea(hash)
+		all.byHash[hash] = o
 	}
 	o.tries++
 	o.lastTick = n.ticks
@@ -73,11 +83,23 @@ func (n *Node) noteLogged(e *pb.Entry, payload digest) {
 		return
 	}
 	o.index = e.GetIndex()
+	if o.isPlea { // guard: stamp-of-plea
+		return
+	}
+	newest := c.offers.newestLike(o)
+	*newest = max(*newest, o.firstTick)
 	if e.GetTerm() == n.following.term && n.predates(stampOfEntry(e), o.made) { // guard: stamp-lags
 		c.lag.note("its stamps lag behind the keepers' clocks", n.ticks)
 	} else {
 		c.lag = grievance{}
 	}
+}
+
+func (all *offers) newestLike(o *offered) *int64 {
+	if o.large {
+		return &all.newestLarge
+	}
+	return &all.newestSmall
 }
 
 func (n *Node) tickOffers() {
@@ -128,11 +150,16 @@ func (all *offers) isExcused(o *offered, returnedTick int64) bool {
 	}
 	// Only a large proposal can rightly take longer than later ones.
 	overtaken := !o.large && o.index == 0 && min(all.newestCommitted, o.lastTick) > o.triedTick+passOverTicks
+	return o.tries < passOverTries || !overtaken && returnedTick <= max(o.triedTick, all.unexcusedSince(o)+passOverTicks)
+}
+
+// unexcusedSince returns the tick from which the leader has had no excuse for a proposal.
+func (all *offers) unexcusedSince(o *offered) int64 {
 	since := max(o.firstTick, all.excusedTick)
 	if o.large {
-		since = max(since, all.largeExcusedTick)
+		return max(since, all.largeExcusedTick)
 	}
-	return o.tries < passOverTries || !overtaken && returnedTick <= max(o.triedTick, since+passOverTicks)
+	return since
 }
 
 // hasExcuse reports whether a sound leader might be unable to get a proposal committed and tell this follower of it promptly.

@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // insist has keepers propose an item each, and again every second until it is applied, as their cores do.
@@ -32,10 +30,10 @@ func (c *cluster) insist(limit time.Duration, itemOf func(name string) string, i
 
 func small(name string) string { return name }
 
-// censor has keeper 1 drop what some keepers propose.
+// censor has keeper 1 drop what some keepers propose. Their pleas are lost too, so they get no help.
 func censor(ids ...uint64) func(Message) bool {
 	return func(m Message) bool {
-		return m.To == 1 && slices.Contains(ids, m.From) && (m.kind == kindCopy || m.raft.GetType() == pb.MsgProp)
+		return slices.Contains(ids, m.From) && (m.To == 1 && isProposed(m) || m.kind == kindPlea)
 	}
 }
 
@@ -210,8 +208,8 @@ func TestNoFollowerComplainsOfALeaderThatIsOnlySlow(t *testing.T) {
 			slowDown(c)
 			slow := c.divert
 			c.divert = func(m Message) bool {
-				if m.beat.report.complains {
-					t.Fatalf("keeper %d complains: %s", m.From, c.keepers[m.From].complaint())
+				if m.beat.report.complains || m.kind == kindPlea {
+					t.Fatalf("keeper %d pleads or complains: %s", m.From, c.keepers[m.From].complaint())
 				}
 				return slow != nil && slow(m)
 			}

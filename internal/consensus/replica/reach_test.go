@@ -185,7 +185,7 @@ func TestLeadersStopResigningWhenEveryCommitIsSlow(t *testing.T) {
 func TestFollowersAreNotReadyUnderALeaderThatCommitsNothing(t *testing.T) {
 	c := running(t, 3)
 	c.keepers[1].tenure.doublings, c.keepers[1].tenure.resignedTick = maxDoublings, c.keepers[1].ticks
-	c.divert = isAppend
+	c.divert = func(m Message) bool { return isAppend(m) || m.kind == kindPlea } // with a plea, it would be deposed by then
 	c.load(8 * time.Second)
 	if waiting := c.keepers[2].Status().Waiting; !strings.Contains(waiting, "keeper 1, commits nothing") {
 		t.Errorf("keeper 2 says %q", waiting)

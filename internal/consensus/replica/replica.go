@@ -7,8 +7,8 @@
 //
 // One keeper may also be faulty in any way, so the others check what it sends: its shape (shape.go),
 // its term (terms.go), a leader's election and commits (follow.go), entries (chain.go, appends.go),
-// stamps (ceiling.go) and snapshots (cosign.go). They depose such a leader (depose.go), and halt
-// if it has had two histories committed (forks.go).
+// stamps (ceiling.go) and snapshots (cosign.go). They take up each other's proposals that it
+// leaves out (pleas.go), depose such a leader (depose.go), and halt if it has had two histories committed (forks.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
 // runs unchanged in a simulation. A [Runner] drives one in a real process.
@@ -91,7 +91,9 @@ type Status struct {
 	// Lagging is true while the keeper does not keep up with the others, applies nothing at all,
 	// or cannot get posts or proofs to them as another can. Its clients are then better off elsewhere.
 	Lagging bool
-	Disk    DiskEnd
+	// PleadedAt is the record time since which this keeper has waited for another's proposal that the leader has left out, or zero.
+	PleadedAt int64
+	Disk      DiskEnd
 	// Waiting says what the record waits for, and is empty when all is well.
 	Waiting string
 }

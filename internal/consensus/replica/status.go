@@ -31,6 +31,7 @@ func (n *Node) Status() Status {
 		Recovering: n.self.standing < current,
 		Lagging:    n.lag() != "",
 		Disk:       n.disk,
+		PleadedAt:  n.pleadedAt(),
 	}
 	s.Live = slices.DeleteFunc(slices.Clone(s.Members), func(id uint64) bool { return !n.live(n.link(id)) })
 	s.Working = slices.DeleteFunc(slices.Clone(s.Live), func(id uint64) bool { return !n.keepsUp(n.link(id)) })

@@ -88,3 +88,20 @@ func TestAWindowClosesWithTwoKeepersDownAndAThirdThatLags(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFaultyLeaderSealsNothingAheadOfAPostThatFollowersPleadFor(t *testing.T) {
+	f := newFive(t)
+	f.run(119 * time.Second)
+	for i := 1; i < len(f.moments); i++ {
+		f.moments[i].PleadedAt = f.moments[i].Record
+	}
+	f.run(5 * time.Second)
+	for i := range f.moments {
+		f.moments[i].PleadedAt = 0
+	}
+	loggedAt := f.moments[0].Record
+	f.run(time.Minute)
+	if e := f.epoch(); e.GetSealAt() <= loggedAt || e.GetSealedAt() == 0 || e.GetAttempt() > 0 {
+		t.Errorf("the post was logged at %d, and the epoch is {%v}", loggedAt, e)
+	}
+}

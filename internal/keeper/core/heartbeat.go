@@ -70,6 +70,12 @@ type beat struct {
 	sent       bool
 }
 
+// isFree reports whether all that came before a heartbeat is in the log: this keeper's posts, and those that others have pleaded for.
+func (b *beat) isFree(now Moment) bool {
+	behindPlea := now.PleadedAt != 0 && now.PleadedAt <= b.until // guard: wait-for-plea
+	return b.cleared.Load() && !behindPlea
+}
+
 // Queued notes that a known host's post waits to be submitted. No later heartbeat passes it until left is called, which must happen once.
 func (c *Core) Queued() (left func()) { return c.pulse.queued.enter() }
 
@@ -148,7 +154,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		reported = max(reported, b.until)
 		p.retractLastClaims(b, now.Now, view)
 		again := b.givenUp.Swap(false)
-		if again || !b.sent && b.cleared.Load() {
+		if again || !b.sent && b.isFree(now) {
 			c.send(b, heard, now.Now)
 		}
 	}
@@ -170,7 +176,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		c.outbox.press()
 		p.submitted.after(func() { b.cleared.Store(true) })
 	})
-	if b.cleared.Load() {
+	if b.isFree(now) {
 		c.send(b, heard, now.Now)
 	}
 	return tickGap

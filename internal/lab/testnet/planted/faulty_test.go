@@ -47,6 +47,12 @@ const (
 	oneEpoch = `epochs = 1
 timing = { work = "18s", validation = "16s", escalation = "8s" }
 `
+	// The work phase is over before a leader can be deposed.
+	shortEpoch = `epochs = 1
+timing = { work = "2s", validation = "12s", escalation = "6s" }
+`
+	// A host's margin before the seal is a twentieth of so short a phase.
+	mostLostInAShortEpoch = 0.1
 	// Keeper 5 needs a snapshot, and epoch 1's files.
 	aLostDisk = `epochs = 2
 timing = { work = "8s", validation = "12s", escalation = "6s" }
@@ -76,6 +82,7 @@ var faultyRuns = []faultyRun{
 	{fault: "forger", scenario: oneEpoch, leads: true, shows: skipped, leavesEvidence: true},
 	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
 	{fault: "censor", scenario: oneEpoch, leads: true, shows: deposed},
+	{fault: "censor", scenario: shortEpoch, leads: true, shows: deposed},
 	{fault: "false acknowledger", scenario: oneEpoch, shows: left, always: true},
 	{fault: "false acknowledger", scenario: oneEpoch, leads: true, shows: left},
 	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: left},
@@ -90,6 +97,9 @@ func (f faultyRun) name() string {
 	name := f.fault + map[bool]string{true: " that leads", false: " that follows"}[f.leads]
 	if strings.HasPrefix(f.scenario, throughRelays) {
 		name += " behind relays"
+	}
+	if f.scenario == shortEpoch {
+		name += " in a short epoch"
 	}
 	return name
 }
@@ -110,6 +120,9 @@ func TestOneFaultyBuildBreaksNoPromiseAndNoPayout(t *testing.T) {
 			judged := slices.ContainsFunc(r.Promises, func(p promise.Result) bool { return p.Promise == "P11" })
 			if len(r.Violations) > 0 || !judged {
 				t.Errorf("violations: %v", r.Violations)
+			}
+			if f.scenario == shortEpoch && r.HonestPayLostWorst > mostLostInAShortEpoch {
+				t.Errorf("a host has lost %.0f%% of its pay", 100*r.HonestPayLostWorst)
 			}
 		})
 	}

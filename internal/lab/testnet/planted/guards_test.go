@@ -19,8 +19,10 @@ var guards = map[string]map[string]bt.Mutation{
 		"an opening's witness": bt.Rewrite("witnessed-opening", "$check($batch)", "nil"),
 		"a word's name":        bt.Rewrite("own-name", "$a != $b", "false && $0"),
 	},
+	"internal/keeper/core": {"a heartbeat's wait for a plea": bt.Rewrite("wait-for-plea", "$pleaded && $earlier", "false")},
 	"client": {
 		"four keepers for a debit": bt.Drop("debit-keepers"),
+		"two for an owner's order": bt.Rewrite("owners-order", "$transfers || $owners", "$transfers"),
 		"two for earnings":         bt.Never("agreed-earnings"),
 	},
 	"internal/host": {
@@ -29,7 +31,8 @@ var guards = map[string]map[string]bt.Mutation{
 		"an acknowledgement's test": bt.Always("test-acknowledgement"),
 		"the challenge":             bt.Rewrite("verify-challenge", "$err != nil", "false"),
 	},
-	"deploy": {"a keeper's own look at its backup": bt.Rewrite("own-backup", "!$lacks", "true || $lacks")},
+	"internal/operator/backup": {"a keeper's copy of a backup's file": bt.Never("same-as-keepers")},
+	"deploy":                   {"a keeper's own look at its backup": bt.Rewrite("own-backup", "!$lacks", "true || $lacks")},
 }
 
 var guardsOfTheLog = map[string]bt.Mutation{
@@ -60,6 +63,9 @@ var guardsOfTheLog = map[string]bt.Mutation{
 	"a second complaint":         bt.Rewrite("two-complaints", "$count < 2", "$count < 1"),
 	"the end of excuses":         bt.Never("starved-follower"),
 	"a dropped leader's time":    bt.Rewrite("dropped-leader", "$ticks > $limit", "false"),
+	"pleas":                      bt.Never("plead"),
+	"their ration":               bt.Never("ration-pleas"),
+	"their stamps":               bt.Never("stamp-of-plea"),
 	"the halt on a fork":         bt.Always("halt-on-fork"),
 }
 
