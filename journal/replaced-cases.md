@@ -389,3 +389,16 @@ Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 
 | The tests in `onefaulty_censor_test.go`, and `TestFollowersAreNotReadyUnderALeaderThatCommitsNothing` | Their faults now also lose the victims' [pleas](censored-posts.md). With those, the posts got through, or the leader was deposed, before the state that each test examines. Limits and assertions are the same, and `TestNoFollowerComplainsOfALeaderThatIsOnlySlow` also forbids a plea. |
 | `TestKnownIssueCensorHoldsALatePost` | Now `TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers`, with the same fault and limit. |
 | `TestOneFaultyKeepersFlippedBitsHaltNobodyAndForkNothing` | It wants 17 sorts of message. |
+
+## The whole set of cases at 53d22ca3
+
+Four at a time, on 32 cores at a load of 40 to 120: **162 of 167 passed on the first run.** Eight of the nine that had been unexplained were among them.
+
+| case | why it failed |
+| --- | --- |
+| `false_brief_burns_honest_bond_unseen`, `forged_keys_in_first_checkpoint_pass_audit` | They are replaced, above. |
+| `power_cut_makes_public_files_private` | The runner builds the program in a folder that the case's second user may not enter. With `ASSAY_BIN` it passed. |
+| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes. It is known to need free cores. |
+| `k20_half_silent_makes_the_next_epoch_late` | It still fails, by 29.6 s. |
+
+Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_clock` needs a newer OpenSSL than Debian 12's, and passed with one. `overload_collapse` was not among these runs.
