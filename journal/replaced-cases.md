@@ -382,6 +382,7 @@ A model that did not write these read them. The first two are as strict. The oth
 Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 15 missed the goal, with 0.3 and 0.6% of the pay lost, mostly in lost raises.
 
 **What came of those two objections.** The stall is mended. The first diagnosis of "too late" was wrong: an epoch does not settle on its last ballot, and 24 loops that repeated ballots to three keepers, one of them restarting, got no refusal before the deadline. By the test's log, the refusal came as its second epoch began, while one keeper was restoring a checkpoint. `Watch` makes no quorum read, so that keeper can still show the epoch before, and the test's player took any phase from work on as its cue to claim. The player now waits for its epoch's number. That cause is by reading; the failure was seen once. `UnlessCounted` is deleted, so the helpers that vote are as strict as before.
+
 ## Tests changed for pleas
 
 | test | change |
@@ -402,3 +403,22 @@ Four at a time, on 32 cores at a load of 40 to 120: **162 of 167 passed on the f
 | `k20_half_silent_makes_the_next_epoch_late` | It still fails, by 29.6 s. |
 
 Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_clock` needs a newer OpenSSL than Debian 12's, and passed with one. `overload_collapse` was not among these runs.
+
+A model that did not write these changes read them, and those that answered the two objections above. It also played the old faults once, with pleas let through.
+
+| test | verdict |
+| --- | --- |
+| the `censor` helper | As strict about complaints and deposing: no limit moved, and the fault is harsher. Four of its seven tests pass with the old fault too. With that fault, five keepers log the posts in 1 s and keep their leader, a lone victim does not lag, and three keepers depose on one victim's post. So **a leader that drops by sender is no longer deposed among five**. One that drops by content is, in a new test. |
+| `TestFollowersAreNotReadyUnderALeaderThatCommitsNothing` | As strict about the status. With the old fault it fails only because an election has begun by then. No test asserts that election. |
+| `TestNoFollowerComplainsOfALeaderThatIsOnlySlow` | Stricter. |
+| the test of flipped bits | Stricter by one sort, with the same seeds. |
+| the planted censor in a short epoch | Stricter than the run that failed, in its phase (2 s for 4 s) and its added limit on pay. But it is another workload: the run of 4 s is not in the set, and its lost claim never came back. The limit of 10% was chosen after the results, between 2.1% with pleas and 35% without. Played once with the limit, it passed, and no host lost any pay. Only `-faulty` plays it. |
+| the relay tests' player | As strict: it waits for its own epoch, and forgives no refusal. The cause is still only by reading. |
+| `UnlessCounted`, deleted | As strict as before it was added. |
+| the hung-read test's wait | As strict about the hung read. It still avoids a refill from the hung keeper. The new test holds that moment for the mender alone, and allows the 90 s that it takes. No test has whole keepers commit again after it. |
+
+The same reader then read the product's changes, and found no way to lose confirmed data or stop the record. It found three gaps, each of which takes a faulty keeper:
+
+- **A refused owner's order can still be reported as done.** Two keepers must refuse, but for any reasons, and `PostOrder` returns the first keeper's. If that says `CONFLICT`, `owner.Send` believes one keeper's account. On mocks, four keepers refused a new key as `UNFUNDED`, and `Send` returned success ten times of ten. Without the false reason it returned the refusal.
+- **A leader can use up a follower's ration of pleas**, as [their page](censored-posts.md#what-stays) says. In virtual time it held eight large batches for 3 s. The next post that it dropped then held none of the other three followers' heartbeats, and it still led 4 s later. Without those batches all three held theirs within 1 s, and it was deposed within 4 s.
+- By reading only: `--verify` names the backup's file also when the keeper's copy is the false one. Its message says to ask another keeper, but the manual says to delete such a file and run again, which would copy the false one in.
