@@ -391,19 +391,6 @@ Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 
 | `TestKnownIssueCensorHoldsALatePost` | Now `TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers`, with the same fault and limit. |
 | `TestOneFaultyKeepersFlippedBitsHaltNobodyAndForkNothing` | It wants 17 sorts of message. |
 
-## The whole set of cases at 53d22ca3
-
-Four at a time, on 32 cores at a load of 40 to 120: **162 of 167 passed on the first run.** Eight of the nine that had been unexplained were among them.
-
-| case | why it failed |
-| --- | --- |
-| `false_brief_burns_honest_bond_unseen`, `forged_keys_in_first_checkpoint_pass_audit` | They are replaced, above. |
-| `power_cut_makes_public_files_private` | The runner builds the program in a folder that the case's second user may not enter. With `ASSAY_BIN` it passed. |
-| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes. It is known to need free cores. |
-| `k20_half_silent_makes_the_next_epoch_late` | It still fails, by 29.6 s. |
-
-Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_clock` needs a newer OpenSSL than Debian 12's, and passed with one. `overload_collapse` was not among these runs.
-
 A model that did not write these changes read them, and those that answered the two objections above. It also played the old faults once, with pleas let through.
 
 | test | verdict |
@@ -422,3 +409,16 @@ The same reader then read the product's changes, and found no way to lose confir
 - **A refused owner's order can still be reported as done.** Two keepers must refuse, but for any reasons, and `PostOrder` returns the first keeper's. If that says `CONFLICT`, `owner.Send` believes one keeper's account. On mocks, four keepers refused a new key as `UNFUNDED`, and `Send` returned success ten times of ten. Without the false reason it returned the refusal.
 - **A leader can use up a follower's ration of pleas**, as [their page](censored-posts.md#what-stays) says. In virtual time it held eight large batches for 3 s. The next post that it dropped then held none of the other three followers' heartbeats, and it still led 4 s later. Without those batches all three held theirs within 1 s, and it was deposed within 4 s.
 - By reading only: `--verify` names the backup's file also when the keeper's copy is the false one. Its message says to ask another keeper, but the manual says to delete such a file and run again, which would copy the false one in.
+
+## The whole set of cases at 53d22ca3
+
+Four at a time, on 32 cores at a load of 40 to 120: **162 of 167 passed on the first run.** Eight of the nine that had been unexplained were among them.
+
+| case | why it failed |
+| --- | --- |
+| `false_brief_burns_honest_bond_unseen`, `forged_keys_in_first_checkpoint_pass_audit` | They are replaced, above. |
+| `power_cut_makes_public_files_private` | The runner builds the program in a folder that the case's second user may not enter. With `ASSAY_BIN` it passed. |
+| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes. It is known to need free cores. |
+| `k20_half_silent_makes_the_next_epoch_late` | It still fails, by 29.6 s. |
+
+Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_clock` needs a newer OpenSSL than Debian 12's, and passed with one. `overload_collapse` was not among these runs.
