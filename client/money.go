@@ -69,6 +69,17 @@ func (c *Client) Identify(ctx context.Context, r *pb.GetAccountsRequest) (*pb.Ge
 	}.reach(ctx, c)
 }
 
+// ConfirmAccount is GetAccount for a caller that judges an order by the account. Two keepers have given the same one.
+func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	return agreement[*pb.GetAccountResponse]{
+		ask: func(ctx context.Context, keeper *Client) (*pb.GetAccountResponse, error) {
+			return keeper.GetAccount(ctx, r)
+		},
+		gist:    func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() },
+		keepers: secondOpinion, changes: true,
+	}.reach(ctx, c)
+}
+
 // earners returns a list of the accounts with earnings, in which two keepers have given the same payees and amounts.
 func (c *Client) earners(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	// The network file may list keepers that have gone.

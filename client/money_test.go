@@ -13,10 +13,15 @@ import (
 type books struct {
 	short   []uint32
 	refuses bool
-	payee   *pb.Account
+	// conflicts makes it say that an order's nonce is taken.
+	conflicts bool
+	payee     *pb.Account
 }
 
 func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if m.books.conflicts {
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_CONFLICT})
+	}
 	if m.books.refuses {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNFUNDED})
 	}
@@ -29,6 +34,10 @@ func (m *mock) ListAccounts(context.Context, *pb.ListAccountsRequest) (*pb.ListA
 
 func (m *mock) GetAccounts(context.Context, *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
 	return &pb.GetAccountsResponse{Accounts: []*pb.Account{m.books.payee}}, nil
+}
+
+func (m *mock) GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	return &pb.GetAccountResponse{Account: m.books.payee}, nil
 }
 
 var (
@@ -162,5 +171,17 @@ func TestOneFaultyKeeperDecidesNoOwnersOrder(t *testing.T) {
 				t.Errorf("the keepers have refused it: %v; the client has %v", isRefused, err)
 			}
 		}
+	})
+}
+
+// BesideAFalseAccount runs a test with keepers that refuse every order, of which the first says that its nonce is taken and shows another account.
+func BesideAFalseAccount(t *testing.T, lie, truth *pb.Account, test func(*testing.T, *Client)) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		liar.books.conflicts, liar.books.payee = true, lie
+		for _, m := range sound {
+			m.books.refuses, m.books.payee = true, truth
+		}
+		test(t, c)
 	})
 }

@@ -53,3 +53,8 @@ Keeping each feeder's word on the record, and taking the second highest, lost on
 - The first loop asked two keepers and widened on trouble. It was twice as long, and saved only load that is spread over keepers anyway.
 - `TOO_EARLY` first counted as a refusal. It is not final, so a liar could have paired it with a final one of its own.
 - The race detector found the count of keepers written after the askers had started. The ordinary runs, 30 of them, had all passed.
+
+## An owner's order that was refused, and reported as done
+
+A second reader found that one keeper could still pass off a refused replacement of a key. All final refusals count as alike, so its reason, "the nonce is taken", was returned. `owner.Send` then looked at the account to see whether an earlier try had done the work, and believed the same keeper.
+Making keepers agree on the reason would not have been enough, since the reason can be true and the account false. So where an account decides what became of an order, two keepers must now give the same one. `TestOneFaultyKeeperPassesNoRefusedOwnersOrderOffAsDone` fails without that.

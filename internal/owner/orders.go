@@ -118,20 +118,28 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 	_, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE {
 		// Only one whose nonce is still free is known not to have been carried out.
-		owner, unread := Account(ctx, c, hex.EncodeToString(order.GetOwner()))
+		owner, unread := confirmedAccount(ctx, c, order.GetOwner())
 		if unread != nil || owner.GetNonce() >= order.GetNonce() {
 			return nil, fmt.Errorf("%w\n%w", err, ErrInDoubt)
 		}
 	}
-	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+	if err == nil {
+		return Account(ctx, c, hex.EncodeToString(order.GetMachine()))
+	}
+	if pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
 		return nil, err
 	}
-	machine, unread := Account(ctx, c, hex.EncodeToString(order.GetMachine()))
 	// An interrupted try may have taken the nonce. So may a later order, which must stand, so this one is never drafted again.
-	if err != nil && (unread != nil || !isAsOrdered(machine, order)) {
+	machine, unread := confirmedAccount(ctx, c, order.GetMachine())
+	if unread != nil || !isAsOrdered(machine, order) {
 		return nil, err
 	}
-	return machine, unread
+	return machine, nil
+}
+
+func confirmedAccount(ctx context.Context, c *client.Client, key []byte) (*pb.Account, error) {
+	answer, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(key)})
+	return answer.GetAccount(), err
 }
 
 func isAsOrdered(machine *pb.Account, order *pb.OwnerOrder) bool {
