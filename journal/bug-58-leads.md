@@ -208,3 +208,7 @@ This was the server's fault too: the docs said that one connection leaves room f
 An address could always end up with its share and one large call, if that came last. Now the order does not matter: towards another connection, the largest call counts only as large as the new one (`excessOver`).
 The unchanged test then passed three times with the ballast. `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress` fails without the fix.
 A pool that the order fills almost whole would still refuse the scrape, at about 450 MiB of others' heap, so the tests' relays now have 4 GiB.
+
+## A stuck keeper blamed the leader
+
+`TestLeaderWhoseArchiveHangsIsSentAwayOnceItStopsApplying` failed once under the race detector. The keeper had stopped applying entries, but `/readyz` said that the leader's stamps lagged. By reading, the test's clock moves in steps of 3.5 s and no longer waits for that keeper, so its complaint arose by chance. The order of the reasons was the product's fault: a complaint hid the keeper's own trouble, and would have sent an operator to the wrong machine. A stuck keeper now says so first. `TestAStuckKeeperSaysSoBeforeItBlamesTheLeader` fails without that, and the first test is unchanged.

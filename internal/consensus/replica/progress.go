@@ -146,15 +146,19 @@ func (n *Node) findLag() string {
 	}
 	// A keeper that lags goes on lagging until it has made up for it.
 	lagging := p.lag != ""
+	stuck := still >= stuckTicks && most(others, aheadFor(stuckTicks)) ||
+		still >= behindTicks && slices.ContainsFunc(others, aheadFor(behindTicks))
 	switch {
 	case n.lacksTime():
 		return lagNoTime
+	case stuck && n.complaint() != "":
+		// The others go on under that leader, so the operator must look at this keeper first.
+		return lagStuck
 	case n.reach.trouble != "" && slices.ContainsFunc(others, reachesOthers): // guard: unsound-links
 		return n.reach.trouble
 	case (p.lostMs >= starvedMs || lagging && p.lostMs > calmMs) && most(others, calm):
 		return lagStarved
-	case still >= stuckTicks && most(others, aheadFor(stuckTicks)),
-		still >= behindTicks && slices.ContainsFunc(others, aheadFor(behindTicks)):
+	case stuck:
 		return lagStuck
 	case n.stuckFor(hungTicks):
 		return fmt.Sprintf("this keeper has not finished applying the entry after %d in a minute", n.applied)

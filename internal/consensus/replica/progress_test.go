@@ -87,6 +87,17 @@ func TestAKeeperThatGetsNothingDoneLagsAndGivesUpTheLead(t *testing.T) {
 	}
 }
 
+func TestAStuckKeeperSaysSoBeforeItBlamesTheLeader(t *testing.T) {
+	c := naming(t, 5)
+	c.keepers[2].applyMs = forever
+	c.load(5 * time.Second)
+	c.divert = censor(2)
+	c.insist(6*time.Second, small, 2)
+	if s := c.keepers[2].Status(); s.Waiting != lagStuck || c.keepers[2].complaint() == "" {
+		t.Errorf("it says %q, and its complaint is %q", s.Waiting, c.keepers[2].complaint())
+	}
+}
+
 func TestAKeeperStopsLaggingOnceItHasCaughtUp(t *testing.T) {
 	c := running(t, 3)
 	c.keepers[2].applyMs = forever
