@@ -422,3 +422,7 @@ Four at a time, on 32 cores at a load of 40 to 120: **162 of 167 passed on the f
 | `k20_half_silent_makes_the_next_epoch_late` | It still fails, by 29.6 s. |
 
 Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_clock` needs a newer OpenSSL than Debian 12's, and passed with one. `overload_collapse` was not among these runs.
+
+## An export of 75,000 accounts under the race detector
+
+`TestAnExportOf75000AccountsFitsGRPCsDefaultLimit` failed once: the archive took 36 s, and the export was refused as not ready. The test is about the size of messages. Its two exports have changed places, and the first waits for the archive. The race detector's tests of whole keepers now have the machine to themselves, which is less load than before. No second reader has seen these two changes.
