@@ -33,7 +33,7 @@ type WatchRequest struct {
 	Host []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	// The roster is left out if it is of this generation.
 	KnownGeneration uint64 `protobuf:"varint,4,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
-	// The version of the rules that the host follows. With `host` set, an older one is told to upgrade.
+	// The version of the newest rules that the host knows. With `host` set, one below Epoch.rules is told to upgrade.
 	Rules uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The list of relays is left out unless it is of a later generation than this.
 	KnownRelays   uint64 `protobuf:"varint,6,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
@@ -1103,7 +1103,9 @@ type GetStatusResponse struct {
 	SignedTwoHistories []uint64 `protobuf:"varint,110,rep,packed,name=signed_two_histories,json=signedTwoHistories,proto3" json:"signed_two_histories,omitempty"`
 	SignedUnsoundBatch []uint64 `protobuf:"varint,112,rep,packed,name=signed_unsound_batch,json=signedUnsoundBatch,proto3" json:"signed_unsound_batch,omitempty"`
 	// Keepers that it has left as leader in the last ten minutes, on two keepers' complaints.
-	Deposed       []uint64 `protobuf:"varint,111,rep,packed,name=deposed,proto3" json:"deposed,omitempty"`
+	Deposed []uint64 `protobuf:"varint,111,rep,packed,name=deposed,proto3" json:"deposed,omitempty"`
+	// The version of the newest rules that the program knows. Absent before version 5.
+	NewestRules   uint32 `protobuf:"varint,100,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1348,13 @@ func (x *GetStatusResponse) GetDeposed() []uint64 {
 		return x.Deposed
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetNewestRules() uint32 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
 }
 
 // What `assay status --json` prints.
@@ -3217,7 +3226,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xbc\a\n" +
+	"\x10GetStatusRequest\"\xdf\a\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3256,7 +3265,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x0ebackup_trouble\x18\\ \x01(\tR\rbackupTrouble\x120\n" +
 	"\x14signed_two_histories\x18n \x03(\x04R\x12signedTwoHistories\x120\n" +
 	"\x14signed_unsound_batch\x18p \x03(\x04R\x12signedUnsoundBatch\x12\x18\n" +
-	"\adeposed\x18o \x03(\x04R\adeposed\"\xee\x02\n" +
+	"\adeposed\x18o \x03(\x04R\adeposed\x12!\n" +
+	"\fnewest_rules\x18d \x01(\rR\vnewestRules\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +

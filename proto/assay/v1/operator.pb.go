@@ -157,7 +157,9 @@ type GetSettingsResponse struct {
 	// The order that was carried out under order_id, if one was.
 	Order *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
 	// The backups that answers to orders wait for.
-	Backups       []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
+	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
+	// The keepers whose last word on the record is that they know the next rules.
+	ReadyKeepers  []uint64 `protobuf:"varint,100,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *GetSettingsResponse) GetOrder() *PastOrder {
 func (x *GetSettingsResponse) GetBackups() []*Backup {
 	if x != nil {
 		return x.Backups
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetReadyKeepers() []uint64 {
+	if x != nil {
+		return x.ReadyKeepers
 	}
 	return nil
 }
@@ -1063,7 +1072,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\x96\x03\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xbb\x03\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1075,7 +1084,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"nextRoster\x12\x14\n" +
 	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
 	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\x12*\n" +
-	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\"\x8c\x01\n" +
+	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12#\n" +
+	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +

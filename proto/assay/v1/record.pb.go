@@ -1699,7 +1699,7 @@ func (x *TableOrigin) GetCarriedEpochs() uint32 {
 // The whole state between two epochs.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the rules that made it.
+	// The version of the rules that its epoch begins under.
 	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The epoch that starts from here.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1731,7 +1731,11 @@ type Checkpoint struct {
 	// The roster that comes into force once one of its new keepers joins.
 	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
 	// The last word on each backup, in ascending order of ID.
-	Backups       []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
+	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
+	// As in Epoch.
+	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
+	// The keepers of the roster whose last word is that they know the next rules, in ascending order.
+	ReadyKeepers  []uint64 `protobuf:"varint,201,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1906,6 +1910,20 @@ func (x *Checkpoint) GetBackups() []*Backup {
 	return nil
 }
 
+func (x *Checkpoint) GetUpgradeEpoch() uint64 {
+	if x != nil {
+		return x.UpgradeEpoch
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetReadyKeepers() []uint64 {
+	if x != nil {
+		return x.ReadyKeepers
+	}
+	return nil
+}
+
 // A keeper's word on how much of the record a backup holds durably.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1996,9 +2014,11 @@ type Claim struct {
 	Root      []byte                 `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
 	Signature []byte                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The key that signed, if the host's owner has replaced its first.
-	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The host's program knows the rules that follow the epoch's.
+	KnowsNextRules bool `protobuf:"varint,200,opt,name=knows_next_rules,json=knowsNextRules,proto3" json:"knows_next_rules,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -2078,6 +2098,13 @@ func (x *Claim) GetSigner() []byte {
 		return x.Signer
 	}
 	return nil
+}
+
+func (x *Claim) GetKnowsNextRules() bool {
+	if x != nil {
+		return x.KnowsNextRules
+	}
+	return false
 }
 
 // The sampled outputs of a claim, with their proof.
@@ -3256,7 +3283,9 @@ type Order struct {
 	// Only under rules 4: puts back what rules 1 to 3 forgot.
 	Recall *Recall `protobuf:"bytes,80,opt,name=recall,proto3" json:"recall,omitempty"`
 	// The ID of a backup that is gone for good, and is no longer waited for.
-	ForgetBackup  *uint64 `protobuf:"varint,90,opt,name=forget_backup,json=forgetBackup,proto3,oneof" json:"forget_backup,omitempty"`
+	ForgetBackup *uint64 `protobuf:"varint,90,opt,name=forget_backup,json=forgetBackup,proto3,oneof" json:"forget_backup,omitempty"`
+	// Activates the next rules, or cancels that.
+	Upgrade       *Upgrade `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3445,6 +3474,121 @@ func (x *Order) GetForgetBackup() uint64 {
 	return 0
 }
 
+func (x *Order) GetUpgrade() *Upgrade {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+// The operator's choice of rules.
+type Upgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One above the version in force. The version in force cancels an earlier choice.
+	Version uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The first epoch that may run under them. It is not 0.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_assay_v1_record_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Upgrade) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Upgrade) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// A keeper's word on the newest rules that its program knows.
+type Readiness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readiness) Reset() {
+	*x = Readiness{}
+	mi := &file_assay_v1_record_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readiness) ProtoMessage() {}
+
+func (x *Readiness) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
+func (*Readiness) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Readiness) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Readiness) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // What the archive has and the checkpoint lacks. It moves no funds.
 type Recall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3457,7 +3601,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3613,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3626,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -3510,7 +3654,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3666,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3679,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -3569,7 +3713,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3725,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3738,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3666,7 +3810,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3822,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3835,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3783,6 +3927,7 @@ type Command struct {
 	//	*Command_Backlog
 	//	*Command_Closing
 	//	*Command_Backup
+	//	*Command_Readiness
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3790,7 +3935,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3947,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3960,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -3951,6 +4096,15 @@ func (x *Command) GetBackup() *Backup {
 	return nil
 }
 
+func (x *Command) GetReadiness() *Readiness {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Readiness); ok {
+			return x.Readiness
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -4011,6 +4165,10 @@ type Command_Backup struct {
 	Backup *Backup `protobuf:"bytes,90,opt,name=backup,proto3,oneof"`
 }
 
+type Command_Readiness struct {
+	Readiness *Readiness `protobuf:"bytes,200,opt,name=readiness,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -4039,6 +4197,8 @@ func (*Command_Closing) isCommand_Kind() {}
 
 func (*Command_Backup) isCommand_Kind() {}
 
+func (*Command_Readiness) isCommand_Kind() {}
+
 // A second keeper's word that it holds the proofs of some openings, and has checked each opening whole.
 type Witness struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4052,7 +4212,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4224,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4237,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -4120,7 +4280,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4292,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4305,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -4202,7 +4362,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4374,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4387,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -4273,7 +4433,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4445,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4458,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4408,7 +4568,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4580,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4593,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -4548,7 +4708,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4720,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4733,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4735,7 +4895,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +4907,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +4920,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -4908,7 +5068,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4920,7 +5080,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4933,7 +5093,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -4978,7 +5138,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4990,7 +5150,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5163,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -5093,7 +5253,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5265,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5278,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -5295,14 +5455,18 @@ type Epoch struct {
 	// The time within its windows in which no majority served hosts, as far as it has been made up for.
 	OutageMs int64 `protobuf:"varint,34,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// If it was open at the upgrade to rules 5, the stamp of the entry that began to close it out.
-	ClosedOutAt   int64 `protobuf:"varint,80,opt,name=closed_out_at,json=closedOutAt,proto3" json:"closed_out_at,omitempty"`
+	ClosedOutAt int64 `protobuf:"varint,80,opt,name=closed_out_at,json=closedOutAt,proto3" json:"closed_out_at,omitempty"`
+	// If the next rules are ordered, the first epoch that may run under them.
+	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
+	// Set at the seal: the weight of the hosts whose claims have knows_next_rules.
+	ReadyWeight   uint64 `protobuf:"varint,201,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5478,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5491,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -5575,6 +5739,20 @@ func (x *Epoch) GetClosedOutAt() int64 {
 	return 0
 }
 
+func (x *Epoch) GetUpgradeEpoch() uint64 {
+	if x != nil {
+		return x.UpgradeEpoch
+	}
+	return 0
+}
+
+func (x *Epoch) GetReadyWeight() uint64 {
+	if x != nil {
+		return x.ReadyWeight
+	}
+	return 0
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5587,7 +5765,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5599,7 +5777,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5612,7 +5790,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5740,7 +5918,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xdb\x05\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xa7\x06\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -5767,13 +5945,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\acutoffs\x18= \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x121\n" +
 	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
 	"nextRoster\x12*\n" +
-	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\"r\n" +
+	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12$\n" +
+	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12$\n" +
+	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xaf\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xda\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -5781,7 +5961,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05score\x18\x04 \x01(\x04R\x05score\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"\xff\x01\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\x12)\n" +
+	"\x10knows_next_rules\x18\xc8\x01 \x01(\bR\x0eknowsNextRules\"\xff\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aseal_id\x18\x02 \x01(\fR\x06sealId\x12\x12\n" +
@@ -5878,7 +6059,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\x8b\x06\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xb9\x06\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -5905,10 +6086,17 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"setsParams\x12%\n" +
 	"\x0enames_machines\x18E \x01(\bR\rnamesMachines\x12(\n" +
 	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recall\x12(\n" +
-	"\rforget_backup\x18Z \x01(\x04H\x02R\fforgetBackup\x88\x01\x01B\r\n" +
+	"\rforget_backup\x18Z \x01(\x04H\x02R\fforgetBackup\x88\x01\x01\x12,\n" +
+	"\aupgrade\x18\xc8\x01 \x01(\v2\x11.assay.v1.UpgradeR\aupgradeB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
-	"\x0e_forget_backup\"m\n" +
+	"\x0e_forget_backup\"9\n" +
+	"\aUpgrade\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"=\n" +
+	"\tReadiness\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"m\n" +
 	"\x06Recall\x126\n" +
 	"\bearnings\x18\x01 \x03(\v2\x1a.assay.v1.RecalledEarningsR\bearnings\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\">\n" +
@@ -5938,7 +6126,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18\n" +
 	" \x01(\x04R\tseenIndexB\f\n" +
 	"\n" +
-	"_allowance\"\x86\x05\n" +
+	"_allowance\"\xbc\x05\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -5954,7 +6142,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
 	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklog\x12-\n" +
 	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosing\x12*\n" +
-	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backupB\x06\n" +
+	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backup\x124\n" +
+	"\treadiness\x18\xc8\x01 \x01(\v2\x13.assay.v1.ReadinessH\x00R\treadinessB\x06\n" +
 	"\x04kind\"[\n" +
 	"\aWitness\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1a\n" +
@@ -6089,7 +6278,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\x87\t\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xd1\t\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -6132,7 +6321,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rbacklogged_at\x18  \x01(\x03R\fbackloggedAt\x12!\n" +
 	"\fserved_until\x18! \x01(\x03R\vservedUntil\x12\x1b\n" +
 	"\toutage_ms\x18\" \x01(\x03R\boutageMs\x12\"\n" +
-	"\rclosed_out_at\x18P \x01(\x03R\vclosedOutAt\"s\n" +
+	"\rclosed_out_at\x18P \x01(\x03R\vclosedOutAt\x12$\n" +
+	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12\"\n" +
+	"\fready_weight\x18\xc9\x01 \x01(\x04R\vreadyWeight\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -6232,7 +6423,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -6273,23 +6464,25 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Share)(nil),            // 36: assay.v1.Share
 	(*Transfer)(nil),         // 37: assay.v1.Transfer
 	(*Order)(nil),            // 38: assay.v1.Order
-	(*Recall)(nil),           // 39: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 40: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 41: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 42: assay.v1.OwnerOrder
-	(*Command)(nil),          // 43: assay.v1.Command
-	(*Witness)(nil),          // 44: assay.v1.Witness
-	(*Batch)(nil),            // 45: assay.v1.Batch
-	(*Entry)(nil),            // 46: assay.v1.Entry
-	(*Seal)(nil),             // 47: assay.v1.Seal
-	(*Fact)(nil),             // 48: assay.v1.Fact
-	(*Payout)(nil),           // 49: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 50: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 51: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 52: assay.v1.HostRecord
-	(*Counts)(nil),           // 53: assay.v1.Counts
-	(*Epoch)(nil),            // 54: assay.v1.Epoch
-	(*Refusal)(nil),          // 55: assay.v1.Refusal
+	(*Upgrade)(nil),          // 39: assay.v1.Upgrade
+	(*Readiness)(nil),        // 40: assay.v1.Readiness
+	(*Recall)(nil),           // 41: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 42: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 43: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 44: assay.v1.OwnerOrder
+	(*Command)(nil),          // 45: assay.v1.Command
+	(*Witness)(nil),          // 46: assay.v1.Witness
+	(*Batch)(nil),            // 47: assay.v1.Batch
+	(*Entry)(nil),            // 48: assay.v1.Entry
+	(*Seal)(nil),             // 49: assay.v1.Seal
+	(*Fact)(nil),             // 50: assay.v1.Fact
+	(*Payout)(nil),           // 51: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 52: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 53: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 54: assay.v1.HostRecord
+	(*Counts)(nil),           // 55: assay.v1.Counts
+	(*Epoch)(nil),            // 56: assay.v1.Epoch
+	(*Refusal)(nil),          // 57: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -6312,56 +6505,58 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	25, // 17: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
 	0,  // 18: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
 	1,  // 19: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	39, // 20: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	41, // 20: assay.v1.Closing.recall:type_name -> assay.v1.Recall
 	2,  // 21: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
 	37, // 22: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
 	15, // 23: assay.v1.Order.params:type_name -> assay.v1.Params
 	14, // 24: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	39, // 25: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	40, // 26: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	18, // 27: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	41, // 28: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	23, // 29: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	24, // 30: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	26, // 31: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	29, // 32: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	36, // 33: assay.v1.Command.share:type_name -> assay.v1.Share
-	38, // 34: assay.v1.Command.order:type_name -> assay.v1.Order
-	27, // 35: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	30, // 36: assay.v1.Command.call:type_name -> assay.v1.Call
-	32, // 37: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	42, // 38: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	31, // 39: assay.v1.Command.join:type_name -> assay.v1.Join
-	34, // 40: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	33, // 41: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	22, // 42: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	43, // 43: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	44, // 44: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	45, // 45: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 46: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 47: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 48: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	29, // 49: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	48, // 50: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	48, // 51: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	48, // 52: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	35, // 53: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 54: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	25, // 55: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	50, // 56: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	49, // 57: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	51, // 58: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 59: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 60: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	47, // 61: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	53, // 62: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 63: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 64: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	41, // 25: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	39, // 26: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	42, // 27: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	18, // 28: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	43, // 29: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	23, // 30: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	24, // 31: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	26, // 32: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	29, // 33: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	36, // 34: assay.v1.Command.share:type_name -> assay.v1.Share
+	38, // 35: assay.v1.Command.order:type_name -> assay.v1.Order
+	27, // 36: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	30, // 37: assay.v1.Command.call:type_name -> assay.v1.Call
+	32, // 38: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	44, // 39: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	31, // 40: assay.v1.Command.join:type_name -> assay.v1.Join
+	34, // 41: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	33, // 42: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	22, // 43: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	40, // 44: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	45, // 45: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	46, // 46: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	47, // 47: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	3,  // 48: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	4,  // 49: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	5,  // 50: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	29, // 51: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	50, // 52: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	50, // 53: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	50, // 54: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	35, // 55: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 56: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	25, // 57: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	52, // 58: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	51, // 59: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	53, // 60: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	6,  // 61: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	15, // 62: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	49, // 63: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	55, // 64: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	7,  // 65: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	8,  // 66: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -6370,8 +6565,8 @@ func file_assay_v1_record_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[34].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[35].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[36].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -6386,6 +6581,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Backlog)(nil),
 		(*Command_Closing)(nil),
 		(*Command_Backup)(nil),
+		(*Command_Readiness)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -6393,7 +6589,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
