@@ -11,7 +11,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -146,7 +145,7 @@ func slowFirstPost(wait time.Duration) func(*Config) {
 	}
 }
 
-func TestKnownIssueSlowEarlyPosts(t *testing.T) {
+func TestSlowEarlyPostsCostAHostNothing(t *testing.T) {
 	const wait = 8 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
@@ -160,10 +159,9 @@ func TestKnownIssueSlowEarlyPosts(t *testing.T) {
 		}
 		r.start(0, steadyPlan(), oneCore, func(c *Config) { c.API = aroundClaim{c.API, slowEarly} })
 		share := r.shareOfPossible(r.settle())
-		if share < secondPostPercent/100.0-0.01 {
-			t.Errorf("the host lost its second post too: %.3f of the work was accepted", share)
+		if share < 0.99 {
+			t.Errorf("after both early posts waited %v, %.3f of the work was accepted", wait, share)
 		}
-		knownbug.Want(t, share >= 0.99, "after both early posts waited %v, %.3f of the work was accepted", wait, share)
 	})
 }
 

@@ -150,11 +150,9 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 	}
 	safeMs, closingMs := p.margins()
 	reserveMs, gapMs := p.reserveMs(), p.gapMs()
+	// An early post's wait may have been an outage. The safe post measures again, so it is made even if it is overdue.
 	if p.afterEarly {
-		gapMs = 1
-		if p.inDoubt() { // the safe post measures again, so it is made even if it is overdue
-			return max(sealAt-reserveMs, after+gapMs), false
-		}
+		return max(sealAt-reserveMs, after+1), false
 	}
 	for _, at := range [...]int64{sealAt - reserveMs, sealAt - safeMs, sealAt - closingMs} {
 		if at >= after+gapMs {
