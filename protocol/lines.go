@@ -54,5 +54,5 @@ func LinesHash(network []byte, lines []*pb.Line) []byte {
 		f = f.Uint(l.GetEpoch()).Bytes(l.GetHost()).Uint(uint64(l.GetIndex())).Uint(uint64(l.GetStamp())).Uint(uint64(l.GetKind())).
 			Uint(uint64(l.GetAmount())).Uint(l.GetTotal()).Text(l.GetName()).Text(l.GetOrder()).Bytes(l.GetOther()).Uint(atSettlement)
 	}
-	return f.Sum()
+	return andEach(more{}, lines).sum(f)
 }

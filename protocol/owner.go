@@ -32,7 +32,7 @@ func DeriveKey(secret []byte, marked bool) ed25519.PrivateKey {
 
 // ConsentHash returns what a host signs to let an owner adopt it.
 func ConsentHash(network []byte, c *pb.Consent) []byte {
-	return canon.New("consent").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetHost()).Bytes(c.GetOwner()).Sum()
+	return moreOf(c).sum(canon.New("consent").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetHost()).Bytes(c.GetOwner()))
 }
 
 // ApprovalHash returns what the operator signs to let a consent count that could give a host's funds away.
@@ -55,7 +55,7 @@ func OwnerOrderHash(network []byte, o *pb.OwnerOrder) []byte {
 	if o.GetSeenIndex() > 0 {
 		f = f.Uint(o.GetSeenIndex())
 	}
-	return f.Sum()
+	return moreOf(o).sum(f)
 }
 
 // Consent signs c.

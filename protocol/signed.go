@@ -13,8 +13,9 @@ import (
 
 // ClaimHash returns what a host signs to make a claim.
 func ClaimHash(network []byte, c *pb.Claim) []byte {
-	return canon.New("claim").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetChallenge()).
-		Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot()).Sum()
+	f := canon.New("claim").Bytes(network).Uint(c.GetEpoch()).Bytes(c.GetChallenge()).
+		Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot())
+	return moreOf(c).sum(f)
 }
 
 // OpeningHash returns what a host signs to open its claim. The root already
@@ -50,7 +51,7 @@ func storedBallotHash(network []byte, b *pb.Ballot) []byte {
 
 // GoodbyeHash returns what a host signs to leave.
 func GoodbyeHash(network []byte, g *pb.Goodbye) []byte {
-	return canon.New("goodbye").Bytes(network).Uint(g.GetEpoch()).Bytes(g.GetHost()).Sum()
+	return moreOf(g).sum(canon.New("goodbye").Bytes(network).Uint(g.GetEpoch()).Bytes(g.GetHost()))
 }
 
 // ReceiptHash returns what a keeper signs to acknowledge a ballot. It is the
@@ -97,7 +98,7 @@ func OrderContentHash(o *pb.Order) []byte {
 	if o.ForgetBackup != nil {
 		f = f.Uint(4).Uint(o.GetForgetBackup())
 	}
-	return f.Sum()
+	return andEach(moreOf(o), o.GetTransfers()).sum(f)
 }
 
 func recallHash(r *pb.Recall) []byte {

@@ -20,7 +20,7 @@ func ParamsHash(p *pb.Params) []byte {
 	if p.GetPeriodMs() != 0 {
 		f = f.Uint(uint64(p.GetPeriodMs()))
 	}
-	return f.Sum()
+	return moreOf(p).sum(f)
 }
 
 func optionalParamsHash(p *pb.Params) []byte {
@@ -40,7 +40,7 @@ func RosterHash(r *pb.Roster) []byte {
 	for _, commit := range r.GetCommits() {
 		f = f.Bytes(commit)
 	}
-	return f.Sum()
+	return andEach(moreOf(r), r.GetKeepers()).sum(f)
 }
 
 // CheckpointHash commits to the whole state between two epochs, and through
@@ -79,7 +79,7 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 	if len(c.GetBackups()) > 0 {
 		f = f.Bytes(backupsHash(c.GetBackups()))
 	}
-	return f.Sum()
+	return andEach(andEach(moreOf(c, t, origin), c.GetAccounts()), c.GetOrders()).sum(f)
 }
 
 func backupsHash(backups []*pb.Backup) []byte {
@@ -104,14 +104,15 @@ func ClaimsHash(claims []*pb.Claim) []byte {
 	for _, c := range claims {
 		f = f.Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot())
 	}
-	return f.Sum()
+	return andEach(more{}, claims).sum(f)
 }
 
 // SnapshotHash commits to all that a seal freezes before its seed exists.
 func SnapshotHash(network []byte, s *pb.Seal) []byte {
-	return canon.New("snapshot").Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetCheckpointHash()).
+	f := canon.New("snapshot").Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetCheckpointHash()).
 		Bytes(s.GetChallenge()).Bytes(s.GetParamsHash()).Bytes(s.GetTableHash()).Uint(s.GetTotalWeight()).
-		Bytes(s.GetClaimsHash()).Uint(uint64(s.GetClaims())).Uint(uint64(s.GetKnownClaims())).Sum()
+		Bytes(s.GetClaimsHash()).Uint(uint64(s.GetClaims())).Uint(uint64(s.GetKnownClaims()))
+	return moreOf(s).sum(f)
 }
 
 // SealID hashes a snapshot with its seed. Samples and committees follow from it.
@@ -144,9 +145,10 @@ func CheckSeal(network *pb.Network, s *pb.Seal) error {
 
 // FactHash commits to one verdict, resolution or settlement.
 func FactHash(network []byte, f *pb.Fact) []byte {
-	return canon.New("fact").Bytes(network).Uint(f.GetSeq()).Uint(f.GetEpoch()).Uint(uint64(f.GetOutcome())).Uint(uint64(f.GetBasis())).
+	listed := canon.New("fact").Bytes(network).Uint(f.GetSeq()).Uint(f.GetEpoch()).Uint(uint64(f.GetOutcome())).Uint(uint64(f.GetBasis())).
 		Uint(uint64(f.GetStamp())).Bytes(f.GetHost()).Uint(uint64(f.GetClaim())).Uint(f.GetScore()).
-		Uint(uint64(f.GetValidSlots())).Uint(uint64(f.GetInvalidSlots())).Bytes(f.GetDigest()).Sum()
+		Uint(uint64(f.GetValidSlots())).Uint(uint64(f.GetInvalidSlots())).Bytes(f.GetDigest())
+	return moreOf(f).sum(listed)
 }
 
 // ChainFact extends the hash chain over all facts by one.
@@ -173,7 +175,7 @@ func ChainPayout(chain, host []byte, p *pb.Payout) []byte {
 	if p.GetWrongVotes() > 0 {
 		f = f.Uint(p.GetWrongVotes())
 	}
-	return f.Sum()
+	return moreOf(p).sum(f)
 }
 
 // Accepted reports whether an outcome says that a claim is accepted.
