@@ -12,6 +12,7 @@ func (l *Ledger) Books() *pb.Checkpoint {
 		Version: protocol.Version, Epoch: l.number(), Index: l.index, Stamp: l.now,
 		Params: l.nextParams, Module: l.nextModule, TableOrigin: &pb.TableOrigin{Params: l.tableUnits, CarriedEpochs: l.summary.GetCarriedEpochs()},
 		Orders: l.orders, PaymentsKey: l.paymentsKey, Backups: l.backups,
+		Grants: l.grants,
 	}
 	for _, a := range l.bank.sorted() {
 		h := a.read()

@@ -54,6 +54,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
+		Grants: l.grants,
 	}
 }
 
@@ -73,7 +74,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	if err := checkNextRoster(c); err != nil {
+	if err := cmp.Or(checkNextRoster(c), checkGrantList(c.GetGrants())); err != nil {
 		return err
 	}
 	if err := checkAccounts(c.GetAccounts()); err != nil {

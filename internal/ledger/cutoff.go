@@ -13,7 +13,7 @@ import (
 // Anyone who has seen a signed order can send it again, at any time. So an order says how far its signer had read
 // the log, and is void if the log has since refused it, or has set what it sets. journal/order-cutoffs.md has the reasons.
 
-// The subjects of cutoffs, beside those of one ID or one owner.
+// The subjects of cutoffs, beside those of one ID, granted key or owner.
 const (
 	allOrders       = "all"
 	holdSubject     = "hold"
@@ -26,6 +26,8 @@ const (
 )
 
 func idSubject(id string) string { return "id " + id }
+
+func keySubject(key []byte) string { return fmt.Sprintf("key %x", key) }
 
 func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }
 
@@ -63,6 +65,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
 		subjects = append(subjects, operatorSubject)
 	}
+	for _, g := range o.GetGrants() {
+		subjects = append(subjects, keySubject(g.GetKey())) // guard: grant-cutoff
+	}
 	return subjects
 }
 
@@ -71,6 +76,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 	if o.GetRoster() != nil {
 		subjects = append(subjects, keepersSubject)
+	}
+	if len(o.GetPaymentsKey()) > 0 {
+		subjects = append(subjects, keySubject(o.GetPaymentsKey()))
 	}
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, paramsSubject)

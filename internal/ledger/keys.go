@@ -2,9 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -26,28 +23,32 @@ func (a *account) checkSigner(signer []byte) error {
 	}
 }
 
-// checkOrderer refuses an order that its signer may not give, and reports whether that is the operator.
-func (s *state) checkOrderer(o *pb.Order) (byOperator bool, _ error) {
-	switch signer := protocol.SigningKey(s.firstOperator, o.GetSigner()); {
-	case bytes.Equal(signer, protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())): // guard: operator-key
-		return true, nil
-	case !bytes.Equal(signer, s.paymentsKey): // guard: payments-key
-		return false, wrongKey("key %.32x is neither the operator's key nor the payments key, or has been replaced", signer)
-	case !onlyDebits(o):
-		return false, wrongKey("the payments key can only debit")
-	}
-	return false, nil
+func (s *state) operatorKey() []byte {
+	return protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())
 }
 
-// onlyDebits lists what an order may have, so that a field which is added later is the operator's alone.
-func onlyDebits(o *pb.Order) bool {
-	allowed := &pb.Order{
-		Id: o.GetId(), Epoch: o.GetEpoch(), Transfers: o.GetTransfers(), SkipShort: o.GetSkipShort(),
-		SeenIndex: o.GetSeenIndex(), Earnings: o.GetEarnings(), LeaveOut: o.GetLeaveOut(), ListHash: o.GetListHash(),
-		Signer: o.GetSigner(), Signature: o.GetSignature(),
+// authorize is the one rule for who may sign in the operator's name. It returns the grant that gives a key the rights,
+// or nil for the operator's own key, which has all.
+func (s *state) authorize(key []byte, rights ...pb.Right) (*pb.Grant, error) {
+	if bytes.Equal(key, s.operatorKey()) { // guard: operator-key
+		return nil, nil
 	}
-	noDebit := func(t *pb.Transfer) bool { return t.GetCredit() > 0 || t.GetDebit() == 0 }
-	return len(o.GetTransfers()) > 0 && !slices.ContainsFunc(o.GetTransfers(), noDebit) && proto.Equal(o, allowed)
+	grant := s.grantOf(key)
+	return grant, protocol.CheckGrant(key, grant, s.now, rights...)
+}
+
+// checkRight refuses a key that may not sign something outside an order in the operator's name.
+func (s *state) checkRight(key []byte, right pb.Right) error {
+	_, err := s.authorize(key, right)
+	return err
+}
+
+// checkOwnersKey refuses a message of an owner's that names another signer than the key in force. Empty names its first key.
+func (s *state) checkOwnersKey(owner *account, signer []byte) error {
+	if !bytes.Equal(signer, owner.readTies().signer) {
+		return wrongKey("this is not the owner's key in force")
+	}
+	return nil
 }
 
 // checkSuccession refuses a roster that names a new operator's key, unless it changes nothing else.
@@ -57,9 +58,6 @@ func (s *state) checkSuccession(r *pb.Roster) error {
 	}
 	return nil
 }
-
-// PaymentsKey returns the key that may order debits, or nothing if there is none.
-func (v *View) PaymentsKey() []byte { return v.paymentsKey }
 
 func wrongKey(format string, args ...any) error {
 	return pb.Refuse(pb.Reason_REASON_WRONG_KEY, format, args...)

@@ -16,7 +16,7 @@ func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpoch
 func (v *View) PastOrder(id string) *pb.PastOrder { return v.ordersByID.get(id) }
 
 func (s *state) planOrder(o *pb.Order) (change, error) {
-	byOperator, err := s.checkOrderer(o)
+	grant, err := s.authorize(protocol.SigningKey(s.firstOperator, o.GetSigner()), protocol.RightsFor(o)...)
 	if err != nil {
 		// The key may have been replaced after it gave this order, and a refusal would say that nothing has moved.
 		if past := s.ordersByID.get(o.GetId()); past != nil && checkRepeat(o, past) == nil {
@@ -24,14 +24,12 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		}
 		return nil, err
 	}
-	signersSubject, sets := paymentsSubject, s.subjectsSetBy(o)
-	if byOperator {
-		signersSubject = operatorSubject
-	}
+	sets := s.subjectsSetBy(o)
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
-	short, refusal := s.checkTransfers(o, byOperator)
+	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
 	refusal = cmp.Or(s.checkParams(o), refusal, s.checkRoster(o.GetRoster()))
-	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), signersSubject}, sets, subjectsReliedOnBy(o))...)
+	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkLimit(grant, o, short))
+	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
 		return nil, checkRepeat(o, past)
@@ -44,6 +42,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short}
 	return func(l *Ledger) {
 		l.carryOut(o, done)
+		l.spend(grant, o, short)
 		l.cutOff(sets...)
 		l.cutOff(subjectsDisturbedBy(o)...)
 	}, nil
@@ -80,9 +79,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	if o.ForgetBackup != nil {
 		l.forgetBackup(o.GetForgetBackup())
 	}
-	if o.PaymentsKey != nil {
-		l.paymentsKey = o.GetPaymentsKey()
-	}
+	l.setGrants(o)
 	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)
 	}

@@ -153,7 +153,7 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 func (s *state) needApproval(c *pb.Consent, owner, machine *account) error {
 	const needs = "needs the approval of the operator's present key: ask the operator to run `assay approve` on the consent"
 	switch {
-	case bytes.Equal(c.GetApprover(), protocol.OperatorKey(s.firstOperator, s.roster.GetSuccessions())):
+	case s.checkRight(c.GetApprover(), pb.Right_RIGHT_APPROVE) == nil:
 	case machine != nil:
 		return wrongKey("host %x has an account, so its adoption %s", c.GetHost(), needs)
 	case owner.readTies().nonce == 0 && !protocol.HasOwnersMark(c.GetOwner()):

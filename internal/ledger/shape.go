@@ -105,7 +105,7 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := checkLeaveOut(o); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants())); err != nil {
 		return err
 	}
 	if o.GetRecall() != nil {

@@ -38,6 +38,8 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
+	// grants is replaced whole.
+	grants []*pb.Grant
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
@@ -75,6 +77,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
+	l.grants = from.GetGrants()
 	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), Version: protocol.Version, Rules: protocol.HostRules, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),

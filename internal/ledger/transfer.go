@@ -59,7 +59,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 			short = append(short, uint32(i))
 			continue
 		case renames && h.name == "" && !mayName:
-			return nil, wrongKey("the payments key cannot name an account")
+			return nil, wrongKey("this key may not name an account")
 		case renames && h.name != "":
 			return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is named %q, not %q", key, h.name, name)
 		case renames && (named[name] || s.bank.byName.get(name) != nil):

@@ -159,7 +159,11 @@ type GetSettingsResponse struct {
 	// The backups that answers to orders wait for.
 	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The keepers whose last word on the record is that they know the next rules.
-	ReadyKeepers  []uint64 `protobuf:"varint,100,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
+	ReadyKeepers []uint64 `protobuf:"varint,100,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
+	// What other keys may do in the operator's name, beside payments_key.
+	Grants []*Grant `protobuf:"bytes,160,rep,name=grants,proto3" json:"grants,omitempty"`
+	// Absent if the operator has no recovery key.
+	Recovery      *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +264,20 @@ func (x *GetSettingsResponse) GetBackups() []*Backup {
 func (x *GetSettingsResponse) GetReadyKeepers() []uint64 {
 	if x != nil {
 		return x.ReadyKeepers
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -558,7 +576,9 @@ func (x *PrepareRequest) GetSignature() []byte {
 type PrepareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed with the new share.
-	Confirmation  []byte `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	Confirmation []byte `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
+	// The new share's part of Order.prepared.
+	Prepared      []byte `protobuf:"bytes,160,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +616,13 @@ func (*PrepareResponse) Descriptor() ([]byte, []int) {
 func (x *PrepareResponse) GetConfirmation() []byte {
 	if x != nil {
 		return x.Confirmation
+	}
+	return nil
+}
+
+func (x *PrepareResponse) GetPrepared() []byte {
+	if x != nil {
+		return x.Prepared
 	}
 	return nil
 }
@@ -1072,7 +1099,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xbb\x03\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\x96\x04\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1085,7 +1112,9 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
 	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12#\n" +
-	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\"\x8c\x01\n" +
+	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\x12(\n" +
+	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
+	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"\x8c\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1104,9 +1133,10 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x04deal\x18\x01 \x01(\fR\x04deal\"^\n" +
 	"\x0ePrepareRequest\x12.\n" +
 	"\bhandover\x18\x01 \x01(\v2\x12.assay.v1.HandoverR\bhandover\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"5\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"R\n" +
 	"\x0fPrepareResponse\x12\"\n" +
-	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\"\x17\n" +
+	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\x12\x1b\n" +
+	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\"\x17\n" +
 	"\x15GetCertificateRequest\"A\n" +
 	"\x16GetCertificateResponse\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\"\x8d\x01\n" +
@@ -1180,12 +1210,14 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
 	(*PastOrder)(nil),              // 23: assay.v1.PastOrder
 	(*Backup)(nil),                 // 24: assay.v1.Backup
-	(*Account)(nil),                // 25: assay.v1.Account
-	(*Order)(nil),                  // 26: assay.v1.Order
-	(*Succession)(nil),             // 27: assay.v1.Succession
-	(*Keeper)(nil),                 // 28: assay.v1.Keeper
-	(*Network)(nil),                // 29: assay.v1.Network
-	(*Checkpoint)(nil),             // 30: assay.v1.Checkpoint
+	(*Grant)(nil),                  // 25: assay.v1.Grant
+	(*Recovery)(nil),               // 26: assay.v1.Recovery
+	(*Account)(nil),                // 27: assay.v1.Account
+	(*Order)(nil),                  // 28: assay.v1.Order
+	(*Succession)(nil),             // 29: assay.v1.Succession
+	(*Keeper)(nil),                 // 30: assay.v1.Keeper
+	(*Network)(nil),                // 31: assay.v1.Network
+	(*Checkpoint)(nil),             // 32: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1196,40 +1228,42 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
 	23, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
 	24, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
-	25, // 8: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	25, // 9: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	19, // 10: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	26, // 11: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 12: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	27, // 13: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	28, // 14: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 15: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	29, // 16: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	30, // 17: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 18: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 19: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 20: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 21: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 22: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 23: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 24: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 25: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 26: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 27: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 28: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 29: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 30: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 31: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 32: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 33: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 34: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 35: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 36: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
+	26, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
+	27, // 10: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	27, // 11: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	19, // 12: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	28, // 13: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 14: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	29, // 15: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	30, // 16: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 17: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	31, // 18: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	32, // 19: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 20: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 21: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 22: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 23: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 24: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 25: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 26: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 27: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 28: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 29: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 30: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 31: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 32: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 33: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 34: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 35: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 36: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 37: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 38: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

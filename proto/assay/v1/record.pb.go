@@ -202,6 +202,73 @@ func (Purpose) EnumDescriptor() ([]byte, []int) {
 	return file_assay_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
+// Something that the operator can let another key do.
+type Right int32
+
+const (
+	Right_RIGHT_UNSPECIFIED Right = 0
+	// Credit funds that are not earnings.
+	Right_RIGHT_DEPOSIT Right = 1
+	// Credit earnings, which payouts pay at once.
+	Right_RIGHT_REWARD Right = 2
+	Right_RIGHT_DEBIT  Right = 3
+	// Name accounts, and open them with no funds.
+	Right_RIGHT_NAME Right = 4
+	// Hold and release epochs.
+	Right_RIGHT_HOLD Right = 5
+	// Approve consents to adoption.
+	Right_RIGHT_APPROVE Right = 6
+)
+
+// Enum value maps for Right.
+var (
+	Right_name = map[int32]string{
+		0: "RIGHT_UNSPECIFIED",
+		1: "RIGHT_DEPOSIT",
+		2: "RIGHT_REWARD",
+		3: "RIGHT_DEBIT",
+		4: "RIGHT_NAME",
+		5: "RIGHT_HOLD",
+		6: "RIGHT_APPROVE",
+	}
+	Right_value = map[string]int32{
+		"RIGHT_UNSPECIFIED": 0,
+		"RIGHT_DEPOSIT":     1,
+		"RIGHT_REWARD":      2,
+		"RIGHT_DEBIT":       3,
+		"RIGHT_NAME":        4,
+		"RIGHT_HOLD":        5,
+		"RIGHT_APPROVE":     6,
+	}
+)
+
+func (x Right) Enum() *Right {
+	p := new(Right)
+	*p = x
+	return p
+}
+
+func (x Right) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Right) Descriptor() protoreflect.EnumDescriptor {
+	return file_assay_v1_record_proto_enumTypes[3].Descriptor()
+}
+
+func (Right) Type() protoreflect.EnumType {
+	return &file_assay_v1_record_proto_enumTypes[3]
+}
+
+func (x Right) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Right.Descriptor instead.
+func (Right) EnumDescriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
 // What a fact says. The first three are verdicts, the next three resolutions.
 type Outcome int32
 
@@ -256,11 +323,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[3].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[4].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[3]
+	return &file_assay_v1_record_proto_enumTypes[4]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -269,7 +336,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 // Why a claim has its outcome.
@@ -331,11 +398,11 @@ func (x Basis) String() string {
 }
 
 func (Basis) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[4].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[5].Descriptor()
 }
 
 func (Basis) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[4]
+	return &file_assay_v1_record_proto_enumTypes[5]
 }
 
 func (x Basis) Number() protoreflect.EnumNumber {
@@ -344,7 +411,7 @@ func (x Basis) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Basis.Descriptor instead.
 func (Basis) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 // Why a host lost its bond.
@@ -391,11 +458,11 @@ func (x Offence) String() string {
 }
 
 func (Offence) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[5].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[6].Descriptor()
 }
 
 func (Offence) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[5]
+	return &file_assay_v1_record_proto_enumTypes[6]
 }
 
 func (x Offence) Number() protoreflect.EnumNumber {
@@ -404,7 +471,7 @@ func (x Offence) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Offence.Descriptor instead.
 func (Offence) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 // Where an epoch stands.
@@ -459,11 +526,11 @@ func (x Phase) String() string {
 }
 
 func (Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[6].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[7].Descriptor()
 }
 
 func (Phase) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[6]
+	return &file_assay_v1_record_proto_enumTypes[7]
 }
 
 func (x Phase) Number() protoreflect.EnumNumber {
@@ -472,7 +539,7 @@ func (x Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Phase.Descriptor instead.
 func (Phase) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 // How a settlement made the next weight table.
@@ -519,11 +586,11 @@ func (x TableRule) String() string {
 }
 
 func (TableRule) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[7].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[8].Descriptor()
 }
 
 func (TableRule) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[7]
+	return &file_assay_v1_record_proto_enumTypes[8]
 }
 
 func (x TableRule) Number() protoreflect.EnumNumber {
@@ -532,7 +599,7 @@ func (x TableRule) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TableRule.Descriptor instead.
 func (TableRule) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 // Why a request was turned down.
@@ -617,11 +684,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_assay_v1_record_proto_enumTypes[8].Descriptor()
+	return file_assay_v1_record_proto_enumTypes[9].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_assay_v1_record_proto_enumTypes[8]
+	return &file_assay_v1_record_proto_enumTypes[9]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -630,7 +697,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 // The network file: all that a host or a verifier must know in advance.
@@ -764,7 +831,11 @@ type Succession struct {
 	// By the key before.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// By the new key, so that nobody hands over to a key that cannot sign.
-	Acceptance    []byte `protobuf:"bytes,3,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	Acceptance []byte `protobuf:"bytes,3,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	// Only in a recovery: the earlier key that appointed `key` for it. `signature` is then that appointment.
+	Appointer []byte `protobuf:"bytes,1060,opt,name=appointer,proto3" json:"appointer,omitempty"`
+	// Only in a recovery: the group key's signature, which shows that the delay has passed.
+	KeepersWord   []byte `protobuf:"bytes,1061,opt,name=keepers_word,json=keepersWord,proto3" json:"keepers_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +887,20 @@ func (x *Succession) GetSignature() []byte {
 func (x *Succession) GetAcceptance() []byte {
 	if x != nil {
 		return x.Acceptance
+	}
+	return nil
+}
+
+func (x *Succession) GetAppointer() []byte {
+	if x != nil {
+		return x.Appointer
+	}
+	return nil
+}
+
+func (x *Succession) GetKeepersWord() []byte {
+	if x != nil {
+		return x.KeepersWord
 	}
 	return nil
 }
@@ -1298,8 +1383,10 @@ type Account struct {
 	Signer    []byte `protobuf:"bytes,11,opt,name=signer,proto3" json:"signer,omitempty"`
 	Allowance uint64 `protobuf:"varint,12,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	// Of an owner: how many orders it has given, and the hash of the last.
-	Nonce         uint64 `protobuf:"varint,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	LastOrder     []byte `protobuf:"bytes,14,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
+	Nonce     uint64 `protobuf:"varint,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	LastOrder []byte `protobuf:"bytes,14,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
+	// Of an owner that has a recovery key. Once that has taken over, it is `signer`.
+	Recovery      *Recovery `protobuf:"bytes,160,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1428,6 +1515,13 @@ func (x *Account) GetNonce() uint64 {
 func (x *Account) GetLastOrder() []byte {
 	if x != nil {
 		return x.LastOrder
+	}
+	return nil
+}
+
+func (x *Account) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -1735,7 +1829,11 @@ type Checkpoint struct {
 	// As in Epoch.
 	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
 	// The keepers of the roster whose last word is that they know the next rules, in ascending order.
-	ReadyKeepers  []uint64 `protobuf:"varint,201,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
+	ReadyKeepers []uint64 `protobuf:"varint,201,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`
+	// In ascending order of key.
+	Grants []*Grant `protobuf:"bytes,160,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The operator's.
+	Recovery      *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1920,6 +2018,20 @@ func (x *Checkpoint) GetUpgradeEpoch() uint64 {
 func (x *Checkpoint) GetReadyKeepers() []uint64 {
 	if x != nil {
 		return x.ReadyKeepers
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -3258,7 +3370,7 @@ type Order struct {
 	AtOnce bool `protobuf:"varint,9,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// The module that params names. It may be left out if the next epoch has that puzzle already.
 	Module []byte `protobuf:"bytes,40,opt,name=module,proto3" json:"module,omitempty"`
-	// The key that signed, if it is not Network.operator_key: a later key of the operator's, or the payments key.
+	// The key that signed, if it is not Network.operator_key: a later key of the operator's, its recovery key, or one with a grant.
 	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// Leaves out each transfer whose debit the free balance does not cover, where it would otherwise refuse the order.
 	SkipShort bool `protobuf:"varint,61,opt,name=skip_short,json=skipShort,proto3" json:"skip_short,omitempty"`
@@ -3285,7 +3397,13 @@ type Order struct {
 	// The ID of a backup that is gone for good, and is no longer waited for.
 	ForgetBackup *uint64 `protobuf:"varint,90,opt,name=forget_backup,json=forgetBackup,proto3,oneof" json:"forget_backup,omitempty"`
 	// Activates the next rules, or cancels that.
-	Upgrade       *Upgrade `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Upgrade *Upgrade `protobuf:"bytes,200,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Each replaces the grant of its key. In ascending order of key.
+	Grants []*Grant `protobuf:"bytes,160,rep,name=grants,proto3" json:"grants,omitempty"`
+	// An order with this has no other part.
+	Recovery *RecoveryStep `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The group key's signature, which shows that keepers have their shares of the roster. It is needed while there is a recovery key.
+	Prepared      []byte `protobuf:"bytes,1060,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3481,6 +3599,27 @@ func (x *Order) GetUpgrade() *Upgrade {
 	return nil
 }
 
+func (x *Order) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Order) GetRecovery() *RecoveryStep {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Order) GetPrepared() []byte {
+	if x != nil {
+		return x.Prepared
+	}
+	return nil
+}
+
 // The operator's choice of rules.
 type Upgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3589,6 +3728,381 @@ func (x *Readiness) GetVersion() uint32 {
 	return 0
 }
 
+// What a key may do in the operator's name.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// In ascending order. An order revokes a key by granting it none.
+	Rights []Right `protobuf:"varint,2,rep,packed,name=rights,proto3,enum=assay.v1.Right" json:"rights,omitempty"`
+	// The most that its orders credit and debit together in any 24 hours.
+	Limit uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// When it ends. 0 is never.
+	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	// What its orders have moved lately, in ascending order of hour. An order leaves this out.
+	Spent         []*Spending `protobuf:"bytes,5,rep,name=spent,proto3" json:"spent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_assay_v1_record_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Grant) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Grant) GetRights() []Right {
+	if x != nil {
+		return x.Rights
+	}
+	return nil
+}
+
+func (x *Grant) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Grant) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Grant) GetSpent() []*Spending {
+	if x != nil {
+		return x.Spent
+	}
+	return nil
+}
+
+// What one key moved in one hour.
+type Spending struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Record time, in whole hours.
+	Hour          uint64 `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spending) Reset() {
+	*x = Spending{}
+	mi := &file_assay_v1_record_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spending) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spending) ProtoMessage() {}
+
+func (x *Spending) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spending.ProtoReflect.Descriptor instead.
+func (*Spending) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Spending) GetHour() uint64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Spending) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// A key that can take the place of the operator's or an owner's, after a delay.
+type RecoveryKey struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	DelayMs int64                  `protobuf:"varint,2,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The log entry that appointed it. An order leaves this out.
+	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// Only for the operator: the key that appointed it, and that key's signature, for clients.
+	Appointer     []byte `protobuf:"bytes,4,opt,name=appointer,proto3" json:"appointer,omitempty"`
+	Appointment   []byte `protobuf:"bytes,1000,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryKey) Reset() {
+	*x = RecoveryKey{}
+	mi := &file_assay_v1_record_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryKey) ProtoMessage() {}
+
+func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
+func (*RecoveryKey) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RecoveryKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *RecoveryKey) GetDelayMs() int64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *RecoveryKey) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecoveryKey) GetAppointer() []byte {
+	if x != nil {
+		return x.Appointer
+	}
+	return nil
+}
+
+func (x *RecoveryKey) GetAppointment() []byte {
+	if x != nil {
+		return x.Appointment
+	}
+	return nil
+}
+
+// A recovery key, and what waits for its delay.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *RecoveryKey           `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Takes the place of `key` at next_at, as ordered without its countersignature. With no key in it, there is then none.
+	Next   *RecoveryKey `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	NextAt int64        `protobuf:"varint,3,opt,name=next_at,json=nextAt,proto3" json:"next_at,omitempty"`
+	// When `key` takes over, if it has asked to. Until it has, the key that it replaces is frozen.
+	TakeoverAt int64 `protobuf:"varint,4,opt,name=takeover_at,json=takeoverAt,proto3" json:"takeover_at,omitempty"`
+	// Only for the operator: when the keepers last changed. They do so once in a delay.
+	KeepersAt     int64 `protobuf:"varint,5,opt,name=keepers_at,json=keepersAt,proto3" json:"keepers_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_assay_v1_record_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Recovery) GetKey() *RecoveryKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Recovery) GetNext() *RecoveryKey {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Recovery) GetNextAt() int64 {
+	if x != nil {
+		return x.NextAt
+	}
+	return 0
+}
+
+func (x *Recovery) GetTakeoverAt() int64 {
+	if x != nil {
+		return x.TakeoverAt
+	}
+	return 0
+}
+
+func (x *Recovery) GetKeepersAt() int64 {
+	if x != nil {
+		return x.KeepersAt
+	}
+	return 0
+}
+
+// An appointment or a takeover.
+type RecoveryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next recovery key. With no key in it, there is to be none.
+	Appoint *RecoveryKey `protobuf:"bytes,1,opt,name=appoint,proto3" json:"appoint,omitempty"`
+	// Starts the delay. The recovery key signs such an order.
+	TakeOver bool `protobuf:"varint,2,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
+	// Without this, a takeover of the operator's key revokes all grants at once.
+	KeepGrants bool `protobuf:"varint,3,opt,name=keep_grants,json=keepGrants,proto3" json:"keep_grants,omitempty"`
+	// The recovery key in force, and its signature. With them an appointment counts at once, and ends a takeover.
+	Countersigner    []byte `protobuf:"bytes,4,opt,name=countersigner,proto3" json:"countersigner,omitempty"`
+	Countersignature []byte `protobuf:"bytes,1000,opt,name=countersignature,proto3" json:"countersignature,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecoveryStep) Reset() {
+	*x = RecoveryStep{}
+	mi := &file_assay_v1_record_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep) ProtoMessage() {}
+
+func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
+func (*RecoveryStep) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *RecoveryStep) GetAppoint() *RecoveryKey {
+	if x != nil {
+		return x.Appoint
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
+	}
+	return false
+}
+
+func (x *RecoveryStep) GetKeepGrants() bool {
+	if x != nil {
+		return x.KeepGrants
+	}
+	return false
+}
+
+func (x *RecoveryStep) GetCountersigner() []byte {
+	if x != nil {
+		return x.Countersigner
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetCountersignature() []byte {
+	if x != nil {
+		return x.Countersignature
+	}
+	return nil
+}
+
 // What the archive has and the checkpoint lacks. It moves no funds.
 type Recall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3601,7 +4115,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +4127,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +4140,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -3654,7 +4168,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3666,7 +4180,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3679,7 +4193,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -3713,7 +4227,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +4239,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +4252,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -3803,14 +4317,18 @@ type OwnerOrder struct {
 	Allowance *uint64 `protobuf:"varint,8,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
 	Signature []byte  `protobuf:"bytes,9,opt,name=signature,proto3" json:"signature,omitempty"`
 	// GetSettingsResponse.index when it was drafted. The order is void once a later entry has refused one of its owner's.
-	SeenIndex     uint64 `protobuf:"varint,10,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	SeenIndex uint64 `protobuf:"varint,10,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	// An order with this has no other part, and no machine.
+	Recovery *RecoveryStep `protobuf:"bytes,160,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The key that signed, if it is not `owner`: a recovery key.
+	Signer        []byte `protobuf:"bytes,1060,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4340,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4353,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -3908,6 +4426,20 @@ func (x *OwnerOrder) GetSeenIndex() uint64 {
 	return 0
 }
 
+func (x *OwnerOrder) GetRecovery() *RecoveryStep {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3935,7 +4467,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4479,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4492,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -4212,7 +4744,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4756,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4237,7 +4769,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -4280,7 +4812,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4824,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4837,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -4362,7 +4894,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4374,7 +4906,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4387,7 +4919,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -4433,7 +4965,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4977,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4990,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4568,7 +5100,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4580,7 +5112,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4593,7 +5125,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -4708,7 +5240,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +5252,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +5265,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -4895,7 +5427,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +5439,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +5452,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -5068,7 +5600,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5080,7 +5612,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5093,7 +5625,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -5138,7 +5670,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5150,7 +5682,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5163,7 +5695,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -5253,7 +5785,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5797,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5810,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -5466,7 +5998,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +6010,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +6023,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -5765,7 +6297,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5777,7 +6309,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5790,7 +6322,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -5831,14 +6363,16 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"generation\x18\b \x01(\x04R\n" +
 	"generation\x12+\n" +
 	"\x06relays\x18\t \x01(\v2\x13.assay.v1.RelayListR\x06relays\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\\\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x9f\x01\n" +
 	"\n" +
 	"Succession\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x1e\n" +
 	"\n" +
 	"acceptance\x18\x03 \x01(\fR\n" +
-	"acceptance\"\xaa\x01\n" +
+	"acceptance\x12\x1d\n" +
+	"\tappointer\x18\xa4\b \x01(\fR\tappointer\x12\"\n" +
+	"\fkeepers_word\x18\xa5\b \x01(\fR\vkeepersWord\"\xaa\x01\n" +
 	"\tRelayList\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -5883,7 +6417,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	" \x01(\x04R\vbondPerUnit\x12&\n" +
 	"\x0freward_per_unit\x18\v \x01(\x04R\rrewardPerUnit\x12)\n" +
 	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\x12\x1b\n" +
-	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xe9\x02\n" +
+	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\x9a\x03\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -5900,7 +6434,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tallowance\x18\f \x01(\x04R\tallowance\x12\x14\n" +
 	"\x05nonce\x18\r \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"last_order\x18\x0e \x01(\fR\tlastOrder\"\x84\x01\n" +
+	"last_order\x18\x0e \x01(\fR\tlastOrder\x12/\n" +
+	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
@@ -5918,7 +6453,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xa7\x06\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x82\a\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -5947,7 +6482,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"nextRoster\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12$\n" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12$\n" +
-	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\"r\n" +
+	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\x12(\n" +
+	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
+	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
@@ -6059,7 +6596,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xb9\x06\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xb5\a\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -6087,7 +6624,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0enames_machines\x18E \x01(\bR\rnamesMachines\x12(\n" +
 	"\x06recall\x18P \x01(\v2\x10.assay.v1.RecallR\x06recall\x12(\n" +
 	"\rforget_backup\x18Z \x01(\x04H\x02R\fforgetBackup\x88\x01\x01\x12,\n" +
-	"\aupgrade\x18\xc8\x01 \x01(\v2\x11.assay.v1.UpgradeR\aupgradeB\r\n" +
+	"\aupgrade\x18\xc8\x01 \x01(\v2\x11.assay.v1.UpgradeR\aupgrade\x12(\n" +
+	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x123\n" +
+	"\brecovery\x18\xa1\x01 \x01(\v2\x16.assay.v1.RecoveryStepR\brecovery\x12\x1b\n" +
+	"\bprepared\x18\xa4\b \x01(\fR\bpreparedB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backup\"9\n" +
@@ -6096,7 +6636,37 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"=\n" +
 	"\tReadiness\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"m\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\"\x98\x01\n" +
+	"\x05Grant\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
+	"\x06rights\x18\x02 \x03(\x0e2\x0f.assay.v1.RightR\x06rights\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\x12(\n" +
+	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\"6\n" +
+	"\bSpending\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\x04R\x04hour\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x91\x01\n" +
+	"\vRecoveryKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\bdelay_ms\x18\x02 \x01(\x03R\adelayMs\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tappointer\x18\x04 \x01(\fR\tappointer\x12!\n" +
+	"\vappointment\x18\xe8\a \x01(\fR\vappointment\"\xb7\x01\n" +
+	"\bRecovery\x12'\n" +
+	"\x03key\x18\x01 \x01(\v2\x15.assay.v1.RecoveryKeyR\x03key\x12)\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.assay.v1.RecoveryKeyR\x04next\x12\x17\n" +
+	"\anext_at\x18\x03 \x01(\x03R\x06nextAt\x12\x1f\n" +
+	"\vtakeover_at\x18\x04 \x01(\x03R\n" +
+	"takeoverAt\x12\x1d\n" +
+	"\n" +
+	"keepers_at\x18\x05 \x01(\x03R\tkeepersAt\"\xd0\x01\n" +
+	"\fRecoveryStep\x12/\n" +
+	"\aappoint\x18\x01 \x01(\v2\x15.assay.v1.RecoveryKeyR\aappoint\x12\x1b\n" +
+	"\ttake_over\x18\x02 \x01(\bR\btakeOver\x12\x1f\n" +
+	"\vkeep_grants\x18\x03 \x01(\bR\n" +
+	"keepGrants\x12$\n" +
+	"\rcountersigner\x18\x04 \x01(\fR\rcountersigner\x12+\n" +
+	"\x10countersignature\x18\xe8\a \x01(\fR\x10countersignature\"m\n" +
 	"\x06Recall\x126\n" +
 	"\bearnings\x18\x01 \x03(\v2\x1a.assay.v1.RecalledEarningsR\bearnings\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\">\n" +
@@ -6109,7 +6679,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1a\n" +
 	"\bapprover\x18P \x01(\fR\bapprover\x12\x1a\n" +
-	"\bapproval\x18Q \x01(\fR\bapproval\"\xb6\x02\n" +
+	"\bapproval\x18Q \x01(\fR\bapproval\"\x84\x03\n" +
 	"\n" +
 	"OwnerOrder\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
@@ -6124,7 +6694,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\t \x01(\fR\tsignature\x12\x1d\n" +
 	"\n" +
 	"seen_index\x18\n" +
-	" \x01(\x04R\tseenIndexB\f\n" +
+	" \x01(\x04R\tseenIndex\x123\n" +
+	"\brecovery\x18\xa0\x01 \x01(\v2\x16.assay.v1.RecoveryStepR\brecovery\x12\x17\n" +
+	"\x06signer\x18\xa4\b \x01(\fR\x06signerB\f\n" +
 	"\n" +
 	"_allowance\"\xbc\x05\n" +
 	"\aCommand\x12'\n" +
@@ -6347,7 +6919,17 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_CHALLENGE\x10\x01\x12\x10\n" +
-	"\fPURPOSE_SEED\x10\x02*\xcd\x01\n" +
+	"\fPURPOSE_SEED\x10\x02*\x87\x01\n" +
+	"\x05Right\x12\x15\n" +
+	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rRIGHT_DEPOSIT\x10\x01\x12\x10\n" +
+	"\fRIGHT_REWARD\x10\x02\x12\x0f\n" +
+	"\vRIGHT_DEBIT\x10\x03\x12\x0e\n" +
+	"\n" +
+	"RIGHT_NAME\x10\x04\x12\x0e\n" +
+	"\n" +
+	"RIGHT_HOLD\x10\x05\x12\x11\n" +
+	"\rRIGHT_APPROVE\x10\x06*\xcd\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_PASSED\x10\x01\x12\x12\n" +
@@ -6422,141 +7004,158 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 	return file_assay_v1_record_proto_rawDescData
 }
 
-var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
 	(Purpose)(0),             // 2: assay.v1.Purpose
-	(Outcome)(0),             // 3: assay.v1.Outcome
-	(Basis)(0),               // 4: assay.v1.Basis
-	(Offence)(0),             // 5: assay.v1.Offence
-	(Phase)(0),               // 6: assay.v1.Phase
-	(TableRule)(0),           // 7: assay.v1.TableRule
-	(Reason)(0),              // 8: assay.v1.Reason
-	(*Network)(nil),          // 9: assay.v1.Network
-	(*Succession)(nil),       // 10: assay.v1.Succession
-	(*RelayList)(nil),        // 11: assay.v1.RelayList
-	(*Relay)(nil),            // 12: assay.v1.Relay
-	(*Keeper)(nil),           // 13: assay.v1.Keeper
-	(*Roster)(nil),           // 14: assay.v1.Roster
-	(*Params)(nil),           // 15: assay.v1.Params
-	(*Account)(nil),          // 16: assay.v1.Account
-	(*Totals)(nil),           // 17: assay.v1.Totals
-	(*PastOrder)(nil),        // 18: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 19: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 20: assay.v1.TableOrigin
-	(*Checkpoint)(nil),       // 21: assay.v1.Checkpoint
-	(*Backup)(nil),           // 22: assay.v1.Backup
-	(*Claim)(nil),            // 23: assay.v1.Claim
-	(*Opening)(nil),          // 24: assay.v1.Opening
-	(*Seat)(nil),             // 25: assay.v1.Seat
-	(*Ballot)(nil),           // 26: assay.v1.Ballot
-	(*Goodbye)(nil),          // 27: assay.v1.Goodbye
-	(*Receipt)(nil),          // 28: assay.v1.Receipt
-	(*Ruling)(nil),           // 29: assay.v1.Ruling
-	(*Call)(nil),             // 30: assay.v1.Call
-	(*Join)(nil),             // 31: assay.v1.Join
-	(*Heartbeat)(nil),        // 32: assay.v1.Heartbeat
-	(*Closing)(nil),          // 33: assay.v1.Closing
-	(*Backlog)(nil),          // 34: assay.v1.Backlog
-	(*Finding)(nil),          // 35: assay.v1.Finding
-	(*Share)(nil),            // 36: assay.v1.Share
-	(*Transfer)(nil),         // 37: assay.v1.Transfer
-	(*Order)(nil),            // 38: assay.v1.Order
-	(*Upgrade)(nil),          // 39: assay.v1.Upgrade
-	(*Readiness)(nil),        // 40: assay.v1.Readiness
-	(*Recall)(nil),           // 41: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 42: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 43: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 44: assay.v1.OwnerOrder
-	(*Command)(nil),          // 45: assay.v1.Command
-	(*Witness)(nil),          // 46: assay.v1.Witness
-	(*Batch)(nil),            // 47: assay.v1.Batch
-	(*Entry)(nil),            // 48: assay.v1.Entry
-	(*Seal)(nil),             // 49: assay.v1.Seal
-	(*Fact)(nil),             // 50: assay.v1.Fact
-	(*Payout)(nil),           // 51: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 52: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 53: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 54: assay.v1.HostRecord
-	(*Counts)(nil),           // 55: assay.v1.Counts
-	(*Epoch)(nil),            // 56: assay.v1.Epoch
-	(*Refusal)(nil),          // 57: assay.v1.Refusal
+	(Right)(0),               // 3: assay.v1.Right
+	(Outcome)(0),             // 4: assay.v1.Outcome
+	(Basis)(0),               // 5: assay.v1.Basis
+	(Offence)(0),             // 6: assay.v1.Offence
+	(Phase)(0),               // 7: assay.v1.Phase
+	(TableRule)(0),           // 8: assay.v1.TableRule
+	(Reason)(0),              // 9: assay.v1.Reason
+	(*Network)(nil),          // 10: assay.v1.Network
+	(*Succession)(nil),       // 11: assay.v1.Succession
+	(*RelayList)(nil),        // 12: assay.v1.RelayList
+	(*Relay)(nil),            // 13: assay.v1.Relay
+	(*Keeper)(nil),           // 14: assay.v1.Keeper
+	(*Roster)(nil),           // 15: assay.v1.Roster
+	(*Params)(nil),           // 16: assay.v1.Params
+	(*Account)(nil),          // 17: assay.v1.Account
+	(*Totals)(nil),           // 18: assay.v1.Totals
+	(*PastOrder)(nil),        // 19: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 20: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 21: assay.v1.TableOrigin
+	(*Checkpoint)(nil),       // 22: assay.v1.Checkpoint
+	(*Backup)(nil),           // 23: assay.v1.Backup
+	(*Claim)(nil),            // 24: assay.v1.Claim
+	(*Opening)(nil),          // 25: assay.v1.Opening
+	(*Seat)(nil),             // 26: assay.v1.Seat
+	(*Ballot)(nil),           // 27: assay.v1.Ballot
+	(*Goodbye)(nil),          // 28: assay.v1.Goodbye
+	(*Receipt)(nil),          // 29: assay.v1.Receipt
+	(*Ruling)(nil),           // 30: assay.v1.Ruling
+	(*Call)(nil),             // 31: assay.v1.Call
+	(*Join)(nil),             // 32: assay.v1.Join
+	(*Heartbeat)(nil),        // 33: assay.v1.Heartbeat
+	(*Closing)(nil),          // 34: assay.v1.Closing
+	(*Backlog)(nil),          // 35: assay.v1.Backlog
+	(*Finding)(nil),          // 36: assay.v1.Finding
+	(*Share)(nil),            // 37: assay.v1.Share
+	(*Transfer)(nil),         // 38: assay.v1.Transfer
+	(*Order)(nil),            // 39: assay.v1.Order
+	(*Upgrade)(nil),          // 40: assay.v1.Upgrade
+	(*Readiness)(nil),        // 41: assay.v1.Readiness
+	(*Grant)(nil),            // 42: assay.v1.Grant
+	(*Spending)(nil),         // 43: assay.v1.Spending
+	(*RecoveryKey)(nil),      // 44: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 45: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 46: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 47: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 48: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 49: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 50: assay.v1.OwnerOrder
+	(*Command)(nil),          // 51: assay.v1.Command
+	(*Witness)(nil),          // 52: assay.v1.Witness
+	(*Batch)(nil),            // 53: assay.v1.Batch
+	(*Entry)(nil),            // 54: assay.v1.Entry
+	(*Seal)(nil),             // 55: assay.v1.Seal
+	(*Fact)(nil),             // 56: assay.v1.Fact
+	(*Payout)(nil),           // 57: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 58: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 59: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 60: assay.v1.HostRecord
+	(*Counts)(nil),           // 61: assay.v1.Counts
+	(*Epoch)(nil),            // 62: assay.v1.Epoch
+	(*Refusal)(nil),          // 63: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
-	13, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
-	11, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
-	10, // 2: assay.v1.Network.successions:type_name -> assay.v1.Succession
-	12, // 3: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
-	10, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
-	13, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
-	10, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
-	15, // 7: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	15, // 8: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	14, // 9: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	16, // 10: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	17, // 11: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	18, // 12: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	20, // 13: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	19, // 14: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	14, // 15: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	22, // 16: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	25, // 17: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 18: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 19: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	41, // 20: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 21: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	37, // 22: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	15, // 23: assay.v1.Order.params:type_name -> assay.v1.Params
-	14, // 24: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	41, // 25: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	39, // 26: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	42, // 27: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	18, // 28: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	43, // 29: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	23, // 30: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	24, // 31: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	26, // 32: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	29, // 33: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	36, // 34: assay.v1.Command.share:type_name -> assay.v1.Share
-	38, // 35: assay.v1.Command.order:type_name -> assay.v1.Order
-	27, // 36: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	30, // 37: assay.v1.Command.call:type_name -> assay.v1.Call
-	32, // 38: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	44, // 39: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	31, // 40: assay.v1.Command.join:type_name -> assay.v1.Join
-	34, // 41: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	33, // 42: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	22, // 43: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	40, // 44: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	45, // 45: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	46, // 46: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	47, // 47: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	3,  // 48: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	4,  // 49: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	5,  // 50: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	29, // 51: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	50, // 52: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	50, // 53: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	50, // 54: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	35, // 55: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 56: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	25, // 57: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	52, // 58: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	51, // 59: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	53, // 60: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	6,  // 61: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	15, // 62: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	49, // 63: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	55, // 64: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	7,  // 65: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	8,  // 66: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
+	12, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
+	11, // 2: assay.v1.Network.successions:type_name -> assay.v1.Succession
+	13, // 3: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
+	11, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
+	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
+	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
+	45, // 7: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	16, // 8: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	16, // 9: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	15, // 10: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	17, // 11: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	18, // 12: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	19, // 13: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	21, // 14: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	20, // 15: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	15, // 16: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	23, // 17: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	42, // 18: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	45, // 19: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	26, // 20: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 21: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 22: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	47, // 23: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 24: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	38, // 25: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	16, // 26: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 27: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	47, // 28: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	40, // 29: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	42, // 30: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	46, // 31: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 32: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	43, // 33: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	44, // 34: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	44, // 35: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	44, // 36: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	48, // 37: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	19, // 38: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	49, // 39: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	46, // 40: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	24, // 41: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	25, // 42: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	27, // 43: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	30, // 44: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	37, // 45: assay.v1.Command.share:type_name -> assay.v1.Share
+	39, // 46: assay.v1.Command.order:type_name -> assay.v1.Order
+	28, // 47: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	31, // 48: assay.v1.Command.call:type_name -> assay.v1.Call
+	33, // 49: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	50, // 50: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	32, // 51: assay.v1.Command.join:type_name -> assay.v1.Join
+	35, // 52: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	34, // 53: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	23, // 54: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	41, // 55: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	51, // 56: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	52, // 57: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	53, // 58: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	4,  // 59: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 60: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 61: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	30, // 62: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	56, // 63: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	56, // 64: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	56, // 65: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	36, // 66: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 67: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	26, // 68: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	58, // 69: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	57, // 70: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	59, // 71: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	7,  // 72: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 73: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	55, // 74: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	61, // 75: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 76: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	9,  // 77: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -6565,8 +7164,8 @@ func file_assay_v1_record_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[35].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[36].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[40].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -6588,8 +7187,8 @@ func file_assay_v1_record_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   49,
+			NumEnums:      10,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

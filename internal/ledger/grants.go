@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A grant lets a key give some orders in the operator's name. Where a grant is nil here, the operator has signed.
+
+// Grants returns the grants in ascending order of key, but for that of the payments key.
+func (v *View) Grants() []*pb.Grant { return v.grants }
+
+// PaymentsKey returns the key that may debit with no limit, or nothing if there is none.
+func (v *View) PaymentsKey() []byte { return v.paymentsKey }
+
+func (s *state) grantOf(key []byte) *pb.Grant {
+	return protocol.FindGrant(s.grants, s.paymentsKey, key)
+}
+
+// may is for a right that an order needs only in some states.
+func may(grant *pb.Grant, right pb.Right) bool {
+	return grant == nil || slices.Contains(grant.GetRights(), right)
+}
+
+// signersSubject returns the subject that voids all that a key has signed when its rights change.
+func (s *state) signersSubject(grant *pb.Grant) string {
+	switch {
+	case grant == nil:
+		return operatorSubject
+	case bytes.Equal(grant.GetKey(), s.paymentsKey):
+		return paymentsSubject
+	}
+	return keySubject(grant.GetKey())
+}
+
+func checkOrderedGrants(grants []*pb.Grant) error {
+	if slices.ContainsFunc(grants, func(g *pb.Grant) bool { return len(g.GetSpent()) > 0 }) {
+		return malformed("an order does not say what a key has spent")
+	}
+	return checkGrantList(grants)
+}
+
+func checkGrantList(grants []*pb.Grant) error {
+	if len(grants) > protocol.MaxGrants {
+		return malformed("a list has at most %d grants, not %d", protocol.MaxGrants, len(grants))
+	}
+	var last []byte
+	for _, g := range grants {
+		if checkKey(g.GetKey()) != nil || bytes.Compare(last, g.GetKey()) >= 0 || g.GetUntil() < 0 {
+			return malformed("grants have keys of 32 bytes in ascending order, and no end before 1970")
+		}
+		before := protocol.OperatorsRight
+		for _, right := range g.GetRights() {
+			if right <= before || pb.Right_name[int32(right)] == "" {
+				return malformed("a grant has known rights in ascending order, not %v", g.GetRights())
+			}
+			before = right
+		}
+		last = g.GetKey()
+	}
+	return nil
+}
+
+func (s *state) checkGrants(o *pb.Order) error {
+	if len(o.GetGrants()) > 0 && len(s.grantsAfter(o)) > protocol.MaxGrants {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "at most %d keys can have a grant; revoke some", protocol.MaxGrants)
+	}
+	return nil
+}
+
+// grantsAfter returns a new list, since Views share the old one.
+func (s *state) grantsAfter(o *pb.Order) []*pb.Grant {
+	grants := slices.DeleteFunc(slices.Clone(s.grants), func(g *pb.Grant) bool {
+		return protocol.FindGrant(o.GetGrants(), o.GetPaymentsKey(), g.GetKey()) != nil
+	})
+	for _, g := range o.GetGrants() {
+		if len(g.GetRights()) > 0 {
+			spent := s.grantOf(g.GetKey()).GetSpent()
+			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent})
+		}
+	}
+	slices.SortFunc(grants, func(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
+	return grants
+}
+
+// setGrants leaves each key with one grant at most.
+func (l *Ledger) setGrants(o *pb.Order) {
+	l.grants = l.grantsAfter(o)
+	if o.PaymentsKey != nil {
+		l.paymentsKey = o.GetPaymentsKey()
+	}
+	if protocol.FindGrant(o.GetGrants(), nil, l.paymentsKey) != nil {
+		l.paymentsKey = nil
+	}
+}
+
+func (s *state) checkLimit(grant *pb.Grant, o *pb.Order, short []uint32) error {
+	amount := protocol.Moved(o, short)
+	if grant != nil && !protocol.WithinLimit(grant, s.now, amount) { // guard: grant-limit
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "key %x may move %d a day and has moved %d, so it cannot move %d more",
+			grant.GetKey(), grant.GetLimit(), protocol.Spent(grant, s.now), amount)
+	}
+	return nil
+}
+
+// spend counts an order against its grant's limit.
+func (l *Ledger) spend(grant *pb.Grant, o *pb.Order, short []uint32) {
+	at, amount := slices.Index(l.grants, grant), protocol.Moved(o, short)
+	if at < 0 || amount == 0 {
+		return
+	}
+	after := proto.CloneOf(grant)
+	after.Spent = protocol.SpendingAfter(grant, l.now, amount)
+	l.grants = slices.Clone(l.grants)
+	l.grants[at] = after // guard: grant-spent
+}
