@@ -2937,7 +2937,9 @@ type Heartbeat struct {
 	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
 	// The work_at of a challenge that the keeper told its hosts in time, or 0.
-	Told          int64 `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`
+	Told int64 `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`
+	// How long after that time the keeper had the challenge.
+	ToldAfterMs   uint32 `protobuf:"varint,4,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2989,6 +2991,13 @@ func (x *Heartbeat) GetUntil() int64 {
 func (x *Heartbeat) GetTold() int64 {
 	if x != nil {
 		return x.Told
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetToldAfterMs() uint32 {
+	if x != nil {
+		return x.ToldAfterMs
 	}
 	return 0
 }
@@ -5936,7 +5945,8 @@ type Epoch struct {
 	Revision  uint64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Params    *Params `protobuf:"bytes,5,opt,name=params,proto3" json:"params,omitempty"`
 	Challenge []byte  `protobuf:"bytes,6,opt,name=challenge,proto3" json:"challenge,omitempty"`
-	WorkAt    int64   `protobuf:"varint,7,opt,name=work_at,json=workAt,proto3" json:"work_at,omitempty"`
+	// The stamp of the challenge, plus told_after_ms.
+	WorkAt int64 `protobuf:"varint,7,opt,name=work_at,json=workAt,proto3" json:"work_at,omitempty"`
 	// The work phase does not end before this. An outage moves it later, as it does the midpoint and the deadlines.
 	SealAt int64 `protobuf:"varint,8,opt,name=seal_at,json=sealAt,proto3" json:"seal_at,omitempty"`
 	// The stamp of the entry that froze the snapshot.
@@ -5991,7 +6001,9 @@ type Epoch struct {
 	// If the next rules are ordered, the first epoch that may run under them.
 	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
 	// Set at the seal: the weight of the hosts whose claims have knows_next_rules.
-	ReadyWeight   uint64 `protobuf:"varint,201,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
+	ReadyWeight uint64 `protobuf:"varint,201,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
+	// What work_at and seal_at were put off by, as the log took so long to bring keepers the challenge.
+	ToldAfterMs   uint32 `protobuf:"varint,210,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6285,6 +6297,13 @@ func (x *Epoch) GetReadyWeight() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetToldAfterMs() uint32 {
+	if x != nil {
+		return x.ToldAfterMs
+	}
+	return 0
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6563,11 +6582,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"K\n" +
+	"generation\"o\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
-	"\x04told\x18\x03 \x01(\x03R\x04told\"\x8b\x01\n" +
+	"\x04told\x18\x03 \x01(\x03R\x04told\x12\"\n" +
+	"\rtold_after_ms\x18\x04 \x01(\rR\vtoldAfterMs\"\x8b\x01\n" +
 	"\aClosing\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x12\n" +
@@ -6850,7 +6870,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xd1\t\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xf6\t\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -6895,7 +6915,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\toutage_ms\x18\" \x01(\x03R\boutageMs\x12\"\n" +
 	"\rclosed_out_at\x18P \x01(\x03R\vclosedOutAt\x12$\n" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12\"\n" +
-	"\fready_weight\x18\xc9\x01 \x01(\x04R\vreadyWeight\"s\n" +
+	"\fready_weight\x18\xc9\x01 \x01(\x04R\vreadyWeight\x12#\n" +
+	"\rtold_after_ms\x18\xd2\x01 \x01(\rR\vtoldAfterMs\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
