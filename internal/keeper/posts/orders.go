@@ -12,6 +12,16 @@ func (s *Intake) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	return OrderResponse(result), result.Err
 }
 
+func (s *Intake) PostInstruction(ctx context.Context, r *pb.PostInstructionRequest) (*pb.PostInstructionResponse, error) {
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Instruction{Instruction: r.GetInstruction()}})
+	return new(pb.PostInstructionResponse), result.Err
+}
+
+func (s *Intake) PostEnrolment(ctx context.Context, r *pb.PostEnrolmentRequest) (*pb.PostEnrolmentResponse, error) {
+	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Enrolment{Enrolment: r.GetEnrolment()}})
+	return new(pb.PostEnrolmentResponse), result.Err
+}
+
 // OrderCommand returns the command of a request. That of a request with two orders is empty, and so is refused.
 func OrderCommand(r *pb.PostOrderRequest) *pb.Command {
 	switch {

@@ -48,6 +48,16 @@ func (c Caller) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.
 	return call[pb.PostGoodbyeResponse](ctx, c, api.NodeServicePostGoodbyeProcedure, r)
 }
 
+// PostInstruction is part of NodeService.
+func (c Caller) PostInstruction(ctx context.Context, r *pb.PostInstructionRequest) (*pb.PostInstructionResponse, error) {
+	return call[pb.PostInstructionResponse](ctx, c, api.NodeServicePostInstructionProcedure, r)
+}
+
+// PostEnrolment is part of NodeService.
+func (c Caller) PostEnrolment(ctx context.Context, r *pb.PostEnrolmentRequest) (*pb.PostEnrolmentResponse, error) {
+	return call[pb.PostEnrolmentResponse](ctx, c, api.NodeServicePostEnrolmentProcedure, r)
+}
+
 // PostOrder is part of NodeService.
 func (c Caller) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	return call[pb.PostOrderResponse](ctx, c, api.NodeServicePostOrderProcedure, r)

@@ -651,6 +651,166 @@ func (*PostGoodbyeResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
+type PostInstructionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Instruction   *Instruction           `protobuf:"bytes,1,opt,name=instruction,proto3" json:"instruction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostInstructionRequest) Reset() {
+	*x = PostInstructionRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostInstructionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostInstructionRequest) ProtoMessage() {}
+
+func (x *PostInstructionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostInstructionRequest.ProtoReflect.Descriptor instead.
+func (*PostInstructionRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PostInstructionRequest) GetInstruction() *Instruction {
+	if x != nil {
+		return x.Instruction
+	}
+	return nil
+}
+
+type PostInstructionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostInstructionResponse) Reset() {
+	*x = PostInstructionResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostInstructionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostInstructionResponse) ProtoMessage() {}
+
+func (x *PostInstructionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostInstructionResponse.ProtoReflect.Descriptor instead.
+func (*PostInstructionResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
+}
+
+type PostEnrolmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Enrolment     *Enrolment             `protobuf:"bytes,1,opt,name=enrolment,proto3" json:"enrolment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostEnrolmentRequest) Reset() {
+	*x = PostEnrolmentRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostEnrolmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostEnrolmentRequest) ProtoMessage() {}
+
+func (x *PostEnrolmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostEnrolmentRequest.ProtoReflect.Descriptor instead.
+func (*PostEnrolmentRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PostEnrolmentRequest) GetEnrolment() *Enrolment {
+	if x != nil {
+		return x.Enrolment
+	}
+	return nil
+}
+
+type PostEnrolmentResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostEnrolmentResponse) Reset() {
+	*x = PostEnrolmentResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostEnrolmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostEnrolmentResponse) ProtoMessage() {}
+
+func (x *PostEnrolmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostEnrolmentResponse.ProtoReflect.Descriptor instead.
+func (*PostEnrolmentResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
+}
+
 // It holds one of the two.
 type PostOrderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -662,7 +822,7 @@ type PostOrderRequest struct {
 
 func (x *PostOrderRequest) Reset() {
 	*x = PostOrderRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +834,7 @@ func (x *PostOrderRequest) String() string {
 func (*PostOrderRequest) ProtoMessage() {}
 
 func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +847,7 @@ func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderRequest.ProtoReflect.Descriptor instead.
 func (*PostOrderRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PostOrderRequest) GetOrder() *Order {
@@ -716,7 +876,7 @@ type PostOrderResponse struct {
 
 func (x *PostOrderResponse) Reset() {
 	*x = PostOrderResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +888,7 @@ func (x *PostOrderResponse) String() string {
 func (*PostOrderResponse) ProtoMessage() {}
 
 func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +901,7 @@ func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderResponse.ProtoReflect.Descriptor instead.
 func (*PostOrderResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PostOrderResponse) GetRepeated() bool {
@@ -773,7 +933,7 @@ type GetBriefsRequest struct {
 
 func (x *GetBriefsRequest) Reset() {
 	*x = GetBriefsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +945,7 @@ func (x *GetBriefsRequest) String() string {
 func (*GetBriefsRequest) ProtoMessage() {}
 
 func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +958,7 @@ func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsRequest.ProtoReflect.Descriptor instead.
 func (*GetBriefsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBriefsRequest) GetEpoch() uint64 {
@@ -852,7 +1012,7 @@ type GetBriefsResponse struct {
 
 func (x *GetBriefsResponse) Reset() {
 	*x = GetBriefsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1024,7 @@ func (x *GetBriefsResponse) String() string {
 func (*GetBriefsResponse) ProtoMessage() {}
 
 func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1037,7 @@ func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsResponse.ProtoReflect.Descriptor instead.
 func (*GetBriefsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetBriefsResponse) GetBriefs() []byte {
@@ -917,7 +1077,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1089,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1102,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetProgressRequest) GetEpoch() uint64 {
@@ -967,7 +1127,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1139,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1152,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetProgressResponse) GetDecided() []byte {
@@ -1024,7 +1184,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1196,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1209,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 type GetStatusResponse struct {
@@ -1112,7 +1272,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1284,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1297,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetStatusResponse) GetKeeper() uint64 {
@@ -1375,7 +1535,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1547,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1560,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NetworkStatus) GetName() string {
@@ -1457,7 +1617,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1629,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1642,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1507,7 +1667,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1679,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1692,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 type GetEpochRequest struct {
@@ -1544,7 +1704,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1716,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1729,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1588,7 +1748,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1760,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1773,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1632,7 +1792,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1804,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1817,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1676,7 +1836,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1848,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1861,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1721,7 +1881,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1893,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1906,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetAccountsRequest) GetHosts() []string {
@@ -1766,7 +1926,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1938,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1951,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAccountsResponse) GetAccounts() []*Account {
@@ -1811,7 +1971,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1983,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1996,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -1865,7 +2025,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2037,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2050,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -1926,7 +2086,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2098,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2111,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -1988,7 +2148,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2160,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2173,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -2047,7 +2207,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2219,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2232,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -2099,7 +2259,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2271,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2284,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -2150,7 +2310,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2322,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2335,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -2198,7 +2358,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2370,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2383,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -2264,7 +2424,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2436,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2449,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -2317,7 +2477,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2489,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2502,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2376,7 +2536,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2548,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2561,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2431,7 +2591,7 @@ type GetModuleRequest struct {
 
 func (x *GetModuleRequest) Reset() {
 	*x = GetModuleRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2603,7 @@ func (x *GetModuleRequest) String() string {
 func (*GetModuleRequest) ProtoMessage() {}
 
 func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2616,7 @@ func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
 func (*GetModuleRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetModuleRequest) GetPuzzle() string {
@@ -2492,7 +2652,7 @@ type GetModuleResponse struct {
 
 func (x *GetModuleResponse) Reset() {
 	*x = GetModuleResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2664,7 @@ func (x *GetModuleResponse) String() string {
 func (*GetModuleResponse) ProtoMessage() {}
 
 func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2677,7 @@ func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
 func (*GetModuleResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetModuleResponse) GetModule() []byte {
@@ -2551,7 +2711,7 @@ type ListStatementRequest struct {
 
 func (x *ListStatementRequest) Reset() {
 	*x = ListStatementRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2723,7 @@ func (x *ListStatementRequest) String() string {
 func (*ListStatementRequest) ProtoMessage() {}
 
 func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2736,7 @@ func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListStatementRequest) GetHost() string {
@@ -2634,7 +2794,7 @@ type ListStatementResponse struct {
 
 func (x *ListStatementResponse) Reset() {
 	*x = ListStatementResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2806,7 @@ func (x *ListStatementResponse) String() string {
 func (*ListStatementResponse) ProtoMessage() {}
 
 func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2819,7 @@ func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListStatementResponse) GetLines() []*Line {
@@ -2693,7 +2853,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2865,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2878,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2737,7 +2897,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2909,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2922,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2788,7 +2948,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2960,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2973,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -2856,7 +3016,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3028,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3041,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -2926,7 +3086,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3098,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3111,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -3101,7 +3261,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3273,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3286,7 @@ func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
 func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *NetworkStatus_Report) GetKeeper() uint64 {
@@ -3201,7 +3361,13 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\"A\n" +
 	"\x12PostGoodbyeRequest\x12+\n" +
 	"\agoodbye\x18\x01 \x01(\v2\x11.assay.v1.GoodbyeR\agoodbye\"\x15\n" +
-	"\x13PostGoodbyeResponse\"p\n" +
+	"\x13PostGoodbyeResponse\"Q\n" +
+	"\x16PostInstructionRequest\x127\n" +
+	"\vinstruction\x18\x01 \x01(\v2\x15.assay.v1.InstructionR\vinstruction\"\x19\n" +
+	"\x17PostInstructionResponse\"I\n" +
+	"\x14PostEnrolmentRequest\x121\n" +
+	"\tenrolment\x18\x01 \x01(\v2\x13.assay.v1.EnrolmentR\tenrolment\"\x17\n" +
+	"\x15PostEnrolmentResponse\"p\n" +
 	"\x10PostOrderRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\x125\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderR\n" +
@@ -3382,7 +3548,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x06 \x01(\v2\x14.assay.v1.HostRecordH\x00R\x04host\x12,\n" +
 	"\x05after\x18\a \x01(\v2\x14.assay.v1.CheckpointH\x00R\x05after\x12.\n" +
 	"\x04part\x18\b \x01(\v2\x18.assay.v1.CheckpointPartH\x00R\x04partB\x06\n" +
-	"\x04item2\xc6\x04\n" +
+	"\x04item2\xf0\x05\n" +
 	"\vNodeService\x128\n" +
 	"\x05Watch\x12\x16.assay.v1.WatchRequest\x1a\x17.assay.v1.WatchResponse\x12D\n" +
 	"\tPostClaim\x12\x1a.assay.v1.PostClaimRequest\x1a\x1b.assay.v1.PostClaimResponse\x12J\n" +
@@ -3390,7 +3556,9 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"PostBallot\x12\x1b.assay.v1.PostBallotRequest\x1a\x1c.assay.v1.PostBallotResponse\x12J\n" +
 	"\vPostGoodbye\x12\x1c.assay.v1.PostGoodbyeRequest\x1a\x1d.assay.v1.PostGoodbyeResponse\x12D\n" +
-	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12D\n" +
+	"\tPostOrder\x12\x1a.assay.v1.PostOrderRequest\x1a\x1b.assay.v1.PostOrderResponse\x12V\n" +
+	"\x0fPostInstruction\x12 .assay.v1.PostInstructionRequest\x1a!.assay.v1.PostInstructionResponse\x12P\n" +
+	"\rPostEnrolment\x12\x1e.assay.v1.PostEnrolmentRequest\x1a\x1f.assay.v1.PostEnrolmentResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
 	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xf3\a\n" +
 	"\rRecordService\x12I\n" +
@@ -3424,178 +3592,190 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_assay_v1_api_proto_goTypes = []any{
-	(*WatchRequest)(nil),          // 0: assay.v1.WatchRequest
-	(*Standing)(nil),              // 1: assay.v1.Standing
-	(*WatchResponse)(nil),         // 2: assay.v1.WatchResponse
-	(*PostClaimRequest)(nil),      // 3: assay.v1.PostClaimRequest
-	(*PostClaimResponse)(nil),     // 4: assay.v1.PostClaimResponse
-	(*PostOpeningRequest)(nil),    // 5: assay.v1.PostOpeningRequest
-	(*PostOpeningResponse)(nil),   // 6: assay.v1.PostOpeningResponse
-	(*PostBallotRequest)(nil),     // 7: assay.v1.PostBallotRequest
-	(*PostBallotResponse)(nil),    // 8: assay.v1.PostBallotResponse
-	(*PostGoodbyeRequest)(nil),    // 9: assay.v1.PostGoodbyeRequest
-	(*PostGoodbyeResponse)(nil),   // 10: assay.v1.PostGoodbyeResponse
-	(*PostOrderRequest)(nil),      // 11: assay.v1.PostOrderRequest
-	(*PostOrderResponse)(nil),     // 12: assay.v1.PostOrderResponse
-	(*GetBriefsRequest)(nil),      // 13: assay.v1.GetBriefsRequest
-	(*GetBriefsResponse)(nil),     // 14: assay.v1.GetBriefsResponse
-	(*GetProgressRequest)(nil),    // 15: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),   // 16: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),      // 17: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 18: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),         // 19: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),          // 20: assay.v1.VouchRequest
-	(*VouchResponse)(nil),         // 21: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),       // 22: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),      // 23: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),     // 24: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),    // 25: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),    // 26: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),   // 27: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),     // 28: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),    // 29: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),   // 30: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                  // 31: assay.v1.Slot
-	(*GetCommitteeResponse)(nil),  // 32: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),        // 33: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),       // 34: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),      // 35: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),     // 36: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),    // 37: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),   // 38: assay.v1.ListHistoryResponse
-	(*GetModuleRequest)(nil),      // 39: assay.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),     // 40: assay.v1.GetModuleResponse
-	(*ListStatementRequest)(nil),  // 41: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil), // 42: assay.v1.ListStatementResponse
-	(*StreamFactsRequest)(nil),    // 43: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),   // 44: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),         // 45: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),        // 46: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),        // 47: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),  // 48: assay.v1.NetworkStatus.Report
-	(*Account)(nil),               // 49: assay.v1.Account
-	(*Seat)(nil),                  // 50: assay.v1.Seat
-	(*Epoch)(nil),                 // 51: assay.v1.Epoch
-	(*Roster)(nil),                // 52: assay.v1.Roster
-	(*RelayList)(nil),             // 53: assay.v1.RelayList
-	(*Claim)(nil),                 // 54: assay.v1.Claim
-	(*Opening)(nil),               // 55: assay.v1.Opening
-	(*Ballot)(nil),                // 56: assay.v1.Ballot
-	(*Receipt)(nil),               // 57: assay.v1.Receipt
-	(*Goodbye)(nil),               // 58: assay.v1.Goodbye
-	(*Order)(nil),                 // 59: assay.v1.Order
-	(*OwnerOrder)(nil),            // 60: assay.v1.OwnerOrder
-	(*Finding)(nil),               // 61: assay.v1.Finding
-	(*Keeper)(nil),                // 62: assay.v1.Keeper
-	(*Backup)(nil),                // 63: assay.v1.Backup
-	(*Succession)(nil),            // 64: assay.v1.Succession
-	(*Fact)(nil),                  // 65: assay.v1.Fact
-	(*HostRecord)(nil),            // 66: assay.v1.HostRecord
-	(*Line)(nil),                  // 67: assay.v1.Line
-	(*PastOrder)(nil),             // 68: assay.v1.PastOrder
-	(*Cutoff)(nil),                // 69: assay.v1.Cutoff
-	(*Network)(nil),               // 70: assay.v1.Network
-	(*Checkpoint)(nil),            // 71: assay.v1.Checkpoint
-	(*Entry)(nil),                 // 72: assay.v1.Entry
+	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
+	(*Standing)(nil),                // 1: assay.v1.Standing
+	(*WatchResponse)(nil),           // 2: assay.v1.WatchResponse
+	(*PostClaimRequest)(nil),        // 3: assay.v1.PostClaimRequest
+	(*PostClaimResponse)(nil),       // 4: assay.v1.PostClaimResponse
+	(*PostOpeningRequest)(nil),      // 5: assay.v1.PostOpeningRequest
+	(*PostOpeningResponse)(nil),     // 6: assay.v1.PostOpeningResponse
+	(*PostBallotRequest)(nil),       // 7: assay.v1.PostBallotRequest
+	(*PostBallotResponse)(nil),      // 8: assay.v1.PostBallotResponse
+	(*PostGoodbyeRequest)(nil),      // 9: assay.v1.PostGoodbyeRequest
+	(*PostGoodbyeResponse)(nil),     // 10: assay.v1.PostGoodbyeResponse
+	(*PostInstructionRequest)(nil),  // 11: assay.v1.PostInstructionRequest
+	(*PostInstructionResponse)(nil), // 12: assay.v1.PostInstructionResponse
+	(*PostEnrolmentRequest)(nil),    // 13: assay.v1.PostEnrolmentRequest
+	(*PostEnrolmentResponse)(nil),   // 14: assay.v1.PostEnrolmentResponse
+	(*PostOrderRequest)(nil),        // 15: assay.v1.PostOrderRequest
+	(*PostOrderResponse)(nil),       // 16: assay.v1.PostOrderResponse
+	(*GetBriefsRequest)(nil),        // 17: assay.v1.GetBriefsRequest
+	(*GetBriefsResponse)(nil),       // 18: assay.v1.GetBriefsResponse
+	(*GetProgressRequest)(nil),      // 19: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),     // 20: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),        // 21: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 22: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),           // 23: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),            // 24: assay.v1.VouchRequest
+	(*VouchResponse)(nil),           // 25: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),         // 26: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),        // 27: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),       // 28: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 29: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 30: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 31: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),       // 32: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),      // 33: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),     // 34: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                    // 35: assay.v1.Slot
+	(*GetCommitteeResponse)(nil),    // 36: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),          // 37: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 38: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),        // 39: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 40: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),      // 41: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 42: assay.v1.ListHistoryResponse
+	(*GetModuleRequest)(nil),        // 43: assay.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),       // 44: assay.v1.GetModuleResponse
+	(*ListStatementRequest)(nil),    // 45: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil),   // 46: assay.v1.ListStatementResponse
+	(*StreamFactsRequest)(nil),      // 47: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),     // 48: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),           // 49: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),          // 50: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 51: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 52: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 53: assay.v1.Account
+	(*Seat)(nil),                    // 54: assay.v1.Seat
+	(*Epoch)(nil),                   // 55: assay.v1.Epoch
+	(*Roster)(nil),                  // 56: assay.v1.Roster
+	(*RelayList)(nil),               // 57: assay.v1.RelayList
+	(*Claim)(nil),                   // 58: assay.v1.Claim
+	(*Opening)(nil),                 // 59: assay.v1.Opening
+	(*Ballot)(nil),                  // 60: assay.v1.Ballot
+	(*Receipt)(nil),                 // 61: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 62: assay.v1.Goodbye
+	(*Instruction)(nil),             // 63: assay.v1.Instruction
+	(*Enrolment)(nil),               // 64: assay.v1.Enrolment
+	(*Order)(nil),                   // 65: assay.v1.Order
+	(*OwnerOrder)(nil),              // 66: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 67: assay.v1.Finding
+	(*Keeper)(nil),                  // 68: assay.v1.Keeper
+	(*Backup)(nil),                  // 69: assay.v1.Backup
+	(*Succession)(nil),              // 70: assay.v1.Succession
+	(*Fact)(nil),                    // 71: assay.v1.Fact
+	(*HostRecord)(nil),              // 72: assay.v1.HostRecord
+	(*Line)(nil),                    // 73: assay.v1.Line
+	(*PastOrder)(nil),               // 74: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 75: assay.v1.Cutoff
+	(*Network)(nil),                 // 76: assay.v1.Network
+	(*Checkpoint)(nil),              // 77: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 78: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	49, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	50, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	51, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	53, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	54, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	55, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	52, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	53, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	54, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	55, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	56, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	57, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	58, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	59, // 11: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	60, // 12: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	61, // 13: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	51, // 14: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	52, // 15: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	62, // 16: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	63, // 17: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	51, // 18: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	48, // 19: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	48, // 20: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	64, // 21: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	51, // 22: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	49, // 23: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	49, // 24: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	65, // 25: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	65, // 26: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	65, // 27: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	31, // 28: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	66, // 29: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	66, // 30: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	66, // 31: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	67, // 32: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	65, // 33: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	49, // 34: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	68, // 35: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	69, // 36: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	70, // 37: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	71, // 38: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	72, // 39: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	51, // 40: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	65, // 41: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	66, // 42: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	71, // 43: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	46, // 44: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	18, // 45: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 46: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 47: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 48: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 49: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 50: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	11, // 51: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13, // 52: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	15, // 53: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	17, // 54: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	22, // 55: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	24, // 56: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	26, // 57: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	28, // 58: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	30, // 59: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	33, // 60: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	35, // 61: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	37, // 62: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	39, // 63: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	41, // 64: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	43, // 65: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	45, // 66: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	20, // 67: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 68: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 69: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 70: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 71: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 72: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	12, // 73: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14, // 74: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	16, // 75: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	18, // 76: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	23, // 77: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	25, // 78: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	27, // 79: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	29, // 80: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	32, // 81: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	34, // 82: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	36, // 83: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	38, // 84: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	40, // 85: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	42, // 86: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	44, // 87: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	47, // 88: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	21, // 89: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	68, // [68:90] is the sub-list for method output_type
-	46, // [46:68] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	56, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	57, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	58, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	59, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	60, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	61, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	62, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	63, // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	64, // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	65, // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	66, // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	67, // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	55, // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	56, // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	68, // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	69, // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	55, // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	52, // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	52, // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	70, // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	55, // 24: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	53, // 25: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	53, // 26: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	71, // 27: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	71, // 28: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	71, // 29: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	35, // 30: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	72, // 31: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	72, // 32: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	72, // 33: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	73, // 34: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	71, // 35: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	53, // 36: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	74, // 37: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	75, // 38: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	76, // 39: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	77, // 40: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	78, // 41: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	55, // 42: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	71, // 43: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	72, // 44: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	77, // 45: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	50, // 46: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	22, // 47: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 48: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 49: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 50: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 51: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 52: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	15, // 53: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 54: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	13, // 55: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	17, // 56: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	19, // 57: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	21, // 58: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	26, // 59: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	28, // 60: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	30, // 61: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	32, // 62: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	34, // 63: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	37, // 64: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	39, // 65: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	41, // 66: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	43, // 67: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	45, // 68: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	47, // 69: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	49, // 70: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	24, // 71: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 72: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 73: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 74: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 75: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 76: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	16, // 77: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 78: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	14, // 79: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	18, // 80: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	20, // 81: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	22, // 82: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	27, // 83: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	29, // 84: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	31, // 85: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	33, // 86: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	36, // 87: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	38, // 88: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	40, // 89: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	42, // 90: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	44, // 91: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	46, // 92: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	48, // 93: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	51, // 94: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	25, // 95: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	72, // [72:96] is the sub-list for method output_type
+	48, // [48:72] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -3605,7 +3785,7 @@ func file_assay_v1_api_proto_init() {
 	}
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[47].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[51].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -3621,7 +3801,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

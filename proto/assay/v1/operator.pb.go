@@ -163,7 +163,9 @@ type GetSettingsResponse struct {
 	// What other keys may do in the operator's name, beside payments_key.
 	Grants []*Grant `protobuf:"bytes,160,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Absent if the operator has no recovery key.
-	Recovery      *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// As in Checkpoint.
+	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *GetSettingsResponse) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetPayoutDelayMs() uint64 {
+	if x != nil {
+		return x.PayoutDelayMs
+	}
+	return 0
+}
+
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 100 by default, and at most 1,000.
@@ -290,7 +299,9 @@ type ListAccountsRequest struct {
 	// Lists this owner's machines instead. It is a name, or a key in hex or base64.
 	Owner string `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Lists the accounts that have earnings instead.
-	WithEarnings  bool `protobuf:"varint,61,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
+	WithEarnings bool `protobuf:"varint,61,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
+	// Lists the accounts that have a payout address instead, or wait for one.
+	WithAddress   bool `protobuf:"varint,80,opt,name=with_address,json=withAddress,proto3" json:"with_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,13 +364,22 @@ func (x *ListAccountsRequest) GetWithEarnings() bool {
 	return false
 }
 
+func (x *ListAccountsRequest) GetWithAddress() bool {
+	if x != nil {
+		return x.WithAddress
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// Later pages leave out the orders that came after the first. The token lasts until the epoch is settled.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// With a list of machines, their owner as of the same orders.
-	Owner         *Account `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner *Account `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
+	// With a list of addresses: as in Checkpoint.
+	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +433,13 @@ func (x *ListAccountsResponse) GetOwner() *Account {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *ListAccountsResponse) GetPayoutDelayMs() uint64 {
+	if x != nil {
+		return x.PayoutDelayMs
+	}
+	return 0
 }
 
 type ReshareRequest struct {
@@ -1099,7 +1126,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\x96\x04\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xbe\x04\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1114,17 +1141,20 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12#\n" +
 	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
-	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"\x8c\x01\n" +
+	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
+	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\"\xaf\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
-	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\"\x96\x01\n" +
+	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\x12!\n" +
+	"\fwith_address\x18P \x01(\bR\vwithAddress\"\xbe\x01\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\"\x85\x01\n" +
+	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
+	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\"\x85\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +

@@ -218,18 +218,21 @@ const (
 	Right_RIGHT_HOLD Right = 5
 	// Approve consents to adoption.
 	Right_RIGHT_APPROVE Right = 6
+	// Order.freeze, but not thaw.
+	Right_RIGHT_FREEZE Right = 80
 )
 
 // Enum value maps for Right.
 var (
 	Right_name = map[int32]string{
-		0: "RIGHT_UNSPECIFIED",
-		1: "RIGHT_DEPOSIT",
-		2: "RIGHT_REWARD",
-		3: "RIGHT_DEBIT",
-		4: "RIGHT_NAME",
-		5: "RIGHT_HOLD",
-		6: "RIGHT_APPROVE",
+		0:  "RIGHT_UNSPECIFIED",
+		1:  "RIGHT_DEPOSIT",
+		2:  "RIGHT_REWARD",
+		3:  "RIGHT_DEBIT",
+		4:  "RIGHT_NAME",
+		5:  "RIGHT_HOLD",
+		6:  "RIGHT_APPROVE",
+		80: "RIGHT_FREEZE",
 	}
 	Right_value = map[string]int32{
 		"RIGHT_UNSPECIFIED": 0,
@@ -239,6 +242,7 @@ var (
 		"RIGHT_NAME":        4,
 		"RIGHT_HOLD":        5,
 		"RIGHT_APPROVE":     6,
+		"RIGHT_FREEZE":      80,
 	}
 )
 
@@ -1386,7 +1390,11 @@ type Account struct {
 	Nonce     uint64 `protobuf:"varint,13,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	LastOrder []byte `protobuf:"bytes,14,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	// Of an owner that has a recovery key. Once that has taken over, it is `signer`.
-	Recovery      *Recovery `protobuf:"bytes,160,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,160,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Absent if it is empty, as a machine's always is.
+	Payee *Payee `protobuf:"bytes,180,opt,name=payee,proto3" json:"payee,omitempty"`
+	// Of an owner: at most 16, in ascending order of key.
+	Tokens        []*Token `protobuf:"bytes,181,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1530,20 @@ func (x *Account) GetLastOrder() []byte {
 func (x *Account) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Account) GetPayee() *Payee {
+	if x != nil {
+		return x.Payee
+	}
+	return nil
+}
+
+func (x *Account) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -1833,7 +1855,9 @@ type Checkpoint struct {
 	// In ascending order of key.
 	Grants []*Grant `protobuf:"bytes,160,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The operator's.
-	Recovery      *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// How long a host's new address waits, and a credit is held. With 0, no address is taken and no credit held.
+	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2058,13 @@ func (x *Checkpoint) GetRecovery() *Recovery {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetPayoutDelayMs() uint64 {
+	if x != nil {
+		return x.PayoutDelayMs
+	}
+	return 0
 }
 
 // A keeper's word on how much of the record a backup holds durably.
@@ -3294,9 +3325,11 @@ type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	// Names an account that has no name yet.
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Credit        uint64 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
-	Debit         uint64 `protobuf:"varint,4,opt,name=debit,proto3" json:"debit,omitempty"`
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Credit uint64 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	Debit  uint64 `protobuf:"varint,4,opt,name=debit,proto3" json:"debit,omitempty"`
+	// Makes the debit a payout. It is covered only if this is the account's address, and that much is due to it.
+	Address       string `protobuf:"bytes,180,opt,name=address,proto3" json:"address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3359,6 +3392,13 @@ func (x *Transfer) GetDebit() uint64 {
 	return 0
 }
 
+func (x *Transfer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // The operator's signed command. All of it happens, or none, but see skip_short.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3412,7 +3452,12 @@ type Order struct {
 	// An order with this has no other part.
 	Recovery *RecoveryStep `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The group key's signature, which shows that keepers have their shares of the roster. It is needed while there is a recovery key.
-	Prepared      []byte `protobuf:"bytes,1060,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Prepared []byte `protobuf:"bytes,1060,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	// Unless it is 0, it becomes Checkpoint.payout_delay_ms at once.
+	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
+	// Stops the payouts of these accounts, or lets them go on.
+	Freeze        [][]byte `protobuf:"bytes,181,rep,name=freeze,proto3" json:"freeze,omitempty"`
+	Thaw          [][]byte `protobuf:"bytes,182,rep,name=thaw,proto3" json:"thaw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3625,6 +3670,27 @@ func (x *Order) GetRecovery() *RecoveryStep {
 func (x *Order) GetPrepared() []byte {
 	if x != nil {
 		return x.Prepared
+	}
+	return nil
+}
+
+func (x *Order) GetPayoutDelayMs() uint64 {
+	if x != nil {
+		return x.PayoutDelayMs
+	}
+	return 0
+}
+
+func (x *Order) GetFreeze() [][]byte {
+	if x != nil {
+		return x.Freeze
+	}
+	return nil
+}
+
+func (x *Order) GetThaw() [][]byte {
+	if x != nil {
+		return x.Thaw
 	}
 	return nil
 }
@@ -4306,7 +4372,7 @@ func (x *Consent) GetApproval() []byte {
 	return nil
 }
 
-// An owner's signed command about one machine. All of it happens, or none.
+// An owner's signed command. All of it happens, or none.
 type OwnerOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner []byte                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -4330,7 +4396,14 @@ type OwnerOrder struct {
 	// An order with this has no other part, and no machine.
 	Recovery *RecoveryStep `protobuf:"bytes,160,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The key that signed, if it is not `owner`: a recovery key.
-	Signer        []byte `protobuf:"bytes,1060,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signer []byte `protobuf:"bytes,1060,opt,name=signer,proto3" json:"signer,omitempty"`
+	// These four go only in an order that has no `machine`. The address is in force at once.
+	Address    string  `protobuf:"bytes,180,opt,name=address,proto3" json:"address,omitempty"`
+	Withdrawal *uint64 `protobuf:"varint,181,opt,name=withdrawal,proto3,oneof" json:"withdrawal,omitempty"`
+	// Replaces the owner's token of the same key. With no machines it removes that.
+	Token *Token `protobuf:"bytes,182,opt,name=token,proto3" json:"token,omitempty"`
+	// In ascending order of machine.
+	Changes       []*MachineChange `protobuf:"bytes,183,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4449,6 +4522,522 @@ func (x *OwnerOrder) GetSigner() []byte {
 	return nil
 }
 
+func (x *OwnerOrder) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OwnerOrder) GetWithdrawal() uint64 {
+	if x != nil && x.Withdrawal != nil {
+		return *x.Withdrawal
+	}
+	return 0
+}
+
+func (x *OwnerOrder) GetToken() *Token {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetChanges() []*MachineChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// What an owner's order does to one of many machines. The fields are as in OwnerOrder.
+type MachineChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Machine       []byte                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	NewSigner     []byte                 `protobuf:"bytes,2,opt,name=new_signer,json=newSigner,proto3" json:"new_signer,omitempty"`
+	Allowance     *uint64                `protobuf:"varint,3,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineChange) Reset() {
+	*x = MachineChange{}
+	mi := &file_assay_v1_record_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineChange) ProtoMessage() {}
+
+func (x *MachineChange) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
+func (*MachineChange) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *MachineChange) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
+}
+
+func (x *MachineChange) GetNewSigner() []byte {
+	if x != nil {
+		return x.NewSigner
+	}
+	return nil
+}
+
+func (x *MachineChange) GetAllowance() uint64 {
+	if x != nil && x.Allowance != nil {
+		return *x.Allowance
+	}
+	return 0
+}
+
+// An owner's leave for whoever holds a secret key to enrol machines.
+type Token struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// How many more it may enrol.
+	Machines uint32 `protobuf:"varint,2,opt,name=machines,proto3" json:"machines,omitempty"`
+	// What each gets from the owner's balance.
+	Allowance uint64 `protobuf:"varint,3,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	// The last time at which it counts.
+	Until         uint64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_assay_v1_record_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Token) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Token) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *Token) GetAllowance() uint64 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
+func (x *Token) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+// Makes a new host a machine, for good, by one of its owner's tokens.
+type Enrolment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The open epoch when it was signed.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host  []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Owner []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Token.key.
+	Token []byte `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// As in OwnerOrder.
+	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// The host's, and the token's.
+	Signature      []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
+	TokenSignature []byte `protobuf:"bytes,1001,opt,name=token_signature,json=tokenSignature,proto3" json:"token_signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Enrolment) Reset() {
+	*x = Enrolment{}
+	mi := &file_assay_v1_record_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enrolment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enrolment) ProtoMessage() {}
+
+func (x *Enrolment) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
+func (*Enrolment) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Enrolment) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Enrolment) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Enrolment) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *Enrolment) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Enrolment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Enrolment) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Enrolment) GetTokenSignature() []byte {
+	if x != nil {
+		return x.TokenSignature
+	}
+	return nil
+}
+
+// Where an account is paid, and how much. Each wait is counted down at settlements.
+type Payee struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// It replaces the address once its wait is over.
+	NextAddress string `protobuf:"bytes,2,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	NextWaitMs  uint64 `protobuf:"varint,3,opt,name=next_wait_ms,json=nextWaitMs,proto3" json:"next_wait_ms,omitempty"`
+	// What it has asked for beyond its earnings, and has not been paid yet.
+	Withdrawal uint64 `protobuf:"varint,4,opt,name=withdrawal,proto3" json:"withdrawal,omitempty"`
+	// Its recent credits, and its machines'. A payout leaves their sum in the free balance. At most 8.
+	Held []*Held `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
+	// The address is fixed for good, and all that the account holds is asked for.
+	Closed bool `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The operator has stopped its payouts.
+	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// The hash of its last instruction, other than one to close.
+	LastInstruction []byte `protobuf:"bytes,8,opt,name=last_instruction,json=lastInstruction,proto3" json:"last_instruction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Payee) Reset() {
+	*x = Payee{}
+	mi := &file_assay_v1_record_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payee) ProtoMessage() {}
+
+func (x *Payee) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payee.ProtoReflect.Descriptor instead.
+func (*Payee) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Payee) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Payee) GetNextAddress() string {
+	if x != nil {
+		return x.NextAddress
+	}
+	return ""
+}
+
+func (x *Payee) GetNextWaitMs() uint64 {
+	if x != nil {
+		return x.NextWaitMs
+	}
+	return 0
+}
+
+func (x *Payee) GetWithdrawal() uint64 {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return 0
+}
+
+func (x *Payee) GetHeld() []*Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Payee) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Payee) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *Payee) GetLastInstruction() []byte {
+	if x != nil {
+		return x.LastInstruction
+	}
+	return nil
+}
+
+// A credit that the operator may not have matched with the bank yet.
+type Held struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Amount        uint64                 `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	WaitMs        uint64                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_assay_v1_record_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Held) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Held) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// The signed word of a host with no owner on how it is paid.
+type Instruction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts only while this epoch is open.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host  []byte `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// Payee.last_instruction when it was signed.
+	Follows []byte `protobuf:"bytes,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	// Becomes the next address. If it is empty, or the one in force, it calls a change off.
+	Address *string `protobuf:"bytes,4,opt,name=address,proto3,oneof" json:"address,omitempty"`
+	// Replaces Payee.withdrawal.
+	Withdrawal *uint64 `protobuf:"varint,5,opt,name=withdrawal,proto3,oneof" json:"withdrawal,omitempty"`
+	// Calls any change off, and closes the account. It goes with no other part, and needs no `follows`.
+	Close         bool   `protobuf:"varint,6,opt,name=close,proto3" json:"close,omitempty"`
+	Signature     []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Instruction) Reset() {
+	*x = Instruction{}
+	mi := &file_assay_v1_record_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Instruction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Instruction) ProtoMessage() {}
+
+func (x *Instruction) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
+func (*Instruction) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *Instruction) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Instruction) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Instruction) GetFollows() []byte {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *Instruction) GetAddress() string {
+	if x != nil && x.Address != nil {
+		return *x.Address
+	}
+	return ""
+}
+
+func (x *Instruction) GetWithdrawal() uint64 {
+	if x != nil && x.Withdrawal != nil {
+		return *x.Withdrawal
+	}
+	return 0
+}
+
+func (x *Instruction) GetClose() bool {
+	if x != nil {
+		return x.Close
+	}
+	return false
+}
+
+func (x *Instruction) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4468,6 +5057,8 @@ type Command struct {
 	//	*Command_Backlog
 	//	*Command_Closing
 	//	*Command_Backup
+	//	*Command_Instruction
+	//	*Command_Enrolment
 	//	*Command_Readiness
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -4476,7 +5067,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +5079,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +5092,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -4637,6 +5228,24 @@ func (x *Command) GetBackup() *Backup {
 	return nil
 }
 
+func (x *Command) GetInstruction() *Instruction {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Instruction); ok {
+			return x.Instruction
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEnrolment() *Enrolment {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Enrolment); ok {
+			return x.Enrolment
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReadiness() *Readiness {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Readiness); ok {
@@ -4706,6 +5315,14 @@ type Command_Backup struct {
 	Backup *Backup `protobuf:"bytes,90,opt,name=backup,proto3,oneof"`
 }
 
+type Command_Instruction struct {
+	Instruction *Instruction `protobuf:"bytes,180,opt,name=instruction,proto3,oneof"`
+}
+
+type Command_Enrolment struct {
+	Enrolment *Enrolment `protobuf:"bytes,181,opt,name=enrolment,proto3,oneof"`
+}
+
 type Command_Readiness struct {
 	Readiness *Readiness `protobuf:"bytes,200,opt,name=readiness,proto3,oneof"`
 }
@@ -4738,6 +5355,10 @@ func (*Command_Closing) isCommand_Kind() {}
 
 func (*Command_Backup) isCommand_Kind() {}
 
+func (*Command_Instruction) isCommand_Kind() {}
+
+func (*Command_Enrolment) isCommand_Kind() {}
+
 func (*Command_Readiness) isCommand_Kind() {}
 
 // A second keeper's word that it holds the proofs of some openings, and has checked each opening whole.
@@ -4753,7 +5374,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +5386,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +5399,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -4821,7 +5442,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4833,7 +5454,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4846,7 +5467,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -4903,7 +5524,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5536,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5549,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -4974,7 +5595,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5607,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5620,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -5109,7 +5730,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5121,7 +5742,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +5755,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -5249,7 +5870,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5882,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5895,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -5436,7 +6057,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +6069,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +6082,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -5609,7 +6230,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5621,7 +6242,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5634,7 +6255,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -5679,7 +6300,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5691,7 +6312,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5704,7 +6325,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -5794,7 +6415,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5806,7 +6427,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5819,7 +6440,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -6010,7 +6631,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6022,7 +6643,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6035,7 +6656,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -6316,7 +6937,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6328,7 +6949,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6341,7 +6962,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -6436,7 +7057,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	" \x01(\x04R\vbondPerUnit\x12&\n" +
 	"\x0freward_per_unit\x18\v \x01(\x04R\rrewardPerUnit\x12)\n" +
 	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\x12\x1b\n" +
-	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\x9a\x03\n" +
+	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xec\x03\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -6454,7 +7075,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05nonce\x18\r \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\x0e \x01(\fR\tlastOrder\x12/\n" +
-	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"\x84\x01\n" +
+	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
+	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
+	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
@@ -6472,7 +7095,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x82\a\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xab\a\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -6503,7 +7126,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12$\n" +
 	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
-	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\"r\n" +
+	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12'\n" +
+	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
@@ -6611,12 +7235,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x06 \x01(\fR\tstateHash\x12\x18\n" +
-	"\apartial\x18\a \x01(\fR\apartial\"`\n" +
+	"\apartial\x18\a \x01(\fR\apartial\"{\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
-	"\x05debit\x18\x04 \x01(\x04R\x05debit\"\xb5\a\n" +
+	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x8c\b\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -6647,7 +7272,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aupgrade\x18\xc8\x01 \x01(\v2\x11.assay.v1.UpgradeR\aupgrade\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x123\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x16.assay.v1.RecoveryStepR\brecovery\x12\x1b\n" +
-	"\bprepared\x18\xa4\b \x01(\fR\bpreparedB\r\n" +
+	"\bprepared\x18\xa4\b \x01(\fR\bprepared\x12'\n" +
+	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12\x17\n" +
+	"\x06freeze\x18\xb5\x01 \x03(\fR\x06freeze\x12\x13\n" +
+	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thawB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backup\"9\n" +
@@ -6699,7 +7327,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1a\n" +
 	"\bapprover\x18P \x01(\fR\bapprover\x12\x1a\n" +
-	"\bapproval\x18Q \x01(\fR\bapproval\"\x84\x03\n" +
+	"\bapproval\x18Q \x01(\fR\bapproval\"\xb0\x04\n" +
 	"\n" +
 	"OwnerOrder\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
@@ -6716,9 +7344,64 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"seen_index\x18\n" +
 	" \x01(\x04R\tseenIndex\x123\n" +
 	"\brecovery\x18\xa0\x01 \x01(\v2\x16.assay.v1.RecoveryStepR\brecovery\x12\x17\n" +
-	"\x06signer\x18\xa4\b \x01(\fR\x06signerB\f\n" +
+	"\x06signer\x18\xa4\b \x01(\fR\x06signer\x12\x19\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\x12$\n" +
 	"\n" +
-	"_allowance\"\xbc\x05\n" +
+	"withdrawal\x18\xb5\x01 \x01(\x04H\x01R\n" +
+	"withdrawal\x88\x01\x01\x12&\n" +
+	"\x05token\x18\xb6\x01 \x01(\v2\x0f.assay.v1.TokenR\x05token\x122\n" +
+	"\achanges\x18\xb7\x01 \x03(\v2\x17.assay.v1.MachineChangeR\achangesB\f\n" +
+	"\n" +
+	"_allowanceB\r\n" +
+	"\v_withdrawal\"y\n" +
+	"\rMachineChange\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\fR\amachine\x12\x1d\n" +
+	"\n" +
+	"new_signer\x18\x02 \x01(\fR\tnewSigner\x12!\n" +
+	"\tallowance\x18\x03 \x01(\x04H\x00R\tallowance\x88\x01\x01B\f\n" +
+	"\n" +
+	"_allowance\"i\n" +
+	"\x05Token\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\bmachines\x18\x02 \x01(\rR\bmachines\x12\x1c\n" +
+	"\tallowance\x18\x03 \x01(\x04R\tallowance\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xbe\x01\n" +
+	"\tEnrolment\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\fR\x05token\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1d\n" +
+	"\tsignature\x18\xe8\a \x01(\fR\tsignature\x12(\n" +
+	"\x0ftoken_signature\x18\xe9\a \x01(\fR\x0etokenSignature\"\x85\x02\n" +
+	"\x05Payee\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
+	"\fnext_address\x18\x02 \x01(\tR\vnextAddress\x12 \n" +
+	"\fnext_wait_ms\x18\x03 \x01(\x04R\n" +
+	"nextWaitMs\x12\x1e\n" +
+	"\n" +
+	"withdrawal\x18\x04 \x01(\x04R\n" +
+	"withdrawal\x12\"\n" +
+	"\x04held\x18\x05 \x03(\v2\x0e.assay.v1.HeldR\x04held\x12\x16\n" +
+	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x16\n" +
+	"\x06frozen\x18\a \x01(\bR\x06frozen\x12)\n" +
+	"\x10last_instruction\x18\b \x01(\fR\x0flastInstruction\"7\n" +
+	"\x04Held\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x17\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xe5\x01\n" +
+	"\vInstruction\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\fR\afollows\x12\x1d\n" +
+	"\aaddress\x18\x04 \x01(\tH\x00R\aaddress\x88\x01\x01\x12#\n" +
+	"\n" +
+	"withdrawal\x18\x05 \x01(\x04H\x01R\n" +
+	"withdrawal\x88\x01\x01\x12\x14\n" +
+	"\x05close\x18\x06 \x01(\bR\x05close\x12\x1d\n" +
+	"\tsignature\x18\xe8\a \x01(\fR\tsignatureB\n" +
+	"\n" +
+	"\b_addressB\r\n" +
+	"\v_withdrawal\"\xae\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -6734,7 +7417,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
 	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklog\x12-\n" +
 	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosing\x12*\n" +
-	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backup\x124\n" +
+	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backup\x12:\n" +
+	"\vinstruction\x18\xb4\x01 \x01(\v2\x15.assay.v1.InstructionH\x00R\vinstruction\x124\n" +
+	"\tenrolment\x18\xb5\x01 \x01(\v2\x13.assay.v1.EnrolmentH\x00R\tenrolment\x124\n" +
 	"\treadiness\x18\xc8\x01 \x01(\v2\x13.assay.v1.ReadinessH\x00R\treadinessB\x06\n" +
 	"\x04kind\"[\n" +
 	"\aWitness\x12\x16\n" +
@@ -6940,7 +7625,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_CHALLENGE\x10\x01\x12\x10\n" +
-	"\fPURPOSE_SEED\x10\x02*\x87\x01\n" +
+	"\fPURPOSE_SEED\x10\x02*\x99\x01\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRIGHT_DEPOSIT\x10\x01\x12\x10\n" +
@@ -6950,7 +7635,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"RIGHT_NAME\x10\x04\x12\x0e\n" +
 	"\n" +
 	"RIGHT_HOLD\x10\x05\x12\x11\n" +
-	"\rRIGHT_APPROVE\x10\x06*\xcd\x01\n" +
+	"\rRIGHT_APPROVE\x10\x06\x12\x10\n" +
+	"\fRIGHT_FREEZE\x10P*\xcd\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_PASSED\x10\x01\x12\x12\n" +
@@ -7026,7 +7712,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -7079,19 +7765,25 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*RecalledEarnings)(nil), // 48: assay.v1.RecalledEarnings
 	(*Consent)(nil),          // 49: assay.v1.Consent
 	(*OwnerOrder)(nil),       // 50: assay.v1.OwnerOrder
-	(*Command)(nil),          // 51: assay.v1.Command
-	(*Witness)(nil),          // 52: assay.v1.Witness
-	(*Batch)(nil),            // 53: assay.v1.Batch
-	(*Entry)(nil),            // 54: assay.v1.Entry
-	(*Seal)(nil),             // 55: assay.v1.Seal
-	(*Fact)(nil),             // 56: assay.v1.Fact
-	(*Payout)(nil),           // 57: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 58: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 59: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 60: assay.v1.HostRecord
-	(*Counts)(nil),           // 61: assay.v1.Counts
-	(*Epoch)(nil),            // 62: assay.v1.Epoch
-	(*Refusal)(nil),          // 63: assay.v1.Refusal
+	(*MachineChange)(nil),    // 51: assay.v1.MachineChange
+	(*Token)(nil),            // 52: assay.v1.Token
+	(*Enrolment)(nil),        // 53: assay.v1.Enrolment
+	(*Payee)(nil),            // 54: assay.v1.Payee
+	(*Held)(nil),             // 55: assay.v1.Held
+	(*Instruction)(nil),      // 56: assay.v1.Instruction
+	(*Command)(nil),          // 57: assay.v1.Command
+	(*Witness)(nil),          // 58: assay.v1.Witness
+	(*Batch)(nil),            // 59: assay.v1.Batch
+	(*Entry)(nil),            // 60: assay.v1.Entry
+	(*Seal)(nil),             // 61: assay.v1.Seal
+	(*Fact)(nil),             // 62: assay.v1.Fact
+	(*Payout)(nil),           // 63: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 64: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 65: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 66: assay.v1.HostRecord
+	(*Counts)(nil),           // 67: assay.v1.Counts
+	(*Epoch)(nil),            // 68: assay.v1.Epoch
+	(*Refusal)(nil),          // 69: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -7102,81 +7794,88 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	45, // 7: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	16, // 8: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	16, // 9: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	15, // 10: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	17, // 11: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	18, // 12: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	19, // 13: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	21, // 14: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	20, // 15: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	15, // 16: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	23, // 17: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	42, // 18: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	45, // 19: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	26, // 20: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 21: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 22: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	47, // 23: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 24: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	38, // 25: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	16, // 26: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 27: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	47, // 28: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	40, // 29: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	42, // 30: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	46, // 31: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 32: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	43, // 33: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	44, // 34: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	44, // 35: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	44, // 36: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	48, // 37: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	19, // 38: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	49, // 39: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	46, // 40: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	24, // 41: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	25, // 42: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	27, // 43: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	30, // 44: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	37, // 45: assay.v1.Command.share:type_name -> assay.v1.Share
-	39, // 46: assay.v1.Command.order:type_name -> assay.v1.Order
-	28, // 47: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	31, // 48: assay.v1.Command.call:type_name -> assay.v1.Call
-	33, // 49: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	50, // 50: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	32, // 51: assay.v1.Command.join:type_name -> assay.v1.Join
-	35, // 52: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	34, // 53: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	23, // 54: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	41, // 55: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	51, // 56: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	52, // 57: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	53, // 58: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	4,  // 59: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 60: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 61: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	30, // 62: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	56, // 63: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	56, // 64: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	56, // 65: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	36, // 66: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 67: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	26, // 68: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	58, // 69: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	57, // 70: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	59, // 71: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	7,  // 72: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 73: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	55, // 74: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	61, // 75: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 76: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	9,  // 77: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	54, // 8: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	52, // 9: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	16, // 10: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	16, // 11: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	15, // 12: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	17, // 13: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	18, // 14: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	19, // 15: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	21, // 16: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	20, // 17: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	15, // 18: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	23, // 19: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	42, // 20: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	45, // 21: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	26, // 22: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 23: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 24: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	47, // 25: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 26: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	38, // 27: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	16, // 28: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 29: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	47, // 30: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	40, // 31: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	42, // 32: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	46, // 33: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 34: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	43, // 35: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	44, // 36: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	44, // 37: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	44, // 38: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	48, // 39: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	19, // 40: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	49, // 41: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	46, // 42: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	52, // 43: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	51, // 44: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	55, // 45: assay.v1.Payee.held:type_name -> assay.v1.Held
+	24, // 46: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	25, // 47: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	27, // 48: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	30, // 49: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	37, // 50: assay.v1.Command.share:type_name -> assay.v1.Share
+	39, // 51: assay.v1.Command.order:type_name -> assay.v1.Order
+	28, // 52: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	31, // 53: assay.v1.Command.call:type_name -> assay.v1.Call
+	33, // 54: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	50, // 55: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	32, // 56: assay.v1.Command.join:type_name -> assay.v1.Join
+	35, // 57: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	34, // 58: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	23, // 59: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	56, // 60: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	53, // 61: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	41, // 62: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	57, // 63: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	58, // 64: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	59, // 65: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	4,  // 66: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 67: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 68: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	30, // 69: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	62, // 70: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	62, // 71: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	62, // 72: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	36, // 73: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 74: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	26, // 75: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	64, // 76: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	63, // 77: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	65, // 78: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	7,  // 79: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 80: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	61, // 81: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	67, // 82: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 83: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	9,  // 84: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -7186,7 +7885,9 @@ func file_assay_v1_record_proto_init() {
 	}
 	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[40].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[46].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -7201,6 +7902,8 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Backlog)(nil),
 		(*Command_Closing)(nil),
 		(*Command_Backup)(nil),
+		(*Command_Instruction)(nil),
+		(*Command_Enrolment)(nil),
 		(*Command_Readiness)(nil),
 	}
 	type x struct{}
@@ -7209,7 +7912,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   54,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -52,6 +52,12 @@ const (
 	NodeServicePostGoodbyeProcedure = "/assay.v1.NodeService/PostGoodbye"
 	// NodeServicePostOrderProcedure is the fully-qualified name of the NodeService's PostOrder RPC.
 	NodeServicePostOrderProcedure = "/assay.v1.NodeService/PostOrder"
+	// NodeServicePostInstructionProcedure is the fully-qualified name of the NodeService's
+	// PostInstruction RPC.
+	NodeServicePostInstructionProcedure = "/assay.v1.NodeService/PostInstruction"
+	// NodeServicePostEnrolmentProcedure is the fully-qualified name of the NodeService's PostEnrolment
+	// RPC.
+	NodeServicePostEnrolmentProcedure = "/assay.v1.NodeService/PostEnrolment"
 	// NodeServiceGetBriefsProcedure is the fully-qualified name of the NodeService's GetBriefs RPC.
 	NodeServiceGetBriefsProcedure = "/assay.v1.NodeService/GetBriefs"
 	// NodeServiceGetProgressProcedure is the fully-qualified name of the NodeService's GetProgress RPC.
@@ -104,6 +110,10 @@ type NodeServiceClient interface {
 	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
 	// Carries out an order of the operator's, or of an owner's. One that moves funds succeeds only once every listed backup has it.
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
+	// Sets a host's payout address, or what it withdraws. Like the next call, it succeeds only once every listed backup has it.
+	PostInstruction(context.Context, *v1.PostInstructionRequest) (*v1.PostInstructionResponse, error)
+	// Makes a new host a machine, by its owner's token.
+	PostEnrolment(context.Context, *v1.PostEnrolmentRequest) (*v1.PostEnrolmentResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
 	// Says which claims of the open epoch still need votes.
@@ -157,6 +167,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("PostOrder")),
 			connect.WithClientOptions(opts...),
 		),
+		postInstruction: connect.NewClient[v1.PostInstructionRequest, v1.PostInstructionResponse](
+			httpClient,
+			baseURL+NodeServicePostInstructionProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PostInstruction")),
+			connect.WithClientOptions(opts...),
+		),
+		postEnrolment: connect.NewClient[v1.PostEnrolmentRequest, v1.PostEnrolmentResponse](
+			httpClient,
+			baseURL+NodeServicePostEnrolmentProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PostEnrolment")),
+			connect.WithClientOptions(opts...),
+		),
 		getBriefs: connect.NewClient[v1.GetBriefsRequest, v1.GetBriefsResponse](
 			httpClient,
 			baseURL+NodeServiceGetBriefsProcedure,
@@ -174,14 +196,16 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	watch       *connect.Client[v1.WatchRequest, v1.WatchResponse]
-	postClaim   *connect.Client[v1.PostClaimRequest, v1.PostClaimResponse]
-	postOpening *connect.Client[v1.PostOpeningRequest, v1.PostOpeningResponse]
-	postBallot  *connect.Client[v1.PostBallotRequest, v1.PostBallotResponse]
-	postGoodbye *connect.Client[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse]
-	postOrder   *connect.Client[v1.PostOrderRequest, v1.PostOrderResponse]
-	getBriefs   *connect.Client[v1.GetBriefsRequest, v1.GetBriefsResponse]
-	getProgress *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
+	watch           *connect.Client[v1.WatchRequest, v1.WatchResponse]
+	postClaim       *connect.Client[v1.PostClaimRequest, v1.PostClaimResponse]
+	postOpening     *connect.Client[v1.PostOpeningRequest, v1.PostOpeningResponse]
+	postBallot      *connect.Client[v1.PostBallotRequest, v1.PostBallotResponse]
+	postGoodbye     *connect.Client[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse]
+	postOrder       *connect.Client[v1.PostOrderRequest, v1.PostOrderResponse]
+	postInstruction *connect.Client[v1.PostInstructionRequest, v1.PostInstructionResponse]
+	postEnrolment   *connect.Client[v1.PostEnrolmentRequest, v1.PostEnrolmentResponse]
+	getBriefs       *connect.Client[v1.GetBriefsRequest, v1.GetBriefsResponse]
+	getProgress     *connect.Client[v1.GetProgressRequest, v1.GetProgressResponse]
 }
 
 // Watch calls assay.v1.NodeService.Watch.
@@ -238,6 +262,24 @@ func (c *nodeServiceClient) PostOrder(ctx context.Context, req *v1.PostOrderRequ
 	return nil, err
 }
 
+// PostInstruction calls assay.v1.NodeService.PostInstruction.
+func (c *nodeServiceClient) PostInstruction(ctx context.Context, req *v1.PostInstructionRequest) (*v1.PostInstructionResponse, error) {
+	response, err := c.postInstruction.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostEnrolment calls assay.v1.NodeService.PostEnrolment.
+func (c *nodeServiceClient) PostEnrolment(ctx context.Context, req *v1.PostEnrolmentRequest) (*v1.PostEnrolmentResponse, error) {
+	response, err := c.postEnrolment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBriefs calls assay.v1.NodeService.GetBriefs.
 func (c *nodeServiceClient) GetBriefs(ctx context.Context, req *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error) {
 	response, err := c.getBriefs.CallUnary(ctx, connect.NewRequest(req))
@@ -267,6 +309,10 @@ type NodeServiceHandler interface {
 	PostGoodbye(context.Context, *v1.PostGoodbyeRequest) (*v1.PostGoodbyeResponse, error)
 	// Carries out an order of the operator's, or of an owner's. One that moves funds succeeds only once every listed backup has it.
 	PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error)
+	// Sets a host's payout address, or what it withdraws. Like the next call, it succeeds only once every listed backup has it.
+	PostInstruction(context.Context, *v1.PostInstructionRequest) (*v1.PostInstructionResponse, error)
+	// Makes a new host a machine, by its owner's token.
+	PostEnrolment(context.Context, *v1.PostEnrolmentRequest) (*v1.PostEnrolmentResponse, error)
 	// Returns what a validator needs to check claims.
 	GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error)
 	// Says which claims of the open epoch still need votes.
@@ -316,6 +362,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("PostOrder")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServicePostInstructionHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePostInstructionProcedure,
+		svc.PostInstruction,
+		connect.WithSchema(nodeServiceMethods.ByName("PostInstruction")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePostEnrolmentHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePostEnrolmentProcedure,
+		svc.PostEnrolment,
+		connect.WithSchema(nodeServiceMethods.ByName("PostEnrolment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetBriefsHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceGetBriefsProcedure,
 		svc.GetBriefs,
@@ -342,6 +400,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServicePostGoodbyeHandler.ServeHTTP(w, r)
 		case NodeServicePostOrderProcedure:
 			nodeServicePostOrderHandler.ServeHTTP(w, r)
+		case NodeServicePostInstructionProcedure:
+			nodeServicePostInstructionHandler.ServeHTTP(w, r)
+		case NodeServicePostEnrolmentProcedure:
+			nodeServicePostEnrolmentHandler.ServeHTTP(w, r)
 		case NodeServiceGetBriefsProcedure:
 			nodeServiceGetBriefsHandler.ServeHTTP(w, r)
 		case NodeServiceGetProgressProcedure:
@@ -377,6 +439,14 @@ func (UnimplementedNodeServiceHandler) PostGoodbye(context.Context, *v1.PostGood
 
 func (UnimplementedNodeServiceHandler) PostOrder(context.Context, *v1.PostOrderRequest) (*v1.PostOrderResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostOrder is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PostInstruction(context.Context, *v1.PostInstructionRequest) (*v1.PostInstructionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostInstruction is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PostEnrolment(context.Context, *v1.PostEnrolmentRequest) (*v1.PostEnrolmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostEnrolment is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetBriefs(context.Context, *v1.GetBriefsRequest) (*v1.GetBriefsResponse, error) {
