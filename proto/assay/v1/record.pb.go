@@ -2967,12 +2967,12 @@ type Heartbeat struct {
 	// If the two are equal, the keeper did not serve from its last span until then.
 	Since int64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Until int64 `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
-	// The work_at of a challenge that the keeper told its hosts in time, or 0.
+	// The stamp of a challenge that the keeper told its hosts in time, or 0.
 	Told int64 `protobuf:"varint,3,opt,name=told,proto3" json:"told,omitempty"`
-	// How long after that time the keeper had the challenge.
-	ToldAfterMs   uint32 `protobuf:"varint,4,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the keeper had the newest challenge, or 0.
+	HadChallengeAt int64 `protobuf:"varint,4,opt,name=had_challenge_at,json=hadChallengeAt,proto3" json:"had_challenge_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -3026,9 +3026,9 @@ func (x *Heartbeat) GetTold() int64 {
 	return 0
 }
 
-func (x *Heartbeat) GetToldAfterMs() uint32 {
+func (x *Heartbeat) GetHadChallengeAt() int64 {
 	if x != nil {
-		return x.ToldAfterMs
+		return x.HadChallengeAt
 	}
 	return 0
 }
@@ -7206,12 +7206,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"o\n" +
+	"generation\"u\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
-	"\x04told\x18\x03 \x01(\x03R\x04told\x12\"\n" +
-	"\rtold_after_ms\x18\x04 \x01(\rR\vtoldAfterMs\"\x8b\x01\n" +
+	"\x04told\x18\x03 \x01(\x03R\x04told\x12(\n" +
+	"\x10had_challenge_at\x18\x04 \x01(\x03R\x0ehadChallengeAt\"\x8b\x01\n" +
 	"\aClosing\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x12\n" +
