@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A server that shows signs of life may take one part in patienceParts of the open phase over an answer. docs/limits.md states it.
@@ -50,7 +51,7 @@ func (s *signedState) noteEpoch(e *pb.Epoch, hosts uint32) {
 	defer s.mu.Unlock()
 	if e.GetRevision() >= s.epoch.GetRevision() || time.Since(s.seenAt) > currentFor {
 		s.epoch, s.seenAt = e, time.Now()
-		s.crowd = max(hosts, e.GetCounts().GetClaims(), e.GetSeal().GetClaims())
+		s.crowd = max(hosts, e.GetCounts().GetClaims(), protocol.SealedClaims(e.GetSeal()))
 	}
 	s.seen.Fire()
 }

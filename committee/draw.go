@@ -33,33 +33,46 @@ const (
 // committee: 86 of 128, 342 of 512.
 func Quorum(slots int) int { return 2*slots/3 + 1 }
 
-// Draw is every committee of one round of one seal. It is immutable and safe
+// Draw is every committee of one class in one round of one seal. It is immutable and safe
 // for concurrent use.
 type Draw struct {
 	shuffle shuffle
 	block   cipher.Block
 	strata  uint64 // claims * slots
 	total   uint64
+	// firstClaim and offset are where its class begins in the list of claims, and on the weight line.
+	firstClaim uint32
+	offset     uint64
 }
 
 // NewDraw returns the draw of slots validators for each of claims claims, from
 // a table of this total weight. Its cost depends on slots alone. It panics
 // unless claims is in [0, 2^31) and slots is in [1, 2^16].
 func NewDraw(sealID []byte, round uint32, claims, slots int, total uint64) *Draw {
+	return NewClassDraw(sealID, round, 0, claims, slots, Seat{Weight: total})
+}
+
+// NewClassDraw is NewDraw for a class that has the claims from firstClaim on, and a stretch of the weight line.
+func NewClassDraw(sealID []byte, round, firstClaim uint32, claims, slots int, stretch Seat) *Draw {
 	if claims < 0 || claims > math.MaxInt32 || slots < 1 || slots > math.MaxUint16+1 {
 		panic(fmt.Sprintf("committee: cannot draw %d slots for %d claims", slots, claims))
 	}
 	key := canon.New("draw").Bytes(sealID).Uint(uint64(round)).
-		Uint(uint64(claims)).Uint(uint64(slots)).Uint(total).Sum()
-	block, err := aes.NewCipher(key)
+		Uint(uint64(claims)).Uint(uint64(slots)).Uint(stretch.Weight)
+	if firstClaim > 0 {
+		key = key.Uint(uint64(firstClaim))
+	}
+	block, err := aes.NewCipher(key.Sum())
 	if err != nil {
 		panic(err) // a SHA-256 digest is always a valid key
 	}
 	return &Draw{
-		shuffle: newShuffle(block, uint64(claims), uint64(slots)),
-		block:   block,
-		strata:  uint64(claims) * uint64(slots),
-		total:   total,
+		shuffle:    newShuffle(block, uint64(claims), uint64(slots)),
+		block:      block,
+		strata:     uint64(claims) * uint64(slots),
+		total:      stretch.Weight,
+		firstClaim: firstClaim,
+		offset:     stretch.Offset,
 	}
 }
 
@@ -71,10 +84,12 @@ func Offline(t *Table, seed []byte) *Draw {
 }
 
 // Committee returns the table row that holds each of the claim's slots, in
-// slot order. It panics if the claim is out of range or the table's total is
-// not the draw's.
+// slot order. It panics if the claim is out of range or no class of the table has
+// the draw's stretch.
 func (d *Draw) Committee(t *Table, claim int) []uint32 {
-	if uint64(claim) >= d.shuffle.claims || t.Total() != d.total {
+	claim -= int(d.firstClaim)
+	class := t.stretchAt(Seat{d.offset, d.total})
+	if uint64(claim) >= d.shuffle.claims || class == nil {
 		panic(fmt.Sprintf("committee: claim %d on total weight %d is not in a draw of %d claims on %d",
 			claim, t.Total(), d.shuffle.claims, d.total))
 	}
@@ -83,13 +98,13 @@ func (d *Draw) Committee(t *Table, claim int) []uint32 {
 	for first := 0; first < len(rows); first += Slots {
 		positions := buffer[:min(Slots, len(rows)-first)]
 		d.shuffle.positions(positions, uint64(claim), uint64(first))
-		d.holders(t, positions, rows[first:])
+		d.holders(class, positions, rows[first:])
 	}
 	return rows
 }
 
 // holders fills rows with the row that holds each position.
-func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
+func (d *Draw) holders(t *stretch, positions []uint64, rows []uint32) {
 	// In the guide's units a stratum lies within reach after position*step:
 	// step is rounded down, which loses less than one unit a position.
 	step := wholeLine / d.strata
@@ -105,6 +120,7 @@ func (d *Draw) holders(t *Table, positions []uint64, rows []uint32) {
 			}
 			rows[i] = row
 		}
+		rows[i] += t.firstRow
 	}
 }
 

@@ -29,12 +29,10 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // Places appends every slot that a seat holds to into, sorted by claim and then
 // by slot, in time proportional to their number. It reuses its working memory,
 // so repeated calls allocate only if into lacks room. A seat that is empty or
-// does not fit on the weight line holds none.
+// does not fit on the draw's stretch holds none.
 func (d *Draw) Places(seat Seat, into []Place) []Place {
-	if d.strata == 0 || seat.Weight == 0 || seat.Weight > d.total || seat.Offset > d.total-seat.Weight {
-		return into
-	}
-	first, end := d.firstPosition(seat.Offset), d.firstPosition(seat.Offset+seat.Weight)
+	holding := d.Holding(seat)
+	first, end := holding.first, holding.end
 	held := int(end - first)
 	into = slices.Grow(into, held)
 	places := into[len(into):][:held]
@@ -71,7 +69,7 @@ func (d *Draw) scanPlaces(places []Place, first uint64) {
 					return
 				}
 				// A place that is not the seat's is overwritten, which saves a branch.
-				places[found] = Place{Claim: uint32(claim), Slot: uint16(slot) + uint16(i)}
+				places[found] = Place{Claim: d.firstClaim + uint32(claim), Slot: uint16(slot) + uint16(i)}
 				_, isHeld := bits.Sub64(position-first, uint64(len(places)), 0)
 				found += int(isHeld)
 			}
@@ -89,7 +87,7 @@ func (d *Draw) sortPlaces(places []Place, first uint64) {
 	d.shuffle.places(s.keys, first, slotBits)
 	bucketsort.Sort(s.sorted, s.keys, d.shuffle.claims<<slotBits, s.buckets)
 	for i, key := range s.sorted {
-		places[i] = Place{Claim: uint32(key >> slotBits), Slot: uint16(key & (1<<slotBits - 1))}
+		places[i] = Place{Claim: d.firstClaim + uint32(key>>slotBits), Slot: uint16(key & (1<<slotBits - 1))}
 	}
 }
 

@@ -2,10 +2,13 @@ package committee
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 )
@@ -17,6 +20,8 @@ const MaxTotal = math.MaxInt64
 type Row struct {
 	ID     []byte
 	Weight uint64
+	// Class names the hosts that check each other.
+	Class string
 }
 
 // Seat is a host's stretch [Offset, Offset+Weight) of the weight line.
@@ -24,24 +29,39 @@ type Seat struct {
 	Offset, Weight uint64
 }
 
-// Table lays hosts end to end, in order of ID, on the weight line [0, Total).
+// Table lays hosts end to end, in order of class and ID, on the weight line [0, Total).
 // It is immutable and safe for concurrent use.
 type Table struct {
-	rows  []Row
-	ends  []uint64 // where each row's seat ends
-	hash  []byte
+	rows []Row
+	ends []uint64 // where each row's seat ends
+	hash []byte
+	// stretches has one item for each class that has rows.
+	stretches []stretch
+}
+
+// stretch is one class's part of the weight line.
+type stretch struct {
+	Seat
+	firstRow uint32
+	// ends and guide count from the stretch's start.
+	ends  []uint64
 	guide guide
 }
 
 // NewTable builds a table from rows in any order. It refuses an empty list,
-// a repeated ID, a zero weight and a total above MaxTotal. The table keeps
+// an ID twice in a class, a zero weight and a total above MaxTotal. The table keeps
 // the rows' ID bytes, which must not change afterwards.
 func NewTable(rows []Row) (*Table, error) {
 	if len(rows) == 0 {
 		return nil, errors.New("the weight table has no rows")
 	}
+	return NewTableOrEmpty(rows)
+}
+
+// NewTableOrEmpty is NewTable for a list that may be empty.
+func NewTableOrEmpty(rows []Row) (*Table, error) {
 	t := &Table{rows: slices.Clone(rows), ends: make([]uint64, len(rows))}
-	slices.SortFunc(t.rows, func(a, b Row) int { return bytes.Compare(a.ID, b.ID) })
+	slices.SortFunc(t.rows, func(a, b Row) int { return cmp.Or(strings.Compare(a.Class, b.Class), bytes.Compare(a.ID, b.ID)) })
 
 	frame := canon.New("table").Uint(uint64(len(rows)))
 	var total uint64
@@ -59,17 +79,49 @@ func NewTable(rows []Row) (*Table, error) {
 		frame = frame.Bytes(row.ID).Uint(row.Weight)
 	}
 	t.hash = frame.Sum()
-	t.guide = newGuide(t.ends)
+	for first := 0; first < len(t.rows); {
+		s := t.stretchFrom(first)
+		t.stretches = append(t.stretches, s)
+		first += len(s.ends)
+	}
 	return t, nil
+}
+
+// stretchFrom returns the stretch that starts with a row.
+func (t *Table) stretchFrom(first int) stretch {
+	s := stretch{Seat: Seat{Offset: t.Seat(first).Offset}, firstRow: uint32(first)}
+	rows := t.rows[first:]
+	s.ends = make([]uint64, sort.Search(len(rows), func(i int) bool { return rows[i].Class != rows[0].Class }))
+	for i := range s.ends {
+		s.Weight += rows[i].Weight
+		s.ends[i] = s.Weight
+	}
+	s.guide = newGuide(s.ends)
+	return s
+}
+
+// stretchAt returns the stretch that is exactly a part of the weight line, or nil.
+func (t *Table) stretchAt(part Seat) *stretch {
+	for i := range t.stretches {
+		if t.stretches[i].Seat == part {
+			return &t.stretches[i]
+		}
+	}
+	return nil
 }
 
 // Len returns the number of rows.
 func (t *Table) Len() int { return len(t.rows) }
 
 // Total returns the sum of all weights.
-func (t *Table) Total() uint64 { return t.ends[len(t.ends)-1] }
+func (t *Table) Total() uint64 {
+	if len(t.ends) == 0 {
+		return 0
+	}
+	return t.ends[len(t.ends)-1]
+}
 
-// Row returns row i, counted in order of ID. Its ID must not be changed.
+// Row returns row i, counted along the weight line. Its ID must not be changed.
 func (t *Table) Row(i int) Row { return t.rows[i] }
 
 // Seat returns the seat of row i.
@@ -79,9 +131,26 @@ func (t *Table) Seat(i int) Seat {
 
 // Find returns the index of the row with this ID, and whether there is one.
 func (t *Table) Find(id []byte) (int, bool) {
-	return slices.BinarySearchFunc(t.rows, id, func(row Row, id []byte) int {
-		return bytes.Compare(row.ID, id)
-	})
+	for i := range t.stretches {
+		s := &t.stretches[i]
+		at, found := slices.BinarySearchFunc(t.rows[s.firstRow:][:len(s.ends)], id, func(row Row, id []byte) int {
+			return bytes.Compare(row.ID, id)
+		})
+		if found {
+			return int(s.firstRow) + at, true
+		}
+	}
+	return 0, false
+}
+
+// Class returns the first row of a class, how many it has, and their total weight.
+func (t *Table) Class(name string) (first, rows int, total uint64) {
+	for i := range t.stretches {
+		if s := &t.stretches[i]; t.rows[s.firstRow].Class == name {
+			return int(s.firstRow), len(s.ends), s.Weight
+		}
+	}
+	return 0, 0, 0
 }
 
 // Hash returns a digest of every ID and weight.

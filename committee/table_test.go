@@ -8,7 +8,7 @@ import (
 )
 
 func TestSeatsLieEndToEndInOrderOfID(t *testing.T) {
-	rows := []Row{{[]byte("b"), 1 << 40}, {[]byte("ab"), 3}, {[]byte("a"), 2}}
+	rows := []Row{{ID: []byte("b"), Weight: 1 << 40}, {ID: []byte("ab"), Weight: 3}, {ID: []byte("a"), Weight: 2}}
 	table := mustTable(t, rows)
 	if string(rows[0].ID) != "b" {
 		t.Error("the caller's rows were reordered")
@@ -49,7 +49,7 @@ func TestTableHashFramesEveryField(t *testing.T) {
 	for name, pair := range map[string][2][]Row{
 		"one weight changed by 1": {rowsOf(5, 7), rowsOf(5, 8)},
 		"weights swapped":         {rowsOf(5, 7), rowsOf(7, 5)},
-		"p1, 11 and p11, 1":       {{{[]byte("p1"), 11}}, {{[]byte("p11"), 1}}},
+		"p1, 11 and p11, 1":       {{{ID: []byte("p1"), Weight: 11}}, {{ID: []byte("p11"), Weight: 1}}},
 	} {
 		a, b := mustTable(t, pair[0]), mustTable(t, pair[1])
 		if bytes.Equal(a.Hash(), b.Hash()) {

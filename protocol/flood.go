@@ -7,8 +7,8 @@ import pb "kestrelgrid.example/assay/proto/assay/v1"
 // the order of their work, and no rule of the record.
 func Flooded(seal *pb.Seal) bool {
 	const leastNewcomers, knownPerNewcomer = 256, 8
-	newcomers := seal.GetClaims() - seal.GetKnownClaims()
-	return newcomers > max(leastNewcomers, seal.GetKnownClaims()/knownPerNewcomer)
+	known := KnownClaims(seal)
+	return SealedClaims(seal)-known > max(leastNewcomers, known/knownPerNewcomer)
 }
 
 // HeadStartMs returns the longest that newcomers wait after the seed.

@@ -80,6 +80,7 @@ func CheckParams(p *pb.Params) error {
 	}{
 		{"min_score", p.GetMinScore(), 1, puzzle.MaxScore},
 		{"max_claims", uint64(p.GetMaxClaims()), 1, MaxClaims},
+		{"small_below", uint64(p.GetSmallBelow()), 0, MaxClaims},
 		{"work_ms", uint64(max(p.GetWorkMs(), 0)), shortest, longest},
 		{"validation_ms", uint64(max(p.GetValidationMs(), 0)), shortest, longest},
 		{"escalation_ms", uint64(max(p.GetEscalationMs(), 0)), shortest, longest},
@@ -107,14 +108,19 @@ const (
 	SecondRound = 2
 )
 
-// NewDraw returns the draw of one round of a sealed epoch, or nil if it has no such round.
-func NewDraw(e *pb.Epoch, round uint32) *committee.Draw {
+// NewDraw returns the draws of one round of a sealed epoch, or nil if it has no such round.
+func NewDraw(e *pb.Epoch, round uint32) committee.Draws {
 	slots := CommitteeSize(e, round)
 	if slots == 0 {
 		return nil
 	}
-	seal := e.GetSeal()
-	return committee.NewDraw(seal.GetId(), round, int(seal.GetClaims()), slots, seal.GetTotalWeight())
+	seal, draws := e.GetSeal(), committee.Draws{}
+	for part := range Parts(seal) {
+		if !part.Small {
+			draws = append(draws, committee.NewClassDraw(seal.GetId(), round, part.FirstClaim, int(part.Claims), slots, part.Stretch))
+		}
+	}
+	return draws
 }
 
 // CommitteeSize returns how many slots an epoch's committees have in a round.

@@ -136,6 +136,9 @@ func CheckSeal(network *pb.Network, s *pb.Seal) error {
 	if !bytes.Equal(s.GetId(), SealID(id, s)) {
 		return errors.New("the seal does not match its ID")
 	}
+	if err := CheckParts(s); err != nil {
+		return err
+	}
 	signed := &pb.Share{Purpose: pb.Purpose_PURPOSE_SEED, Epoch: s.GetEpoch(), Attempt: s.GetAttempt(), StateHash: SnapshotHash(id, s)}
 	if err := beacon.Verify(network.GetGroupKey(), BeaconMessage(id, signed), s.GetSeed()); err != nil {
 		return fmt.Errorf("the seal's seed is not the keepers': %w", err)

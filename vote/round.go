@@ -38,7 +38,7 @@ const (
 
 // Round is one round of voting in a sealed epoch. It is immutable.
 type Round struct {
-	*committee.Draw
+	committee.Draws
 	Number uint32
 	sealID []byte
 	// positions has each slot's place in the shuffled order. Without the shuffle, a
@@ -63,7 +63,7 @@ func RecordedRound(e *pb.Epoch, number uint32) *Round {
 		return nil
 	}
 	r := &Round{
-		Draw: protocol.NewDraw(e, number), Number: number, sealID: e.GetSeal().GetId(),
+		Draws: protocol.NewDraw(e, number), Number: number, sealID: e.GetSeal().GetId(),
 		positions: make([]uint16, size), windows: make([]Samples, size),
 	}
 	type lot struct {

@@ -43,7 +43,7 @@ func (m *market) play(whileOpen func()) {
 	until(func() bool { return must(os.Stat(checkpoint)).Size() > int64(len(m.hosts)*len(protocol.Key{})) })
 }
 
-func (m *market) draw() *committee.Draw {
+func (m *market) draw() committee.Draws {
 	return protocol.NewDraw(m.sealed, protocol.FirstRound)
 }
 

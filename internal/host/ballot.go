@@ -68,7 +68,7 @@ func (r *round) holdTime() time.Duration {
 	const deadlineParts = 4
 	now := r.host.view.Load()
 	deadline := max(now.epoch.GetDeadline(), now.epoch.GetSecondDeadline())
-	shortest := max(shortestHold, time.Duration(r.sealed.GetSeal().GetClaims())*holdAClaim)
+	shortest := max(shortestHold, time.Duration(protocol.SealedClaims(r.sealed.GetSeal()))*holdAClaim)
 	return min(max(time.Since(r.began)/holdParts, shortest), millis(deadline-now.clock.now())/deadlineParts)
 }
 

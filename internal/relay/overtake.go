@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A keeper that is short of cores can be ready and yet answer late. Its posts would wait until their hosts
@@ -80,7 +81,7 @@ func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool 
 
 // delay is longer from the seal on, when openings make keepers busy, and are dear to send again.
 func (r *Relay) delay() time.Duration {
-	return min(hedge.LeastDelay+time.Duration(r.state.Load().epoch.GetSeal().GetClaims())*hedge.QueueAnOpening, longestDelay)
+	return min(hedge.LeastDelay+time.Duration(protocol.SealedClaims(r.state.Load().epoch.GetSeal()))*hedge.QueueAnOpening, longestDelay)
 }
 
 // passOverDeposed passes over the leader of an earlier term than one in which a keeper is ready. It may be cut off, and hold its calls.

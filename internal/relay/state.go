@@ -58,7 +58,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	next.table = append(next.table, message.GetTableKeys()...)
 	seal := next.epoch.GetSeal()
 	if !bytes.Equal(seal.GetId(), s.epoch.GetSeal().GetId()) {
-		next.hosts, next.scores, next.marks = make([]byte, 0, int(seal.GetClaims())*keySize), nil, nil
+		next.hosts, next.scores, next.marks = make([]byte, 0, int(protocol.SealedClaims(seal))*keySize), nil, nil
 	}
 	if err := next.addClaims(message); err != nil {
 		return nil, err
@@ -66,11 +66,11 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	if message.GetMarks() == nil {
 		return &next, nil
 	}
-	if len(next.scores) != int(seal.GetClaims()) {
+	if len(next.scores) != int(protocol.SealedClaims(seal)) {
 		return nil, errDamagedFeed
 	}
 	if !marked || next.marks == nil {
-		next.marks = marks.New(seal.GetClaims())
+		next.marks = marks.New(protocol.SealedClaims(seal))
 	}
 	next.marks, err = next.marks.With(message.GetMarks())
 	return &next, err

@@ -267,7 +267,7 @@ func (e stored) Seats() (*Seats, error) {
 		rows, names = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight()}), append(names, r.value.GetName())
 	}
 	table, err := committee.NewTable(rows)
-	if err == nil && table.Total() != e.summary.GetSeal().GetTotalWeight() {
+	if err == nil && table.Total() != protocol.SealedWeight(e.summary.GetSeal()) {
 		err = errors.New("its weight table is not the one that was sealed")
 	}
 	if err != nil {

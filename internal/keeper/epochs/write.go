@@ -126,7 +126,7 @@ func (w *writer) index(epoch ledger.Record) {
 			w.put(textKey(sectionBallots, hash), logged)
 		}
 	}
-	for claim := range summary.GetSeal().GetClaims() {
+	for claim := range protocol.SealedClaims(summary.GetSeal()) {
 		position, _ := epoch.Claimant(claim)
 		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
 	}

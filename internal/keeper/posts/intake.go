@@ -196,6 +196,6 @@ func (s *Intake) PutKnownHostsFirst() {
 // knownJudged reports whether all but the stragglers among known hosts have a verdict.
 func knownJudged(epoch *pb.Epoch) bool {
 	const stragglerShare = 200
-	known := epoch.GetSeal().GetKnownClaims()
+	known := protocol.KnownClaims(epoch.GetSeal())
 	return epoch.GetCounts().GetKnownVerdicts() >= known-known/stragglerShare
 }

@@ -89,7 +89,7 @@ func (f *feed) next() (*pb.FollowResponse, error) {
 	switch {
 	case int(f.rows) < view.Table().Len():
 		f.addRows(view.Table(), message)
-	case f.claims < seal.GetClaims():
+	case f.claims < protocol.SealedClaims(seal):
 		f.addClaims(view, message)
 	case seal != nil:
 		err = f.addMarks(view, message)
@@ -107,7 +107,7 @@ func (f *feed) addRows(table *committee.Table, message *pb.FollowResponse) {
 }
 
 func (f *feed) addClaims(view *ledger.View, message *pb.FollowResponse) {
-	count, table := min(message.GetEpoch().GetSeal().GetClaims()-f.claims, itemsPerMessage), view.Table()
+	count, table := min(protocol.SealedClaims(message.GetEpoch().GetSeal())-f.claims, itemsPerMessage), view.Table()
 	message.Steps, message.Scores = make([]int32, count), make([]uint64, count)
 	last := -1
 	for i := range count {
@@ -133,7 +133,7 @@ func (f *feed) addMarks(view *ledger.View, message *pb.FollowResponse) error {
 		return err
 	}
 	if f.marks == nil {
-		f.marks = marks.New(message.GetEpoch().GetSeal().GetClaims())
+		f.marks = marks.New(protocol.SealedClaims(message.GetEpoch().GetSeal()))
 	}
 	message.Marks, f.marks = now.Since(f.marks), now
 	return nil
@@ -160,12 +160,12 @@ func (c *marksCache) of(view *ledger.View) (marks.Marks, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := marks.New(seal.GetClaims())
+	made := marks.New(protocol.SealedClaims(seal))
 	copy(made.Of(marks.Opened), progress.GetOpened())
 	copy(made.Of(marks.Decided), progress.GetDecided())
 	copy(made.Of(marks.Called), progress.GetCalled())
 	briefed, waiting := made.Of(marks.Briefed), made.Of(marks.Waiting)
-	for claim := range seal.GetClaims() {
+	for claim := range protocol.SealedClaims(seal) {
 		switch view.Need(claim, protocol.FirstRound) {
 		case court.NeedEarlyVotes, court.NeedVotes:
 			briefed.Add(claim)

@@ -128,10 +128,10 @@ func (rec *record) index() error {
 	if rec.table, err = committee.NewTable(rows); err != nil {
 		return err
 	}
-	if rec.table.Total() != seal.GetTotalWeight() {
-		return fmt.Errorf("the seats weigh %d, and the seal says %d", rec.table.Total(), seal.GetTotalWeight())
+	if rec.table.Total() != protocol.SealedWeight(seal) {
+		return fmt.Errorf("the seats weigh %d, and the seal says %d", rec.table.Total(), protocol.SealedWeight(seal))
 	}
-	if rec.claims, err = claimList(hosts, seal.GetClaims()); err != nil {
+	if rec.claims, err = claimList(hosts, protocol.SealedClaims(seal)); err != nil {
 		return err
 	}
 	for i, deadline := range []int64{summary.GetDeadline(), summary.GetSecondDeadline()} {

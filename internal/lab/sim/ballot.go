@@ -93,7 +93,7 @@ func strayPlaces(claim uint32, view *ledger.View) (places []committee.Place) {
 	for slot := uint16(0); slot < committee.Slots; slot += step {
 		places = append(places, committee.Place{Claim: claim, Slot: slot})
 	}
-	return append(places, committee.Place{Claim: view.Summary().GetSeal().GetClaims()})
+	return append(places, committee.Place{Claim: protocol.SealedClaims(view.Summary().GetSeal())})
 }
 
 // briefs returns, by claim, what a keeper tells the host about the claims of some slots.
@@ -125,7 +125,7 @@ func (h *host) signBallot(view *ledger.View, number uint32, seat *pb.Seat, place
 		ballot.Votes = round.Append(ballot.GetVotes(), vote.Vote{Place: p, Tag: tagOf(p)})
 	}
 	ballot.BriefsHash = round.BriefsHash(ballot.GetVotes(), func(claim uint32) vote.Brief {
-		if claim >= seal.GetClaims() {
+		if claim >= protocol.SealedClaims(seal) {
 			return vote.Brief{Claim: claim}
 		}
 		return view.Brief(claim, number)

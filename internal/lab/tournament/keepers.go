@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -74,7 +75,7 @@ func (m *match) workAhead() {
 		return
 	}
 	var unopened []uint32
-	for claim := k.nextAhead; claim < e.Summary().GetSeal().GetClaims(); claim++ {
+	for claim := k.nextAhead; claim < protocol.SealedClaims(e.Summary().GetSeal()); claim++ {
 		if cover := e.Cover(claim, 1); !cover.Final && cover.OpenedAt == 0 {
 			unopened = append(unopened, claim)
 		}

@@ -77,7 +77,7 @@ func (m *match) cartelVote(b vote.Brief) (*vote.Outputs, bool) {
 func (m *match) startChecks(p *player, round uint32) {
 	v, e := &p.validator, m.Open()
 	if v.taken[0] == nil {
-		claims := int(e.Summary().GetSeal().GetClaims())
+		claims := int(protocol.SealedClaims(e.Summary().GetSeal()))
 		v.taken = [2]protocol.Bitmap{protocol.NewBitmap(claims), protocol.NewBitmap(claims)}
 	}
 	all := p.Votes(round, func(b vote.Brief) (*vote.Outputs, bool) {

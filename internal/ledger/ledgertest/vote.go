@@ -118,7 +118,7 @@ func (h *Host) VoteOn(number uint32, p committee.Place, outputs *vote.Outputs) v
 
 // briefOf returns an empty brief for a claim that does not exist.
 func (n *Net) briefOf(claim, round uint32) vote.Brief {
-	if claim >= n.Open().Summary().GetSeal().GetClaims() {
+	if claim >= protocol.SealedClaims(n.Open().Summary().GetSeal()) {
 		return vote.Brief{Claim: claim}
 	}
 	return n.Open().Brief(claim, round)
@@ -190,7 +190,7 @@ func (n *Net) RuleOn(samples vote.Samples) {
 func (n *Net) rulingsOf(place int, samples vote.Samples) (rulings []*pb.Command) {
 	e := n.Open()
 	keepers := e.Roster().GetKeepers()
-	for claim := range e.Summary().GetSeal().GetClaims() {
+	for claim := range protocol.SealedClaims(e.Summary().GetSeal()) {
 		cover := e.Cover(claim, keepers[place].GetId())
 		wanted := cover.Awaited
 		if cover.Disputed.Empty() {

@@ -35,7 +35,7 @@ type Epoch struct {
 	seats   []*member
 	byKey   map[protocol.Key]*member
 	byName  map[string]*member
-	draws   [2]*committee.Draw
+	draws   [2]committee.Draws
 
 	ballots map[[32]byte]loggedBallot
 	facts   []*pb.Fact

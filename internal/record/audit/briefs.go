@@ -61,7 +61,7 @@ func (s *briefs) check(epoch ledger.Record, b *pb.Ballot) error {
 
 func briefOf(epoch ledger.Record, claim, round uint32) vote.Brief {
 	view, hasBriefs := epoch.(ledger.Details)
-	if seal := epoch.Summary().GetSeal(); !hasBriefs || seal.GetSeed() == nil || claim >= seal.GetClaims() {
+	if seal := epoch.Summary().GetSeal(); !hasBriefs || seal.GetSeed() == nil || claim >= protocol.SealedClaims(seal) {
 		return vote.Brief{Claim: claim}
 	}
 	return view.Brief(claim, round)

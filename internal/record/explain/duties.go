@@ -40,7 +40,7 @@ func Duties(epoch *pb.Epoch, validator *pb.HostRecord, claimants Claimants) ([]s
 	if err != nil {
 		return nil, err
 	}
-	total, sat, done := epoch.GetSeal().GetTotalWeight(), 0, 0
+	total, sat, done := protocol.SealedWeight(epoch.GetSeal()), 0, 0
 	for _, d := range duties {
 		if !d.sat() {
 			continue
@@ -159,7 +159,7 @@ func (d duty) wasNotNeeded(epoch *pb.Epoch) bool {
 
 // findDuties returns a seat's duties in order of round and claim.
 func findDuties(epoch *pb.Epoch, seat *pb.Seat, claimants Claimants) ([]duty, error) {
-	total, offset, weight := epoch.GetSeal().GetTotalWeight(), seat.GetOffset(), seat.GetWeight()
+	total, offset, weight := protocol.SealedWeight(epoch.GetSeal()), seat.GetOffset(), seat.GetWeight()
 	if weight == 0 || weight > total || offset > total-weight {
 		return nil, errors.New("the keeper gives a seat that is out of range")
 	}
@@ -234,7 +234,7 @@ func Asked(epoch *pb.Epoch, round *vote.Round, c *pb.ClaimRecord, slot uint16) b
 // checkSeal checks all that the draw relies on.
 func checkSeal(epoch *pb.Epoch) error {
 	seal := epoch.GetSeal()
-	if total := seal.GetTotalWeight(); total == 0 || total > committee.MaxTotal || seal.GetClaims() > protocol.MaxClaims {
+	if total := protocol.SealedWeight(seal); total == 0 || total > committee.MaxTotal || protocol.SealedClaims(seal) > protocol.MaxClaims {
 		return errors.New("the keeper gives a seal that is out of range")
 	}
 	return protocol.CheckParams(epoch.GetParams())

@@ -94,7 +94,7 @@ func (r *record) census(e *pb.Epoch) (*census, error) {
 		t.taking = make(chan struct{})
 		go r.retake(t, e)
 	}
-	if taking := t.taking; taking != nil && e.GetSeal().GetClaims() <= maxSquares {
+	if taking := t.taking; taking != nil && protocol.SealedClaims(e.GetSeal()) <= maxSquares {
 		t.mu.Unlock()
 		select {
 		case <-taking:
@@ -124,7 +124,7 @@ func (r *record) retake(t *censusTaker, e *pb.Epoch) {
 }
 
 func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
-	c := &census{claimants: make([]*member, e.GetSeal().GetClaims()), takenAt: time.Now(), final: isSettled(e)}
+	c := &census{claimants: make([]*member, protocol.SealedClaims(e.GetSeal())), takenAt: time.Now(), final: isSettled(e)}
 	votes := make([][]byte, len(c.claimants))
 	get := func(token string) (*pb.ListHostsResponse, error) {
 		return call(ctx, r, (*client.Client).ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})

@@ -167,7 +167,7 @@ func turnoutChart(e *pb.Epoch, members []member) chart {
 	var voted, seated [turnoutColumns]float64
 	from := 0.0
 	for _, m := range members {
-		to := from + turnoutColumns*float64(m.Weight)/float64(e.GetSeal().GetTotalWeight())
+		to := from + turnoutColumns*float64(m.Weight)/float64(protocol.SealedWeight(e.GetSeal()))
 		for i := int(from); m.Slots > 0 && i < turnoutColumns && float64(i) < to; i++ {
 			overlap := min(to, float64(i+1)) - max(from, float64(i))
 			seated[i] += overlap

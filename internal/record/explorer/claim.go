@@ -76,7 +76,7 @@ func (x *Explorer) claimByIndex(ctx context.Context, r *http.Request) (page, err
 	if err != nil {
 		return page{}, err
 	}
-	if index >= uint64(e.GetSeal().GetClaims()) {
+	if index >= uint64(protocol.SealedClaims(e.GetSeal())) {
 		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no claim %d", e.GetNumber(), index)
 	}
 	if x.record.held {

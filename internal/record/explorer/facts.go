@@ -104,7 +104,7 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 		if err != nil {
 			return err
 		}
-		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= e.GetSeal().GetClaims() || markOf(f.GetOutcome()) == (mark{}) {
+		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= protocol.SealedClaims(e.GetSeal()) || markOf(f.GetOutcome()) == (mark{}) {
 			return fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
 		}
 		log.add(e, newFact(e, f))
@@ -120,8 +120,8 @@ func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog
 
 func (l *factLog) add(e *pb.Epoch, f fact) {
 	if l.accepted == nil {
-		l.accepted = protocol.NewBitmap(int(e.GetSeal().GetClaims()))
-		l.claimants = make([]claimant, e.GetSeal().GetClaims())
+		l.accepted = protocol.NewBitmap(int(protocol.SealedClaims(e.GetSeal())))
+		l.claimants = make([]claimant, protocol.SealedClaims(e.GetSeal()))
 	}
 	if f.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 		l.soFar.outcomes++
@@ -158,7 +158,7 @@ func (s standing) Outcome() pb.Outcome {
 
 // standings returns each sealed claim's standing, by index.
 func standings(e *pb.Epoch, facts []fact) []standing {
-	all := make([]standing, e.GetSeal().GetClaims())
+	all := make([]standing, protocol.SealedClaims(e.GetSeal()))
 	for _, f := range facts {
 		switch {
 		case f.Outcome == pb.Outcome_OUTCOME_ACCEPTED:

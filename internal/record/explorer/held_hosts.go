@@ -125,7 +125,7 @@ func (r *record) censusOfFacts(e *pb.Epoch) *census {
 	log := &r.detail(e).facts
 	log.mu.Lock()
 	defer log.mu.Unlock()
-	c := &census{claimants: make([]*member, e.GetSeal().GetClaims()), partial: true}
+	c := &census{claimants: make([]*member, protocol.SealedClaims(e.GetSeal())), partial: true}
 	for claim, host := range log.claimants {
 		if host.score > 0 {
 			c.members = append(c.members, member{Key: host.key[:], Score: host.score, claim: uint32(claim)})

@@ -3010,6 +3010,7 @@ type CheckpointPart struct {
 	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Orders        []*PastOrder           `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
 	Cutoffs       []*Cutoff              `protobuf:"bytes,3,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
+	Classes       []*Class               `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3061,6 +3062,13 @@ func (x *CheckpointPart) GetOrders() []*PastOrder {
 func (x *CheckpointPart) GetCutoffs() []*Cutoff {
 	if x != nil {
 		return x.Cutoffs
+	}
+	return nil
+}
+
+func (x *CheckpointPart) GetClasses() []*Class {
+	if x != nil {
+		return x.Classes
 	}
 	return nil
 }
@@ -3534,11 +3542,12 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12%\n" +
-	"\x0eskipped_digest\x18\x04 \x01(\fR\rskippedDigest\"\x98\x01\n" +
+	"\x0eskipped_digest\x18\x04 \x01(\fR\rskippedDigest\"\xc4\x01\n" +
 	"\x0eCheckpointPart\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12*\n" +
-	"\acutoffs\x18\x03 \x03(\v2\x10.assay.v1.CutoffR\acutoffs\"\xf9\x02\n" +
+	"\acutoffs\x18\x03 \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x12*\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\"\xf9\x02\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\anetwork\x18\x01 \x01(\v2\x11.assay.v1.NetworkH\x00R\anetwork\x12.\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.assay.v1.CheckpointH\x00R\x06before\x12'\n" +
@@ -3670,9 +3679,10 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Line)(nil),                    // 73: assay.v1.Line
 	(*PastOrder)(nil),               // 74: assay.v1.PastOrder
 	(*Cutoff)(nil),                  // 75: assay.v1.Cutoff
-	(*Network)(nil),                 // 76: assay.v1.Network
-	(*Checkpoint)(nil),              // 77: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 78: assay.v1.Entry
+	(*Class)(nil),                   // 76: assay.v1.Class
+	(*Network)(nil),                 // 77: assay.v1.Network
+	(*Checkpoint)(nil),              // 78: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 79: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	53, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3714,68 +3724,69 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	53, // 36: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
 	74, // 37: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
 	75, // 38: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	76, // 39: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	77, // 40: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	78, // 41: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	55, // 42: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	71, // 43: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	72, // 44: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	77, // 45: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	50, // 46: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	22, // 47: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 48: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 49: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 50: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 51: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 52: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	15, // 53: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 54: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	13, // 55: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	17, // 56: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	19, // 57: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	21, // 58: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	26, // 59: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	28, // 60: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	30, // 61: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	32, // 62: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	34, // 63: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	37, // 64: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	39, // 65: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	41, // 66: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	43, // 67: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	45, // 68: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	47, // 69: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	49, // 70: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	24, // 71: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 72: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 73: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 74: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 75: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 76: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	16, // 77: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 78: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	14, // 79: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	18, // 80: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	20, // 81: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	22, // 82: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	27, // 83: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	29, // 84: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	31, // 85: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	33, // 86: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	36, // 87: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	38, // 88: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	40, // 89: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	42, // 90: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	44, // 91: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	46, // 92: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	48, // 93: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	51, // 94: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	25, // 95: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	72, // [72:96] is the sub-list for method output_type
-	48, // [48:72] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	76, // 39: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	77, // 40: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	78, // 41: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	79, // 42: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	55, // 43: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	71, // 44: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	72, // 45: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	78, // 46: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	50, // 47: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	22, // 48: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 49: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 50: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 51: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 52: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 53: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	15, // 54: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 55: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	13, // 56: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	17, // 57: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	19, // 58: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	21, // 59: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	26, // 60: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	28, // 61: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	30, // 62: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	32, // 63: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	34, // 64: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	37, // 65: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	39, // 66: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	41, // 67: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	43, // 68: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	45, // 69: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	47, // 70: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	49, // 71: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	24, // 72: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 73: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 74: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 75: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 76: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 77: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	16, // 78: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 79: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	14, // 80: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	18, // 81: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	20, // 82: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	22, // 83: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	27, // 84: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	29, // 85: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	31, // 86: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	33, // 87: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	36, // 88: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	38, // 89: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	40, // 90: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	42, // 91: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	44, // 92: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	46, // 93: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	48, // 94: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	51, // 95: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	25, // 96: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	73, // [73:97] is the sub-list for method output_type
+	49, // [49:73] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

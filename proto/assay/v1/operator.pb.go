@@ -166,6 +166,8 @@ type GetSettingsResponse struct {
 	Recovery *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// As in Checkpoint.
 	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
+	// The next epoch's classes beside the main one, with where their weights in the open epoch come from.
+	NextClasses   []*Class `protobuf:"bytes,140,rep,name=next_classes,json=nextClasses,proto3" json:"next_classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *GetSettingsResponse) GetPayoutDelayMs() uint64 {
 		return x.PayoutDelayMs
 	}
 	return 0
+}
+
+func (x *GetSettingsResponse) GetNextClasses() []*Class {
+	if x != nil {
+		return x.NextClasses
+	}
+	return nil
 }
 
 type ListAccountsRequest struct {
@@ -1126,7 +1135,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xbe\x04\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\xf3\x04\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1142,7 +1151,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
-	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\"\xaf\x01\n" +
+	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x123\n" +
+	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\"\xaf\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1242,12 +1252,13 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Backup)(nil),                 // 24: assay.v1.Backup
 	(*Grant)(nil),                  // 25: assay.v1.Grant
 	(*Recovery)(nil),               // 26: assay.v1.Recovery
-	(*Account)(nil),                // 27: assay.v1.Account
-	(*Order)(nil),                  // 28: assay.v1.Order
-	(*Succession)(nil),             // 29: assay.v1.Succession
-	(*Keeper)(nil),                 // 30: assay.v1.Keeper
-	(*Network)(nil),                // 31: assay.v1.Network
-	(*Checkpoint)(nil),             // 32: assay.v1.Checkpoint
+	(*Class)(nil),                  // 27: assay.v1.Class
+	(*Account)(nil),                // 28: assay.v1.Account
+	(*Order)(nil),                  // 29: assay.v1.Order
+	(*Succession)(nil),             // 30: assay.v1.Succession
+	(*Keeper)(nil),                 // 31: assay.v1.Keeper
+	(*Network)(nil),                // 32: assay.v1.Network
+	(*Checkpoint)(nil),             // 33: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1260,40 +1271,41 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	24, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
 	25, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
 	26, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
-	27, // 10: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	27, // 11: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	19, // 12: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	28, // 13: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 14: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	29, // 15: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	30, // 16: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 17: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	31, // 18: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	32, // 19: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 20: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 21: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 22: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 23: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 24: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 25: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 26: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 27: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 28: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 29: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 30: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 31: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 32: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 33: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 34: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 35: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 36: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 37: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 38: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
+	28, // 11: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	28, // 12: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	19, // 13: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	29, // 14: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 15: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	30, // 16: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	31, // 17: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 18: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	32, // 19: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	33, // 20: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 21: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 22: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 23: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 24: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 25: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 26: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 27: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 28: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 29: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 30: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 31: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 32: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 33: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 34: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 35: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 36: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 37: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 38: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 39: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

@@ -361,21 +361,24 @@ const (
 	Basis_BASIS_COVERED  Basis = 8
 	// Every sample was right, but the module had failed on one.
 	Basis_BASIS_FAILED_UNIT Basis = 9
+	// The claim's class is too small for committees, so keepers run every sample.
+	Basis_BASIS_SMALL_CLASS Basis = 140
 )
 
 // Enum value maps for Basis.
 var (
 	Basis_name = map[int32]string{
-		0: "BASIS_UNSPECIFIED",
-		1: "BASIS_COMMITTEE",
-		2: "BASIS_DEADLOCK",
-		3: "BASIS_DEADLINE",
-		4: "BASIS_RULING",
-		5: "BASIS_SECOND_COMMITTEE",
-		6: "BASIS_RERUN",
-		7: "BASIS_UNOPENED",
-		8: "BASIS_COVERED",
-		9: "BASIS_FAILED_UNIT",
+		0:   "BASIS_UNSPECIFIED",
+		1:   "BASIS_COMMITTEE",
+		2:   "BASIS_DEADLOCK",
+		3:   "BASIS_DEADLINE",
+		4:   "BASIS_RULING",
+		5:   "BASIS_SECOND_COMMITTEE",
+		6:   "BASIS_RERUN",
+		7:   "BASIS_UNOPENED",
+		8:   "BASIS_COVERED",
+		9:   "BASIS_FAILED_UNIT",
+		140: "BASIS_SMALL_CLASS",
 	}
 	Basis_value = map[string]int32{
 		"BASIS_UNSPECIFIED":      0,
@@ -388,6 +391,7 @@ var (
 		"BASIS_UNOPENED":         7,
 		"BASIS_COVERED":          8,
 		"BASIS_FAILED_UNIT":      9,
+		"BASIS_SMALL_CLASS":      140,
 	}
 )
 
@@ -1237,7 +1241,11 @@ type Params struct {
 	// Under rules 1 and 2 it was their size.
 	EscalationSlots uint32 `protobuf:"varint,12,opt,name=escalation_slots,json=escalationSlots,proto3" json:"escalation_slots,omitempty"`
 	// The time from one epoch's beginning to the next one's. 0 is the sum of the three windows.
-	PeriodMs      int64 `protobuf:"varint,13,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	PeriodMs int64 `protobuf:"varint,13,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	// With fewer hosts than this of at least half the minimum score in weight, there are no committees, and keepers run every sample.
+	SmallBelow uint32 `protobuf:"varint,140,opt,name=small_below,json=smallBelow,proto3" json:"small_below,omitempty"`
+	// The class pays and burns nothing, and leaves no weight. Never set in the main class.
+	Trial         bool `protobuf:"varint,141,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1371,20 @@ func (x *Params) GetPeriodMs() int64 {
 	return 0
 }
 
+func (x *Params) GetSmallBelow() uint32 {
+	if x != nil {
+		return x.SmallBelow
+	}
+	return 0
+}
+
+func (x *Params) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
 // A host's funds and voting weight.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,7 +1416,9 @@ type Account struct {
 	// Absent if it is empty, as a machine's always is.
 	Payee *Payee `protobuf:"bytes,180,opt,name=payee,proto3" json:"payee,omitempty"`
 	// Of an owner: at most 16, in ascending order of key.
-	Tokens        []*Token `protobuf:"bytes,181,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,181,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The class of its claim in the open epoch, or else of its last accepted one. Empty for the main class.
+	Class         string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1570,13 @@ func (x *Account) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Account) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
 }
 
 // credited + rewarded - debited - fees - burnt is the sum of all accounts, modulo 2^64.
@@ -1812,6 +1843,77 @@ func (x *TableOrigin) GetCarriedEpochs() uint32 {
 	return 0
 }
 
+// A class of machine. The main class has none of these: its fields stand in the checkpoint itself.
+type Class struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its timetable is the main class's.
+	Params      *Params      `protobuf:"bytes,2,opt,name=params,proto3" json:"params,omitempty"`
+	TableOrigin *TableOrigin `protobuf:"bytes,3,opt,name=table_origin,json=tableOrigin,proto3" json:"table_origin,omitempty"`
+	// The module that params names, if any. Only a checkpoint has it.
+	Module        []byte `protobuf:"bytes,1000,opt,name=module,proto3" json:"module,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Class) Reset() {
+	*x = Class{}
+	mi := &file_assay_v1_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Class) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Class) ProtoMessage() {}
+
+func (x *Class) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Class.ProtoReflect.Descriptor instead.
+func (*Class) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Class) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Class) GetParams() *Params {
+	if x != nil {
+		return x.Params
+	}
+	return nil
+}
+
+func (x *Class) GetTableOrigin() *TableOrigin {
+	if x != nil {
+		return x.TableOrigin
+	}
+	return nil
+}
+
+func (x *Class) GetModule() []byte {
+	if x != nil {
+		return x.Module
+	}
+	return nil
+}
+
 // The whole state between two epochs.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1858,13 +1960,15 @@ type Checkpoint struct {
 	Recovery *Recovery `protobuf:"bytes,161,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// How long a host's new address waits, and a credit is held. With 0, no address is taken and no credit held.
 	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
+	// The classes beside the main one, in order of name.
+	Classes       []*Class `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1980,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1993,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2067,6 +2171,13 @@ func (x *Checkpoint) GetPayoutDelayMs() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetClasses() []*Class {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
 // A keeper's word on how much of the record a backup holds durably.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2084,7 +2195,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2207,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2220,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2160,13 +2271,15 @@ type Claim struct {
 	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The host's program knows the rules that follow the epoch's.
 	KnowsNextRules bool `protobuf:"varint,200,opt,name=knows_next_rules,json=knowsNextRules,proto3" json:"knows_next_rules,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty for the main class.
+	Class         string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2291,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2304,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2250,6 +2363,13 @@ func (x *Claim) GetKnowsNextRules() bool {
 	return false
 }
 
+func (x *Claim) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
 // The sampled outputs of a claim, with their proof.
 type Opening struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2272,7 +2392,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2404,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2417,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2381,7 +2501,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2513,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2526,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2450,7 +2570,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2462,7 +2582,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2475,7 +2595,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2569,14 +2689,16 @@ type Goodbye struct {
 	Host      []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The key that signed, if the host's owner has replaced its first.
-	Signer        []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
+	// The key leaves its class only to join another, and keeps its allowance.
+	Moves         bool `protobuf:"varint,140,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2710,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2723,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -2632,6 +2754,13 @@ func (x *Goodbye) GetSigner() []byte {
 	return nil
 }
 
+func (x *Goodbye) GetMoves() bool {
+	if x != nil {
+		return x.Moves
+	}
+	return false
+}
+
 // A keeper's signed word on a ballot.
 type Receipt struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2649,7 +2778,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2790,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2803,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2749,7 +2878,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2890,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2903,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2859,7 +2988,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3000,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3013,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -2919,7 +3048,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3060,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3073,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -2977,7 +3106,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3118,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3131,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3048,7 +3177,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3189,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3202,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3122,7 +3251,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3263,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3276,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3177,7 +3306,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3318,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3331,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -3243,7 +3372,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3255,7 +3384,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3268,7 +3397,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3336,7 +3465,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3477,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3490,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3456,15 +3585,19 @@ type Order struct {
 	// Unless it is 0, it becomes Checkpoint.payout_delay_ms at once.
 	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	// Stops the payouts of these accounts, or lets them go on.
-	Freeze        [][]byte `protobuf:"bytes,181,rep,name=freeze,proto3" json:"freeze,omitempty"`
-	Thaw          [][]byte `protobuf:"bytes,182,rep,name=thaw,proto3" json:"thaw,omitempty"`
+	Freeze [][]byte `protobuf:"bytes,181,rep,name=freeze,proto3" json:"freeze,omitempty"`
+	Thaw   [][]byte `protobuf:"bytes,182,rep,name=thaw,proto3" json:"thaw,omitempty"`
+	// The class that params are for, if that is not the main one. Without replaces_params, the order adds it.
+	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
+	// The class ends with the open epoch.
+	RetireClass   bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3609,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3622,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Order) GetId() string {
@@ -3695,6 +3828,20 @@ func (x *Order) GetThaw() [][]byte {
 	return nil
 }
 
+func (x *Order) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *Order) GetRetireClass() bool {
+	if x != nil {
+		return x.RetireClass
+	}
+	return false
+}
+
 // The operator's choice of rules.
 type Upgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3708,7 +3855,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3867,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3880,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -3761,7 +3908,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3920,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3933,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -3821,7 +3968,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3980,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3993,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -3896,7 +4043,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3908,7 +4055,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3921,7 +4068,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -3954,7 +4101,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4113,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4126,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4034,7 +4181,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4193,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4206,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4115,7 +4262,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4274,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4287,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4190,7 +4337,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4202,7 +4349,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4215,7 +4362,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -4243,7 +4390,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4402,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4415,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -4302,7 +4449,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4461,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4474,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -4410,7 +4557,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4422,7 +4569,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4435,7 +4582,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -4562,7 +4709,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4574,7 +4721,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4587,7 +4734,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -4627,7 +4774,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4786,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4799,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Token) GetKey() []byte {
@@ -4703,7 +4850,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4715,7 +4862,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4728,7 +4875,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -4803,7 +4950,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4962,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4975,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Payee) GetAddress() string {
@@ -4898,7 +5045,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +5057,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5070,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -4961,7 +5108,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4973,7 +5120,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4986,7 +5133,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5067,7 +5214,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5226,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5239,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -5374,7 +5521,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5386,7 +5533,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5399,7 +5546,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -5442,7 +5589,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5454,7 +5601,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5467,7 +5614,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -5524,7 +5671,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5536,7 +5683,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5549,7 +5696,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -5573,6 +5720,93 @@ func (x *Entry) GetBatch() *Batch {
 	return nil
 }
 
+// What a seal says of one class. Its claims and its seats follow those of the classes before it.
+type SealedClass struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ParamsHash []byte                 `protobuf:"bytes,2,opt,name=params_hash,json=paramsHash,proto3" json:"params_hash,omitempty"`
+	Claims     uint32                 `protobuf:"varint,3,opt,name=claims,proto3" json:"claims,omitempty"`
+	// So many of its first claims are by known hosts.
+	KnownClaims uint32 `protobuf:"varint,4,opt,name=known_claims,json=knownClaims,proto3" json:"known_claims,omitempty"`
+	TotalWeight uint64 `protobuf:"varint,5,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
+	// It has no committees.
+	Small         bool `protobuf:"varint,6,opt,name=small,proto3" json:"small,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealedClass) Reset() {
+	*x = SealedClass{}
+	mi := &file_assay_v1_record_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedClass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedClass) ProtoMessage() {}
+
+func (x *SealedClass) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
+func (*SealedClass) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SealedClass) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SealedClass) GetParamsHash() []byte {
+	if x != nil {
+		return x.ParamsHash
+	}
+	return nil
+}
+
+func (x *SealedClass) GetClaims() uint32 {
+	if x != nil {
+		return x.Claims
+	}
+	return 0
+}
+
+func (x *SealedClass) GetKnownClaims() uint32 {
+	if x != nil {
+		return x.KnownClaims
+	}
+	return 0
+}
+
+func (x *SealedClass) GetTotalWeight() uint64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
+func (x *SealedClass) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
+}
+
 // A frozen snapshot and its seed. The ID can be recomputed from the other fields.
 type Seal struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -5586,16 +5820,22 @@ type Seal struct {
 	ClaimsHash     []byte                 `protobuf:"bytes,8,opt,name=claims_hash,json=claimsHash,proto3" json:"claims_hash,omitempty"`
 	Claims         uint32                 `protobuf:"varint,9,opt,name=claims,proto3" json:"claims,omitempty"`
 	// Claims below this index are by known hosts.
-	KnownClaims   uint32 `protobuf:"varint,10,opt,name=known_claims,json=knownClaims,proto3" json:"known_claims,omitempty"`
-	Seed          []byte `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
-	Id            []byte `protobuf:"bytes,12,opt,name=id,proto3" json:"id,omitempty"`
+	KnownClaims uint32 `protobuf:"varint,10,opt,name=known_claims,json=knownClaims,proto3" json:"known_claims,omitempty"`
+	Seed        []byte `protobuf:"bytes,11,opt,name=seed,proto3" json:"seed,omitempty"`
+	Id          []byte `protobuf:"bytes,12,opt,name=id,proto3" json:"id,omitempty"`
+	// The classes beside the main one, of which alone params_hash, total_weight, claims, known_claims and small speak.
+	Classes []*SealedClass `protobuf:"bytes,1040,rep,name=classes,proto3" json:"classes,omitempty"`
+	// The main class has no committees.
+	Small bool `protobuf:"varint,1041,opt,name=small,proto3" json:"small,omitempty"`
+	// With either of those, the hash of the sealed list. claims_hash then covers all three.
+	ListHash      []byte `protobuf:"bytes,1042,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5607,7 +5847,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5620,7 +5860,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -5707,6 +5947,27 @@ func (x *Seal) GetId() []byte {
 	return nil
 }
 
+func (x *Seal) GetClasses() []*SealedClass {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+func (x *Seal) GetSmall() bool {
+	if x != nil {
+		return x.Small
+	}
+	return false
+}
+
+func (x *Seal) GetListHash() []byte {
+	if x != nil {
+		return x.ListHash
+	}
+	return nil
+}
+
 // An acceptance, verdict, resolution or settlement. It never changes.
 type Fact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5723,14 +5984,16 @@ type Fact struct {
 	ValidSlots   uint32 `protobuf:"varint,9,opt,name=valid_slots,json=validSlots,proto3" json:"valid_slots,omitempty"`
 	InvalidSlots uint32 `protobuf:"varint,10,opt,name=invalid_slots,json=invalidSlots,proto3" json:"invalid_slots,omitempty"`
 	// The seal's ID, or for a settlement the hash of its payouts.
-	Digest        []byte `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest []byte `protobuf:"bytes,11,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The claim's class, unless that is the main one.
+	Class         string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +6005,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +6018,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -5835,6 +6098,13 @@ func (x *Fact) GetDigest() []byte {
 	return nil
 }
 
+func (x *Fact) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
 // What a settlement did to one host.
 type Payout struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -5870,7 +6140,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5882,7 +6152,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5895,7 +6165,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -6057,7 +6327,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6069,7 +6339,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6082,7 +6352,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -6230,7 +6500,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6242,7 +6512,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6255,7 +6525,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -6293,14 +6563,16 @@ type HostRecord struct {
 	// The first 64.
 	RefusedVotes []*RefusedVote `protobuf:"bytes,7,rep,name=refused_votes,json=refusedVotes,proto3" json:"refused_votes,omitempty"`
 	// Account.earnings when the snapshot was frozen, which a host does not stake unless it restakes.
-	Earnings      uint64 `protobuf:"varint,50,opt,name=earnings,proto3" json:"earnings,omitempty"`
+	Earnings uint64 `protobuf:"varint,50,opt,name=earnings,proto3" json:"earnings,omitempty"`
+	// The class of its seat and its claim. Empty for the main class.
+	Class         string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6312,7 +6584,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6325,7 +6597,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -6384,6 +6656,13 @@ func (x *HostRecord) GetEarnings() uint64 {
 	return 0
 }
 
+func (x *HostRecord) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
 // Running counts of an epoch.
 type Counts struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -6415,7 +6694,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6706,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6719,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -6555,6 +6834,125 @@ func (x *Counts) GetAccepted() uint32 {
 	return 0
 }
 
+// The fields of an Epoch that each class has for itself.
+type ClassEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Params        *Params                `protobuf:"bytes,2,opt,name=params,proto3" json:"params,omitempty"`
+	TableRule     TableRule              `protobuf:"varint,3,opt,name=table_rule,json=tableRule,proto3,enum=assay.v1.TableRule" json:"table_rule,omitempty"`
+	StayingWeight uint64                 `protobuf:"varint,4,opt,name=staying_weight,json=stayingWeight,proto3" json:"staying_weight,omitempty"`
+	BackedWeight  uint64                 `protobuf:"varint,5,opt,name=backed_weight,json=backedWeight,proto3" json:"backed_weight,omitempty"`
+	TotalPace     uint64                 `protobuf:"varint,6,opt,name=total_pace,json=totalPace,proto3" json:"total_pace,omitempty"`
+	PacesCapped   bool                   `protobuf:"varint,7,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
+	// Its part of Counts.validators.
+	Validators uint32 `protobuf:"varint,8,opt,name=validators,proto3" json:"validators,omitempty"`
+	// Set at settlement: its part of Counts.accepted, and the sum of its rewards.
+	Accepted      uint32 `protobuf:"varint,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Rewarded      uint64 `protobuf:"varint,10,opt,name=rewarded,proto3" json:"rewarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassEpoch) Reset() {
+	*x = ClassEpoch{}
+	mi := &file_assay_v1_record_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassEpoch) ProtoMessage() {}
+
+func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
+func (*ClassEpoch) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ClassEpoch) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClassEpoch) GetParams() *Params {
+	if x != nil {
+		return x.Params
+	}
+	return nil
+}
+
+func (x *ClassEpoch) GetTableRule() TableRule {
+	if x != nil {
+		return x.TableRule
+	}
+	return TableRule_TABLE_RULE_UNSPECIFIED
+}
+
+func (x *ClassEpoch) GetStayingWeight() uint64 {
+	if x != nil {
+		return x.StayingWeight
+	}
+	return 0
+}
+
+func (x *ClassEpoch) GetBackedWeight() uint64 {
+	if x != nil {
+		return x.BackedWeight
+	}
+	return 0
+}
+
+func (x *ClassEpoch) GetTotalPace() uint64 {
+	if x != nil {
+		return x.TotalPace
+	}
+	return 0
+}
+
+func (x *ClassEpoch) GetPacesCapped() bool {
+	if x != nil {
+		return x.PacesCapped
+	}
+	return false
+}
+
+func (x *ClassEpoch) GetValidators() uint32 {
+	if x != nil {
+		return x.Validators
+	}
+	return 0
+}
+
+func (x *ClassEpoch) GetAccepted() uint32 {
+	if x != nil {
+		return x.Accepted
+	}
+	return 0
+}
+
+func (x *ClassEpoch) GetRewarded() uint64 {
+	if x != nil {
+		return x.Rewarded
+	}
+	return 0
+}
+
 // An epoch's phase, times and counts. A time is 0 until it is known.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -6624,14 +7022,16 @@ type Epoch struct {
 	// Set at the seal: the weight of the hosts whose claims have knows_next_rules.
 	ReadyWeight uint64 `protobuf:"varint,201,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
 	// What work_at and seal_at were put off by, as the log took so long to bring keepers the challenge.
-	ToldAfterMs   uint32 `protobuf:"varint,210,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
+	ToldAfterMs uint32 `protobuf:"varint,210,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
+	// The classes beside the main one, in order of name. Counts are of all classes together.
+	Classes       []*ClassEpoch `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6643,7 +7043,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +7056,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -6925,6 +7325,13 @@ func (x *Epoch) GetToldAfterMs() uint32 {
 	return 0
 }
 
+func (x *Epoch) GetClasses() []*ClassEpoch {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6937,7 +7344,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7356,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7369,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -7040,7 +7447,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\akeepers\x18\x02 \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x18\n" +
 	"\acommits\x18\x03 \x03(\fR\acommits\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x98\x03\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\xd1\x03\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -7057,7 +7464,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	" \x01(\x04R\vbondPerUnit\x12&\n" +
 	"\x0freward_per_unit\x18\v \x01(\x04R\rrewardPerUnit\x12)\n" +
 	"\x10escalation_slots\x18\f \x01(\rR\x0fescalationSlots\x12\x1b\n" +
-	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\"\xec\x03\n" +
+	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\x12 \n" +
+	"\vsmall_below\x18\x8c\x01 \x01(\rR\n" +
+	"smallBelow\x12\x15\n" +
+	"\x05trial\x18\x8d\x01 \x01(\bR\x05trial\"\x83\x04\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -7077,7 +7487,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"last_order\x18\x0e \x01(\fR\tlastOrder\x12/\n" +
 	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
-	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\"\x84\x01\n" +
+	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\x12\x15\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
@@ -7095,7 +7506,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\xab\a\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x98\x01\n" +
+	"\x05Class\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
+	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xd7\a\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -7127,13 +7543,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12'\n" +
-	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\"r\n" +
+	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12*\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xda\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xf1\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -7142,7 +7559,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04root\x18\x05 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06signer\x18< \x01(\fR\x06signer\x12)\n" +
-	"\x10knows_next_rules\x18\xc8\x01 \x01(\bR\x0eknowsNextRules\"\xff\x01\n" +
+	"\x10knows_next_rules\x18\xc8\x01 \x01(\bR\x0eknowsNextRules\x12\x15\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xff\x01\n" +
 	"\aOpening\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aseal_id\x18\x02 \x01(\fR\x06sealId\x12\x12\n" +
@@ -7171,12 +7589,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vbriefs_hash\x18\n" +
 	" \x01(\fR\n" +
 	"briefsHash\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"i\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\x80\x01\n" +
 	"\aGoodbye\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"\xc8\x01\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\x12\x15\n" +
+	"\x05moves\x18\x8c\x01 \x01(\bR\x05moves\"\xc8\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vballot_hash\x18\x02 \x01(\fR\n" +
@@ -7241,7 +7660,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x8c\b\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xc7\b\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -7275,7 +7694,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bprepared\x18\xa4\b \x01(\fR\bprepared\x12'\n" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12\x17\n" +
 	"\x06freeze\x18\xb5\x01 \x03(\fR\x06freeze\x12\x13\n" +
-	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thawB\r\n" +
+	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thaw\x12\x15\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
+	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClassB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backup\"9\n" +
@@ -7436,7 +7857,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12%\n" +
-	"\x05batch\x18\x03 \x01(\v2\x0f.assay.v1.BatchR\x05batch\"\xe0\x02\n" +
+	"\x05batch\x18\x03 \x01(\v2\x0f.assay.v1.BatchR\x05batch\"\xb6\x01\n" +
+	"\vSealedClass\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vparams_hash\x18\x02 \x01(\fR\n" +
+	"paramsHash\x12\x16\n" +
+	"\x06claims\x18\x03 \x01(\rR\x06claims\x12!\n" +
+	"\fknown_claims\x18\x04 \x01(\rR\vknownClaims\x12!\n" +
+	"\ftotal_weight\x18\x05 \x01(\x04R\vtotalWeight\x12\x14\n" +
+	"\x05small\x18\x06 \x01(\bR\x05small\"\xc7\x03\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -7453,7 +7882,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fknown_claims\x18\n" +
 	" \x01(\rR\vknownClaims\x12\x12\n" +
 	"\x04seed\x18\v \x01(\fR\x04seed\x12\x0e\n" +
-	"\x02id\x18\f \x01(\fR\x02id\"\xb6\x02\n" +
+	"\x02id\x18\f \x01(\fR\x02id\x120\n" +
+	"\aclasses\x18\x90\b \x03(\v2\x15.assay.v1.SealedClassR\aclasses\x12\x15\n" +
+	"\x05small\x18\x91\b \x01(\bR\x05small\x12\x1c\n" +
+	"\tlist_hash\x18\x92\b \x01(\fR\blistHash\"\xcd\x02\n" +
 	"\x04Fact\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
@@ -7467,7 +7899,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validSlots\x12#\n" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
-	"\x06digest\x18\v \x01(\fR\x06digest\"\xd3\x03\n" +
+	"\x06digest\x18\v \x01(\fR\x06digest\x12\x15\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xd3\x03\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -7524,7 +7957,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vRefusedVote\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\rR\x05round\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\x12\"\n" +
-	"\x04fate\x18\x03 \x01(\x0e2\x0e.assay.v1.FateR\x04fate\"\x9b\x02\n" +
+	"\x04fate\x18\x03 \x01(\x0e2\x0e.assay.v1.FateR\x04fate\"\xb2\x02\n" +
 	"\n" +
 	"HostRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
@@ -7534,7 +7967,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05claim\x18\x05 \x01(\v2\x15.assay.v1.ClaimRecordR\x05claim\x12(\n" +
 	"\x06payout\x18\x06 \x01(\v2\x10.assay.v1.PayoutR\x06payout\x12:\n" +
 	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\x12\x1a\n" +
-	"\bearnings\x182 \x01(\x04R\bearnings\"\xcf\x03\n" +
+	"\bearnings\x182 \x01(\x04R\bearnings\x12\x15\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xcf\x03\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\rR\x06claims\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\rR\x06opened\x12\x16\n" +
@@ -7555,7 +7989,25 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xf6\t\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xe4\x02\n" +
+	"\n" +
+	"ClassEpoch\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x122\n" +
+	"\n" +
+	"table_rule\x18\x03 \x01(\x0e2\x13.assay.v1.TableRuleR\ttableRule\x12%\n" +
+	"\x0estaying_weight\x18\x04 \x01(\x04R\rstayingWeight\x12#\n" +
+	"\rbacked_weight\x18\x05 \x01(\x04R\fbackedWeight\x12\x1d\n" +
+	"\n" +
+	"total_pace\x18\x06 \x01(\x04R\ttotalPace\x12!\n" +
+	"\fpaces_capped\x18\a \x01(\bR\vpacesCapped\x12\x1e\n" +
+	"\n" +
+	"validators\x18\b \x01(\rR\n" +
+	"validators\x12\x1a\n" +
+	"\baccepted\x18\t \x01(\rR\baccepted\x12\x1a\n" +
+	"\brewarded\x18\n" +
+	" \x01(\x04R\brewarded\"\xa7\n" +
+	"\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -7601,7 +8053,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rclosed_out_at\x18P \x01(\x03R\vclosedOutAt\x12$\n" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12\"\n" +
 	"\fready_weight\x18\xc9\x01 \x01(\x04R\vreadyWeight\x12#\n" +
-	"\rtold_after_ms\x18\xd2\x01 \x01(\rR\vtoldAfterMs\"s\n" +
+	"\rtold_after_ms\x18\xd2\x01 \x01(\rR\vtoldAfterMs\x12/\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x14.assay.v1.ClassEpochR\aclasses\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -7646,7 +8099,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x10OUTCOME_REJECTED\x10\x05\x12\x15\n" +
 	"\x11OUTCOME_ABANDONED\x10\x06\x12\x13\n" +
 	"\x0fOUTCOME_SETTLED\x10\a\x12\x14\n" +
-	"\x10OUTCOME_ACCEPTED\x10\b*\xd8\x01\n" +
+	"\x10OUTCOME_ACCEPTED\x10\b*\xf0\x01\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBASIS_COMMITTEE\x10\x01\x12\x12\n" +
@@ -7657,7 +8110,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vBASIS_RERUN\x10\x06\x12\x12\n" +
 	"\x0eBASIS_UNOPENED\x10\a\x12\x11\n" +
 	"\rBASIS_COVERED\x10\b\x12\x15\n" +
-	"\x11BASIS_FAILED_UNIT\x10\t*\x8c\x01\n" +
+	"\x11BASIS_FAILED_UNIT\x10\t\x12\x16\n" +
+	"\x11BASIS_SMALL_CLASS\x10\x8c\x01*\x8c\x01\n" +
 	"\aOffence\x12\x17\n" +
 	"\x13OFFENCE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OFFENCE_BAD_CLAIM\x10\x01\x12\x13\n" +
@@ -7712,7 +8166,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -7736,54 +8190,57 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*PastOrder)(nil),        // 19: assay.v1.PastOrder
 	(*Cutoff)(nil),           // 20: assay.v1.Cutoff
 	(*TableOrigin)(nil),      // 21: assay.v1.TableOrigin
-	(*Checkpoint)(nil),       // 22: assay.v1.Checkpoint
-	(*Backup)(nil),           // 23: assay.v1.Backup
-	(*Claim)(nil),            // 24: assay.v1.Claim
-	(*Opening)(nil),          // 25: assay.v1.Opening
-	(*Seat)(nil),             // 26: assay.v1.Seat
-	(*Ballot)(nil),           // 27: assay.v1.Ballot
-	(*Goodbye)(nil),          // 28: assay.v1.Goodbye
-	(*Receipt)(nil),          // 29: assay.v1.Receipt
-	(*Ruling)(nil),           // 30: assay.v1.Ruling
-	(*Call)(nil),             // 31: assay.v1.Call
-	(*Join)(nil),             // 32: assay.v1.Join
-	(*Heartbeat)(nil),        // 33: assay.v1.Heartbeat
-	(*Closing)(nil),          // 34: assay.v1.Closing
-	(*Backlog)(nil),          // 35: assay.v1.Backlog
-	(*Finding)(nil),          // 36: assay.v1.Finding
-	(*Share)(nil),            // 37: assay.v1.Share
-	(*Transfer)(nil),         // 38: assay.v1.Transfer
-	(*Order)(nil),            // 39: assay.v1.Order
-	(*Upgrade)(nil),          // 40: assay.v1.Upgrade
-	(*Readiness)(nil),        // 41: assay.v1.Readiness
-	(*Grant)(nil),            // 42: assay.v1.Grant
-	(*Spending)(nil),         // 43: assay.v1.Spending
-	(*RecoveryKey)(nil),      // 44: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 45: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 46: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 47: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 48: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 49: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 50: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 51: assay.v1.MachineChange
-	(*Token)(nil),            // 52: assay.v1.Token
-	(*Enrolment)(nil),        // 53: assay.v1.Enrolment
-	(*Payee)(nil),            // 54: assay.v1.Payee
-	(*Held)(nil),             // 55: assay.v1.Held
-	(*Instruction)(nil),      // 56: assay.v1.Instruction
-	(*Command)(nil),          // 57: assay.v1.Command
-	(*Witness)(nil),          // 58: assay.v1.Witness
-	(*Batch)(nil),            // 59: assay.v1.Batch
-	(*Entry)(nil),            // 60: assay.v1.Entry
-	(*Seal)(nil),             // 61: assay.v1.Seal
-	(*Fact)(nil),             // 62: assay.v1.Fact
-	(*Payout)(nil),           // 63: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 64: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 65: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 66: assay.v1.HostRecord
-	(*Counts)(nil),           // 67: assay.v1.Counts
-	(*Epoch)(nil),            // 68: assay.v1.Epoch
-	(*Refusal)(nil),          // 69: assay.v1.Refusal
+	(*Class)(nil),            // 22: assay.v1.Class
+	(*Checkpoint)(nil),       // 23: assay.v1.Checkpoint
+	(*Backup)(nil),           // 24: assay.v1.Backup
+	(*Claim)(nil),            // 25: assay.v1.Claim
+	(*Opening)(nil),          // 26: assay.v1.Opening
+	(*Seat)(nil),             // 27: assay.v1.Seat
+	(*Ballot)(nil),           // 28: assay.v1.Ballot
+	(*Goodbye)(nil),          // 29: assay.v1.Goodbye
+	(*Receipt)(nil),          // 30: assay.v1.Receipt
+	(*Ruling)(nil),           // 31: assay.v1.Ruling
+	(*Call)(nil),             // 32: assay.v1.Call
+	(*Join)(nil),             // 33: assay.v1.Join
+	(*Heartbeat)(nil),        // 34: assay.v1.Heartbeat
+	(*Closing)(nil),          // 35: assay.v1.Closing
+	(*Backlog)(nil),          // 36: assay.v1.Backlog
+	(*Finding)(nil),          // 37: assay.v1.Finding
+	(*Share)(nil),            // 38: assay.v1.Share
+	(*Transfer)(nil),         // 39: assay.v1.Transfer
+	(*Order)(nil),            // 40: assay.v1.Order
+	(*Upgrade)(nil),          // 41: assay.v1.Upgrade
+	(*Readiness)(nil),        // 42: assay.v1.Readiness
+	(*Grant)(nil),            // 43: assay.v1.Grant
+	(*Spending)(nil),         // 44: assay.v1.Spending
+	(*RecoveryKey)(nil),      // 45: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 46: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 47: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 48: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 49: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 50: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 51: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 52: assay.v1.MachineChange
+	(*Token)(nil),            // 53: assay.v1.Token
+	(*Enrolment)(nil),        // 54: assay.v1.Enrolment
+	(*Payee)(nil),            // 55: assay.v1.Payee
+	(*Held)(nil),             // 56: assay.v1.Held
+	(*Instruction)(nil),      // 57: assay.v1.Instruction
+	(*Command)(nil),          // 58: assay.v1.Command
+	(*Witness)(nil),          // 59: assay.v1.Witness
+	(*Batch)(nil),            // 60: assay.v1.Batch
+	(*Entry)(nil),            // 61: assay.v1.Entry
+	(*SealedClass)(nil),      // 62: assay.v1.SealedClass
+	(*Seal)(nil),             // 63: assay.v1.Seal
+	(*Fact)(nil),             // 64: assay.v1.Fact
+	(*Payout)(nil),           // 65: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 66: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 67: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 68: assay.v1.HostRecord
+	(*Counts)(nil),           // 69: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 70: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 71: assay.v1.Epoch
+	(*Refusal)(nil),          // 72: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -7793,89 +8250,96 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	11, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
 	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
-	45, // 7: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	54, // 8: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	52, // 9: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	46, // 7: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	55, // 8: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	53, // 9: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	16, // 10: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	16, // 11: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	15, // 12: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	17, // 13: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	18, // 14: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	19, // 15: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	21, // 16: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	20, // 17: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	15, // 18: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	23, // 19: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	42, // 20: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	45, // 21: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	26, // 22: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 23: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 24: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	47, // 25: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 26: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	38, // 27: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	16, // 28: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 29: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	47, // 30: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	40, // 31: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	42, // 32: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	46, // 33: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 34: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	43, // 35: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	44, // 36: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	44, // 37: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	44, // 38: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	48, // 39: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	19, // 40: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	49, // 41: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	46, // 42: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	52, // 43: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	51, // 44: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	55, // 45: assay.v1.Payee.held:type_name -> assay.v1.Held
-	24, // 46: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	25, // 47: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	27, // 48: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	30, // 49: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	37, // 50: assay.v1.Command.share:type_name -> assay.v1.Share
-	39, // 51: assay.v1.Command.order:type_name -> assay.v1.Order
-	28, // 52: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	31, // 53: assay.v1.Command.call:type_name -> assay.v1.Call
-	33, // 54: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	50, // 55: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	32, // 56: assay.v1.Command.join:type_name -> assay.v1.Join
-	35, // 57: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	34, // 58: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	23, // 59: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	56, // 60: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	53, // 61: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	41, // 62: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	57, // 63: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	58, // 64: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	59, // 65: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	4,  // 66: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 67: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 68: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	30, // 69: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	62, // 70: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	62, // 71: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	62, // 72: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	36, // 73: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 74: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	26, // 75: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	64, // 76: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	63, // 77: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	65, // 78: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	7,  // 79: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 80: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	61, // 81: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	67, // 82: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 83: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	9,  // 84: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	16, // 11: assay.v1.Class.params:type_name -> assay.v1.Params
+	21, // 12: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	16, // 13: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	15, // 14: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	17, // 15: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	18, // 16: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	19, // 17: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	21, // 18: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	20, // 19: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	15, // 20: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	24, // 21: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	43, // 22: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	46, // 23: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	22, // 24: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	27, // 25: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 26: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 27: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	48, // 28: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 29: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	39, // 30: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	16, // 31: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 32: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	48, // 33: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	41, // 34: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	43, // 35: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	47, // 36: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 37: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	44, // 38: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	45, // 39: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	45, // 40: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	45, // 41: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	49, // 42: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	19, // 43: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	50, // 44: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	47, // 45: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	53, // 46: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	52, // 47: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	56, // 48: assay.v1.Payee.held:type_name -> assay.v1.Held
+	25, // 49: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	26, // 50: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	28, // 51: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	31, // 52: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	38, // 53: assay.v1.Command.share:type_name -> assay.v1.Share
+	40, // 54: assay.v1.Command.order:type_name -> assay.v1.Order
+	29, // 55: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	32, // 56: assay.v1.Command.call:type_name -> assay.v1.Call
+	34, // 57: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	51, // 58: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	33, // 59: assay.v1.Command.join:type_name -> assay.v1.Join
+	36, // 60: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	35, // 61: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	24, // 62: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	57, // 63: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	54, // 64: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	42, // 65: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	58, // 66: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	59, // 67: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	60, // 68: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	62, // 69: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,  // 70: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 71: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 72: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	31, // 73: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	64, // 74: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	64, // 75: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	64, // 76: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	37, // 77: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 78: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	27, // 79: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	66, // 80: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	65, // 81: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	67, // 82: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	16, // 83: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,  // 84: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,  // 85: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 86: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	63, // 87: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	69, // 88: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 89: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	70, // 90: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,  // 91: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -7883,11 +8347,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[29].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[40].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[46].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[42].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -7912,7 +8376,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   60,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

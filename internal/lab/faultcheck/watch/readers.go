@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -137,13 +138,13 @@ func (w *watcher) learnRelays(ctx context.Context) {
 // askForOutputs makes every call that might give away an output of the open epoch.
 func (w *watcher) askForOutputs(ctx context.Context, c *client.Client) {
 	open, _ := w.view.latest()
-	if open.GetSeal().GetClaims() == 0 {
+	if protocol.SealedClaims(open.GetSeal()) == 0 {
 		return
 	}
 	epoch, host := open.GetNumber(), w.hosts[rand.N(len(w.hosts))].Name
 	claims := make([]uint32, snoopedClaims)
 	for i := range claims {
-		claims[i] = rand.N(open.GetSeal().GetClaims())
+		claims[i] = rand.N(protocol.SealedClaims(open.GetSeal()))
 	}
 	_, _ = c.GetBriefs(ctx, &pb.GetBriefsRequest{Epoch: epoch, Round: 1 + rand.N[uint32](2), Claims: claims})
 	_, _ = c.ListHosts(ctx, &pb.ListHostsRequest{Epoch: epoch, Claims: claims})

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // drifter gives its host the seat that a table with one entry too few or too
@@ -34,7 +35,7 @@ func (d *drifter) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 	}
 	d.wrong = &pb.Seat{Offset: seat.GetOffset() - min(seat.GetOffset(), seat.GetWeight()), Weight: seat.GetWeight()}
 	if seat.GetOffset() == 0 {
-		d.wrong.Offset = min(seat.GetWeight(), epoch.GetSeal().GetTotalWeight()-seat.GetWeight())
+		d.wrong.Offset = min(seat.GetWeight(), protocol.SealedWeight(epoch.GetSeal())-seat.GetWeight())
 	}
 	if d.wrong.GetOffset() == seat.GetOffset() { // it is alone in the table
 		d.wrong = nil

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -67,7 +68,7 @@ func untilSeal(e *pb.Epoch, now int64) time.Duration {
 func untilFinal(e *pb.Epoch, now int64) time.Duration {
 	counts := e.GetCounts()
 	final := uint64(counts.GetAccepted() + counts.GetFailed() + counts.GetRejected() + counts.GetAbandoned())
-	if e.GetSeal() != nil && wholePercent*final >= finalPercent*uint64(e.GetSeal().GetClaims()) {
+	if e.GetSeal() != nil && wholePercent*final >= finalPercent*uint64(protocol.SealedClaims(e.GetSeal())) {
 		return 0
 	}
 	return max(time.Duration(now-e.GetSealAt())*time.Millisecond/meterDivisor, shortestLook)

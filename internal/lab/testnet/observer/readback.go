@@ -120,7 +120,7 @@ func (o *observer) readLogs(ctx context.Context) {
 func (o *observer) readLog(ctx context.Context, epoch uint64) error {
 	response, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
 	summary := response.GetEpoch()
-	if err != nil || summary.GetSeal().GetClaims() > loggedClaims && !history.Lengthened(summary) {
+	if err != nil || protocol.SealedClaims(summary.GetSeal()) > loggedClaims && !history.Lengthened(summary) {
 		return err
 	}
 	export, err := history.Collect(o.Client.ExportWithoutOpenings(ctx, epoch))

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -32,5 +33,5 @@ func (s settled) keeperCPUPerClaim() float64 {
 			sumUs += after.GetCpuUs()
 		}
 	}
-	return float64(sumUs/int64(max(s.summary.GetSeal().GetClaims(), 1))) / usPerMs
+	return float64(sumUs/int64(max(protocol.SealedClaims(s.summary.GetSeal()), 1))) / usPerMs
 }
