@@ -59,13 +59,9 @@ func CountedPace(e *pb.Epoch, pace, weight uint64) uint64 {
 // NextWeight returns (4 * weight + pace) / 5, for numbers up to puzzle.MaxScore.
 func NextWeight(weight, pace uint64) uint64 { return ((parts-1)*weight + pace) / parts } // guard: next-weight
 
-// Reward returns rate * (4 * pace + min(weight, pace) * slotsDone / slotsOwed) / 5.
-// A host that owes no slot has done them all.
+// Reward returns the reward at a rate that no pool lowers.
 func Reward(rate, pace, weight, slotsDone, slotsOwed uint64) uint64 {
-	if slotsOwed == 0 { // guard: nothing-owed
-		slotsDone, slotsOwed = 1, 1
-	}
-	return ((parts-1)*rate*pace + MulDiv(rate*min(weight, pace), slotsDone, slotsOwed)) / parts
+	return Rate{PerUnit: rate}.Reward(pace, weight, slotsDone, slotsOwed)
 }
 
 // MulDiv returns a * b / c, rounded down, or the largest number if that is too large.

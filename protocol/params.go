@@ -88,6 +88,7 @@ func CheckParams(p *pb.Params) error {
 		{"bond_fixed", p.GetBondFixed(), 1, MaxFixedAmount},
 		{"bond_per_unit", p.GetBondPerUnit(), 0, MaxRate},
 		{"reward_per_unit", p.GetRewardPerUnit(), 0, MaxRate},
+		{"reward_pool", p.GetRewardPool(), 0, MaxFixedAmount},
 	} {
 		if s.value < s.low || s.value > s.high {
 			return malformed("%s must be from %d to %d", s.name, s.low, s.high)
@@ -99,7 +100,7 @@ func CheckParams(p *pb.Params) error {
 	if slots := p.GetEscalationSlots(); slots != 0 && (slots < committee.Slots || slots > MaxEscalationSlots) {
 		return malformed("escalation_slots must be 0, or from %d to %d", committee.Slots, MaxEscalationSlots)
 	}
-	return nil
+	return checkSurprise(p)
 }
 
 // The rounds of voting.

@@ -28,6 +28,7 @@ const (
 // freeFields is the operator's alone, and so is every field that is added later.
 var rightOfField = map[protoreflect.Name]pb.Right{
 	"hold_epoch": pb.Right_RIGHT_HOLD,
+	"leases":     pb.Right_RIGHT_LEASE,
 }
 
 // freeFields need no right by themselves. Each transfer needs its own.

@@ -124,8 +124,11 @@ func SealID(network []byte, s *pb.Seal) []byte {
 // attempt and state hash that s names.
 func BeaconMessage(network []byte, s *pb.Share) []byte {
 	tag := "challenge"
-	if s.GetPurpose() == pb.Purpose_PURPOSE_SEED {
+	switch s.GetPurpose() {
+	case pb.Purpose_PURPOSE_SEED:
 		tag = "seed"
+	case pb.Purpose_PURPOSE_MOMENT:
+		tag = "moment"
 	}
 	return canon.New(tag).Bytes(network).Uint(s.GetEpoch()).Uint(uint64(s.GetAttempt())).Bytes(s.GetStateHash()).Sum()
 }

@@ -56,6 +56,20 @@ func FormatOf(e *pb.Epoch) uint32 {
 // HostRulesOf returns the version of the rules that hosts must follow in an epoch.
 func HostRulesOf(e *pb.Epoch) uint32 { return cmp.Or(e.GetRules(), Version1) }
 
+// NeededRules returns the oldest rules whose hosts can work under some settings, and the setting that asks for them.
+func NeededRules(p *pb.Params) (rules uint32, setting string) {
+	// A program that hashes the settings without one of these would claim, and then reject the seal.
+	switch {
+	case p.GetSurprise():
+		return Version5, "surprise"
+	case p.GetRewardPool()|p.GetPoolResets() != 0:
+		return Version5, "reward pool"
+	case puzzle.IsModule(p.GetPuzzle()):
+		return ModuleRules, "module"
+	}
+	return HostRules, "puzzle"
+}
+
 // Layout returns the form of the trees and openings of an epoch's claims.
 func Layout(e *pb.Epoch) puzzle.Layout {
 	if e.GetWideOpenings() || RulesOf(e) < Version3 {

@@ -54,12 +54,14 @@ func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 	flags.Var((*milliseconds)(&p.EscalationMs), "escalation", "the window for second committees")
 	flags.Var((*milliseconds)(&p.PeriodMs), "period",
 		"the time from one epoch's start to the next; 0 is the sum of the windows")
+	flags.BoolVar(&p.Surprise, "surprise", p.Surprise, "begin each epoch at a moment that nobody knows ahead, on average once a period")
 	flags.Uint32Var(&p.EscalationSlots, "escalation-slots", p.EscalationSlots,
 		"0 for no second committees; any other value gives them 512 slots")
 	flags.Uint64Var(&p.Fee, "fee", p.Fee, "what a claim costs")
 	flags.Uint64Var(&p.BondFixed, "bond-fixed", p.BondFixed, "the fixed part of a bond")
 	flags.Uint64Var(&p.BondPerUnit, "bond-per-unit", p.BondPerUnit, "the part of a bond for each unit of score")
 	flags.Uint64Var(&p.RewardPerUnit, "reward-per-unit", p.RewardPerUnit, "the reward for each unit of score")
+	flags.Uint64Var(&p.RewardPool, "reward-pool", p.RewardPool, "the most that an epoch pays, or 0 for no limit; the rate falls to fit, and stays there")
 	return flags
 }
 

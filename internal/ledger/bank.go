@@ -41,6 +41,7 @@ type holding struct {
 	balance, staked uint64
 	earnings        uint64
 	leaving         bool
+	absence         *pb.Absence
 	// score is 0 if it has no claim.
 	score  uint64
 	root   [32]byte
@@ -86,7 +87,7 @@ func (a *account) message(h holding) *pb.Account {
 	}
 	t := a.readTies()
 	return &pb.Account{
-		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond,
+		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings,
 		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(),
 	}
@@ -120,6 +121,7 @@ func newBank(from []*pb.Account) *bank {
 			rows++
 		}
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
+		holdings[i].absence = stored.GetAbsence()
 		a.holding.Store(&holdings[i])
 		b.all[i], b.byKey.first[a.key] = a, a
 		if stored.GetName() != "" {

@@ -48,10 +48,12 @@ func (s *state) wantedShare(keeper uint64) *pb.Share {
 		return nil
 	}
 	share := &pb.Share{Epoch: s.number(), Attempt: s.summary.GetAttempt(), Keeper: keeper, Generation: s.roster.GetGeneration()}
-	switch s.phase() {
-	case pb.Phase_PHASE_CHALLENGE:
+	switch {
+	case s.drawIsDue():
+		share.Purpose, share.StateHash, share.Attempt = pb.Purpose_PURPOSE_MOMENT, s.beforeHash, s.summary.GetDraw()
+	case s.phase() == pb.Phase_PHASE_CHALLENGE:
 		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_CHALLENGE, s.beforeHash
-	case pb.Phase_PHASE_SEALED:
+	case s.phase() == pb.Phase_PHASE_SEALED:
 		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(s.network, s.snapshot.seal) // guard: seed-after-seal
 	default:
 		return nil
@@ -77,6 +79,9 @@ func (s *state) planShare(share *pb.Share) (change, error) {
 
 // hasSigned reports whether the record is past the signature that a share is part of.
 func (s *state) hasSigned(share *pb.Share) bool {
+	if share.GetPurpose() == pb.Purpose_PURPOSE_MOMENT {
+		return s.hasDrawn(share)
+	}
 	signedIn := pb.Phase_PHASE_CHALLENGE
 	if share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
 		signedIn = pb.Phase_PHASE_SEALED
@@ -100,6 +105,8 @@ func (l *Ledger) addPartial(share *pb.Share, message []byte) {
 		// Damaged partials are asked for again, as the other keepers may be down.
 		damaged, _ := errors.AsType[beacon.BadPartialsError](err)
 		maps.DeleteFunc(partials, func(keeper uint64, _ []byte) bool { return slices.Contains(damaged, keeper) })
+	case share.GetPurpose() == pb.Purpose_PURPOSE_MOMENT:
+		l.finishDraw(signature)
 	case share.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE:
 		l.beginWork(signature)
 	default:

@@ -30,7 +30,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 		if a.Weight > 0 {
 			a.Bond, a.WeightedEpoch = min(a.Balance, cmp.Or(from.GetBond(), protocol.Bond(params, a.Weight))), 1
 			a.Balance -= a.Bond
-		} else if protocol.IsMarkedHost(from) {
+		} else if protocol.IsMarkedHost(from) || a.GetAbsence().GetExcusedWeight() > 0 {
 			a.WeightedEpoch = 1
 		}
 		c.Accounts = append(c.Accounts, a)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // An epoch's windows count the time in which keepers served hosts. Its clock is Epoch.ServedUntil, which
@@ -150,6 +151,9 @@ func (s *state) spoilsWork(outage span) bool {
 func (v *View) NextTick() (stamp int64, wanted bool) {
 	if v.upgrading {
 		return v.now, v.stopped == nil // the tick stops the epoch
+	}
+	if protocol.MayBeginAnyMoment(v.summary) {
+		return v.summary.GetDrawAt(), !v.drawIsDue()
 	}
 	if v.phase() == pb.Phase_PHASE_WAITING {
 		return v.summary.GetDueAt(), !v.held()

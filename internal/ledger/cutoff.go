@@ -62,6 +62,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.HoldEpoch != nil {
 		subjects = append(subjects, holdSubject)
 	}
+	subjects = append(subjects, leaseSubjects(o)...)
 	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
 		subjects = append(subjects, operatorSubject)
 	}

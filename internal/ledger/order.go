@@ -27,7 +27,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	sets := s.subjectsSetBy(o)
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
-	refusal = cmp.Or(s.checkParams(o), refusal, s.checkRoster(o.GetRoster()))
+	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()))
 	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkLimit(grant, o, short))
 	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
@@ -76,6 +76,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.transfer(o, past.GetShort())
+	l.lease(o.GetLeases())
 	if o.ForgetBackup != nil {
 		l.forgetBackup(o.GetForgetBackup())
 	}

@@ -10,9 +10,9 @@ import (
 func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 	l.settleBonds(a, next, p)
 	if p.GetPace() > 0 {
-		rate := l.params().GetRewardPerUnit()
-		p.Earned = rate * p.GetPace()
-		p.Reward = l.totals.reward(protocol.Reward(rate, p.GetPace(), p.GetWeight(), p.GetSlotsDone(), p.GetSlotsOwed()))
+		rate := protocol.RateOf(l.params(), l.summary.GetPeakPace())
+		p.Earned = rate.Earned(p.GetPace())
+		p.Reward = l.totals.reward(rate.Reward(p.GetPace(), protocol.PaidWeight(p), p.GetSlotsDone(), p.GetSlotsOwed()))
 		next.Balance += p.GetReward()
 		next.WeightedEpoch = l.number() + 1
 	}

@@ -27,11 +27,18 @@ func (l *Ledger) hold(epoch uint64) {
 	if l.phase() == pb.Phase_PHASE_WAITING && wasHeld && !l.held() && l.summary.GetDueAt() < l.now {
 		l.summary.DueAt = 0 // time on hold is not caught up
 	}
+	if l.params().GetSurprise() && wasHeld != l.held() {
+		l.voidDraw()
+	}
 	l.beginIfDue()
 }
 
 func (l *Ledger) beginIfDue() {
-	if l.phase() == pb.Phase_PHASE_WAITING && !l.held() && l.now >= l.summary.GetDueAt() {
+	switch {
+	case l.phase() != pb.Phase_PHASE_WAITING || l.held():
+	case l.params().GetSurprise():
+		l.startDraws()
+	case l.now >= l.summary.GetDueAt():
 		l.startClock(l.now)
 		l.enter(pb.Phase_PHASE_CHALLENGE)
 	}
@@ -57,6 +64,7 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 	l.setParams(p)
 	l.module = l.nextModule
 	l.summary.DueAt = 0
+	l.voidDraw()
 	if l.phase() == pb.Phase_PHASE_WORK {
 		l.restartWork()
 	}

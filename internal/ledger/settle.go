@@ -26,17 +26,19 @@ func (l *Ledger) settle() (Record, error) {
 			l.payouts[i] = l.assess(members[i].account)
 		}
 	})
-	origin := l.weigh()
+	origin, convert := l.weigh()
 	var digest []byte
 	accounts := make([]*pb.Account, 0, len(l.bank.all))
 	for _, a := range l.bank.sorted() {
 		next := a.message(a.read())
 		if a.position != absent {
+			l.excuse(l.payouts[a.position], a, convert)
 			l.pay(a, next, l.payouts[a.position])
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
 		} else if a.read().leaving {
 			next.Allowance = 0
 		}
+		l.settleAbsence(a, next, convert)
 		if l.keeps(next) {
 			accounts = append(accounts, next)
 		}

@@ -21,7 +21,7 @@ func checkShape(cmd *pb.Command) error {
 	case *pb.Command_Ballot:
 		return checkBallotShape(kind.Ballot)
 	case *pb.Command_Goodbye:
-		return checkKey(kind.Goodbye.GetHost())
+		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye))
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
 	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Closing:
@@ -32,8 +32,8 @@ func checkShape(cmd *pb.Command) error {
 		}
 		return nil
 	case *pb.Command_Share:
-		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED {
-			return malformed("a share is of the challenge or the seed, not of purpose %d", p)
+		if p := kind.Share.GetPurpose(); p != pb.Purpose_PURPOSE_CHALLENGE && p != pb.Purpose_PURPOSE_SEED && p != pb.Purpose_PURPOSE_MOMENT {
+			return malformed("a share is of the moment, the challenge or the seed, not of purpose %d", p)
 		}
 		return nil
 	case *pb.Command_Order:
@@ -105,7 +105,7 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants())); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases())); err != nil {
 		return err
 	}
 	if o.GetRecall() != nil {

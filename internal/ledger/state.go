@@ -113,7 +113,10 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 	return l.totals.audit(accounts)
 }
 
-func (l *Ledger) setParams(p *pb.Params) { l.summary.Params, l.windows = p, windowsOf(p) }
+func (l *Ledger) setParams(p *pb.Params) {
+	l.summary.Params, l.windows = p, windowsOf(p)
+	l.summary.PeakPace = protocol.CarriedPeak(p, l.before.GetTableOrigin())
+}
 
 // enter moves the open epoch to a phase.
 func (l *Ledger) enter(phase pb.Phase) {

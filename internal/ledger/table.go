@@ -25,14 +25,15 @@ func stays(p *pb.Payout) bool {
 	return p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && !p.GetLeft()
 }
 
-// weigh gives each member its weight in this epoch's units and its next weight. It returns the next table's origin.
-func (l *Ledger) weigh() *pb.TableOrigin {
+// weigh gives each member its weight in this epoch's units and its next weight. It returns the next table's origin, and the conversion.
+func (l *Ledger) weigh() (*pb.TableOrigin, func(weight uint64) uint64) {
 	e, was := l.summary, l.tableUnits
 	for _, p := range l.payouts {
 		e.TotalPace += p.GetPace()
 	}
 	e.PacesCapped = was.GetPuzzle() != l.params().GetPuzzle() && l.tableCarriesOn()
-	origin := &pb.TableOrigin{Params: l.params()}
+	e.PeakPace = protocol.NextPeak(l.params(), e.GetPeakPace(), e.GetTotalPace())
+	origin := &pb.TableOrigin{Params: l.params(), PeakPace: e.GetPeakPace()}
 	convert, rule := l.conversion(was)
 	if rule == pb.TableRule_TABLE_RULE_STANDS {
 		origin.Params = was
@@ -72,7 +73,7 @@ func (l *Ledger) weigh() *pb.TableOrigin {
 			p.NextWeight = p.GetWeight()
 		}
 	}
-	return origin
+	return origin, convert
 }
 
 // tableCarriesOn reports whether the keys that have weight can make up the next table and give it a scale, with no newcomer.

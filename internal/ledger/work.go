@@ -133,6 +133,9 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if err := a.checkSigner(g.GetSigner()); err != nil {
 		return nil, err
 	}
+	if g.GetPauseUntil() != 0 {
+		return s.planPause(a, g.GetPauseUntil())
+	}
 	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving {
 		return nil, nil
 	}

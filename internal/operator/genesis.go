@@ -63,12 +63,23 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
-		s.Accounts = append(s.Accounts, proto.CloneOf(a))
+		a = proto.CloneOf(a)
+		a.Absence = renumbered(a.GetAbsence(), last.GetEpoch())
+		s.Accounts = append(s.Accounts, a)
 	}
 	for _, o := range last.GetOrders() {
 		s.orders = append(s.orders, inherited(o))
 	}
 	return s
+}
+
+// renumbered returns an absence for a network whose epoch 1 takes the place of another's open epoch.
+func renumbered(absence *pb.Absence, open uint64) *pb.Absence {
+	return protocol.EditAbsence(absence, func(a *pb.Absence) {
+		for _, epoch := range []*uint64{&a.LeasedUntil, &a.PausedUntil, &a.NextPause} {
+			*epoch -= min(*epoch, open-1)
+		}
+	})
 }
 
 // inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.

@@ -45,29 +45,22 @@ func (o Operator) Hold(ctx context.Context, epoch uint64) (uint64, error) {
 		return 0, err
 	}
 	if epoch == 0 {
-		epoch = firstNotBegun(now.GetEpoch())
-	} else if epoch < firstNotBegun(now.GetEpoch()) {
-		return 0, fmt.Errorf("epoch %d has begun; the first that can be held is %d", epoch, firstNotBegun(now.GetEpoch()))
+		epoch = protocol.FirstNotBegun(now.GetEpoch())
+	} else if epoch < protocol.FirstNotBegun(now.GetEpoch()) {
+		return 0, fmt.Errorf("epoch %d has begun; the first that can be held is %d", epoch, protocol.FirstNotBegun(now.GetEpoch()))
 	}
 	// The order is void if another hold is logged first, so this check cannot be overtaken.
 	// Epoch 1 is held by the genesis, and a later hold is the way to try a new network for some epochs.
-	if held := now.GetEpoch().GetHoldEpoch(); held > 1 && epoch > max(held, firstNotBegun(now.GetEpoch())) {
+	if held := now.GetEpoch().GetHoldEpoch(); held > 1 && epoch > max(held, protocol.FirstNotBegun(now.GetEpoch())) {
 		return 0, fmt.Errorf("epoch %d is held already, and a hold on epoch %d would let it begin; if you mean that, run `assay release` first",
-			max(held, firstNotBegun(now.GetEpoch())), epoch)
+			max(held, protocol.FirstNotBegun(now.GetEpoch())), epoch)
 	}
 	if _, err := o.give(ctx, now, &pb.Order{HoldEpoch: &epoch}); err != nil {
 		return 0, err
 	}
 	// The epoch may have begun while the order was on its way.
 	now, err = o.settings(ctx)
-	return max(epoch, firstNotBegun(now.GetEpoch())), err
-}
-
-func firstNotBegun(open *pb.Epoch) uint64 {
-	if open.GetPhase() == pb.Phase_PHASE_WAITING {
-		return open.GetNumber()
-	}
-	return open.GetNumber() + 1
+	return max(epoch, protocol.FirstNotBegun(now.GetEpoch())), err
 }
 
 // Release lifts any hold.

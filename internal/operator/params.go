@@ -14,6 +14,9 @@ import (
 // paramsTries is how often a change is made before other changes are left to win.
 const paramsTries = 8
 
+// A setting's bit in sets_params is its field number modulo settingBits.
+const settingBits = 100
+
 // An Edit changes settings in place, or refuses to. If it changes their puzzle to a module, it returns the module.
 type Edit = func(*pb.Params) (module []byte, _ error)
 
@@ -64,7 +67,7 @@ func settingsSet(from, to *pb.Params, named []protoreflect.FieldDescriptor) (set
 	fields := from.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		if field := fields.Get(i); slices.Contains(named, field) || !from.ProtoReflect().Get(field).Equal(to.ProtoReflect().Get(field)) {
-			set |= 1 << field.Number()
+			set |= 1 << (field.Number() % settingBits)
 		}
 	}
 	return set

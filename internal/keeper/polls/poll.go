@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
@@ -51,11 +50,11 @@ func CheckWatch(r *pb.WatchRequest) error {
 	return nil
 }
 
-// CheckModuleHost refuses a host whose program may not give the right outputs of the open epoch's module.
-func CheckModuleHost(view *ledger.View, r *pb.WatchRequest) error {
-	if len(r.GetHost()) > 0 && r.GetRules() < protocol.ModuleRules && puzzle.IsModule(view.Summary().GetParams().GetPuzzle()) {
+// CheckHostSuits refuses a host whose program is too old for the open epoch's settings.
+func CheckHostSuits(view *ledger.View, r *pb.WatchRequest) error {
+	if rules, need := protocol.NeededRules(view.Summary().GetParams()); len(r.GetHost()) > 0 && r.GetRules() < rules {
 		return pb.Refuse(pb.Reason_REASON_OUTDATED,
-			"this network's module needs a host of rules %d: upgrade assay, and start it again on the same folder", protocol.ModuleRules)
+			"this network's %s needs a host of rules %d: upgrade assay, and start it again on the same folder", need, rules)
 	}
 	return nil
 }
@@ -71,7 +70,7 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckModuleHost(view, r); err != nil {
+	if err := CheckHostSuits(view, r); err != nil {
 		return nil, err
 	}
 	answer := s.Watched(view, r)

@@ -197,7 +197,7 @@ func (b *batch) poll(question int, into *part) bool {
 	if q.GetProcedure() == api.NodeServiceWatchProcedure {
 		r := new(pb.WatchRequest)
 		err := decodeRequest(q.GetRequest(), r)
-		into.add(question, b.Polls.Watched(b.view, r), cmp.Or(err, polls.CheckWatch(r), polls.CheckModuleHost(b.view, r)), nil)
+		into.add(question, b.Polls.Watched(b.view, r), cmp.Or(err, polls.CheckWatch(r), polls.CheckHostSuits(b.view, r)), nil)
 		into.watched = true
 		return true
 	}

@@ -63,6 +63,12 @@ func (h *Host) Leave() ledger.Result {
 	return h.net.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: h.net.Open().Number()})}})
 }
 
+// Pause posts the host's pause for some epochs, the open one first.
+func (h *Host) Pause(epochs uint64) ledger.Result {
+	open := h.net.Open().Number()
+	return h.net.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: open + epochs - 1})}})
+}
+
 // BallotCommand signs a ballot.
 func (h *Host) BallotCommand(b *pb.Ballot) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Ballot{Ballot: h.Ballot(b)}}

@@ -132,6 +132,7 @@ func (n *Net) Start(name string) {
 		Version: protocol.Version, Name: name, GroupKey: roster.GetCommits()[0], OperatorKey: n.Operator.Public(),
 		GenesisHash: protocol.CheckpointHash(n.Genesis), Keepers: roster.GetKeepers(),
 	})
+	n.RunWhile(func() bool { return protocol.MayBeginAnyMoment(n.Open().Summary()) })
 	n.Sign()
 }
 
@@ -249,8 +250,7 @@ func (n *Net) Settle() ledger.Record {
 	n.tb.Helper()
 	number := n.Open().Number()
 	n.RunWhile(func() bool {
-		_, due := n.Open().NextTick()
-		return n.Open().Number() == number || n.Open().Phase() == pb.Phase_PHASE_WAITING && due
+		return n.Open().Number() == number || n.Open().Phase() == pb.Phase_PHASE_WAITING && !protocol.Held(n.Open().Summary())
 	})
 	n.Sign()
 	return n.Settled

@@ -159,19 +159,23 @@ const (
 	Purpose_PURPOSE_UNSPECIFIED Purpose = 0
 	Purpose_PURPOSE_CHALLENGE   Purpose = 1
 	Purpose_PURPOSE_SEED        Purpose = 2
+	// A draw of whether an epoch begins now. Share.attempt has its number.
+	Purpose_PURPOSE_MOMENT Purpose = 150
 )
 
 // Enum value maps for Purpose.
 var (
 	Purpose_name = map[int32]string{
-		0: "PURPOSE_UNSPECIFIED",
-		1: "PURPOSE_CHALLENGE",
-		2: "PURPOSE_SEED",
+		0:   "PURPOSE_UNSPECIFIED",
+		1:   "PURPOSE_CHALLENGE",
+		2:   "PURPOSE_SEED",
+		150: "PURPOSE_MOMENT",
 	}
 	Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED": 0,
 		"PURPOSE_CHALLENGE":   1,
 		"PURPOSE_SEED":        2,
+		"PURPOSE_MOMENT":      150,
 	}
 )
 
@@ -218,6 +222,8 @@ const (
 	Right_RIGHT_HOLD Right = 5
 	// Approve consents to adoption.
 	Right_RIGHT_APPROVE Right = 6
+	// Lease hosts, and end their leases.
+	Right_RIGHT_LEASE Right = 50
 	// Order.freeze, but not thaw.
 	Right_RIGHT_FREEZE Right = 80
 )
@@ -232,6 +238,7 @@ var (
 		4:  "RIGHT_NAME",
 		5:  "RIGHT_HOLD",
 		6:  "RIGHT_APPROVE",
+		50: "RIGHT_LEASE",
 		80: "RIGHT_FREEZE",
 	}
 	Right_value = map[string]int32{
@@ -242,6 +249,7 @@ var (
 		"RIGHT_NAME":        4,
 		"RIGHT_HOLD":        5,
 		"RIGHT_APPROVE":     6,
+		"RIGHT_LEASE":       50,
 		"RIGHT_FREEZE":      80,
 	}
 )
@@ -1245,7 +1253,13 @@ type Params struct {
 	// With fewer hosts than this of at least half the minimum score in weight, there are no committees, and keepers run every sample.
 	SmallBelow uint32 `protobuf:"varint,140,opt,name=small_below,json=smallBelow,proto3" json:"small_below,omitempty"`
 	// The class pays and burns nothing, and leaves no weight. Never set in the main class.
-	Trial         bool `protobuf:"varint,141,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial bool `protobuf:"varint,141,opt,name=trial,proto3" json:"trial,omitempty"`
+	// The most that an epoch pays in rewards. 0 is no limit.
+	RewardPool uint64 `protobuf:"varint,150,opt,name=reward_pool,json=rewardPool,proto3" json:"reward_pool,omitempty"`
+	// Each epoch begins at a moment that the keepers draw, on average a period after the last.
+	Surprise bool `protobuf:"varint,151,opt,name=surprise,proto3" json:"surprise,omitempty"`
+	// Changing this lets a rate that the pool has lowered rise again.
+	PoolResets    uint64 `protobuf:"varint,152,opt,name=pool_resets,json=poolResets,proto3" json:"pool_resets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1385,6 +1399,27 @@ func (x *Params) GetTrial() bool {
 	return false
 }
 
+func (x *Params) GetRewardPool() uint64 {
+	if x != nil {
+		return x.RewardPool
+	}
+	return 0
+}
+
+func (x *Params) GetSurprise() bool {
+	if x != nil {
+		return x.Surprise
+	}
+	return false
+}
+
+func (x *Params) GetPoolResets() uint64 {
+	if x != nil {
+		return x.PoolResets
+	}
+	return 0
+}
+
 // A host's funds and voting weight.
 type Account struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,6 +1439,8 @@ type Account struct {
 	Unpaid uint64 `protobuf:"varint,8,opt,name=unpaid,proto3" json:"unpaid,omitempty"`
 	// Rewards, less fees and burns, that have not been debited. They can be paid as far as the balance reaches, and hosts do not stake them unasked.
 	Earnings uint64 `protobuf:"varint,9,opt,name=earnings,proto3" json:"earnings,omitempty"`
+	// Absent unless it is or lately was leased or paused.
+	Absence *Absence `protobuf:"bytes,150,opt,name=absence,proto3" json:"absence,omitempty"`
 	// Of a machine: its owner's key, the key that signs for it if that is no longer `key`, and the most that it keeps at a settlement.
 	Owner     []byte `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	Signer    []byte `protobuf:"bytes,11,opt,name=signer,proto3" json:"signer,omitempty"`
@@ -1516,6 +1553,13 @@ func (x *Account) GetEarnings() uint64 {
 	return 0
 }
 
+func (x *Account) GetAbsence() *Absence {
+	if x != nil {
+		return x.Absence
+	}
+	return nil
+}
+
 func (x *Account) GetOwner() []byte {
 	if x != nil {
 		return x.Owner
@@ -1579,6 +1623,132 @@ func (x *Account) GetClass() string {
 	return ""
 }
 
+// What excuses a host from claiming, and what that has kept for it.
+type Absence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last epoch of its lease, and of its pause.
+	LeasedUntil uint64 `protobuf:"varint,1,opt,name=leased_until,json=leasedUntil,proto3" json:"leased_until,omitempty"`
+	PausedUntil uint64 `protobuf:"varint,2,opt,name=paused_until,json=pausedUntil,proto3" json:"paused_until,omitempty"`
+	// The first epoch in which it may pause again.
+	NextPause uint64 `protobuf:"varint,3,opt,name=next_pause,json=nextPause,proto3" json:"next_pause,omitempty"`
+	// The weight that excused epochs have cost it, and that it has not won back. It counts for pay, and not for votes.
+	ExcusedWeight uint64 `protobuf:"varint,4,opt,name=excused_weight,json=excusedWeight,proto3" json:"excused_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Absence) Reset() {
+	*x = Absence{}
+	mi := &file_assay_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Absence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Absence) ProtoMessage() {}
+
+func (x *Absence) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Absence.ProtoReflect.Descriptor instead.
+func (*Absence) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Absence) GetLeasedUntil() uint64 {
+	if x != nil {
+		return x.LeasedUntil
+	}
+	return 0
+}
+
+func (x *Absence) GetPausedUntil() uint64 {
+	if x != nil {
+		return x.PausedUntil
+	}
+	return 0
+}
+
+func (x *Absence) GetNextPause() uint64 {
+	if x != nil {
+		return x.NextPause
+	}
+	return 0
+}
+
+func (x *Absence) GetExcusedWeight() uint64 {
+	if x != nil {
+		return x.ExcusedWeight
+	}
+	return 0
+}
+
+// The operator's word that a host is rented out.
+type Lease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// Counted from the first epoch that has not begun. One under way is excused too. 0 ends a lease.
+	Epochs        uint64 `protobuf:"varint,2,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lease) Reset() {
+	*x = Lease{}
+	mi := &file_assay_v1_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lease) ProtoMessage() {}
+
+func (x *Lease) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lease.ProtoReflect.Descriptor instead.
+func (*Lease) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Lease) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Lease) GetEpochs() uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return 0
+}
+
 // credited + rewarded - debited - fees - burnt is the sum of all accounts, modulo 2^64.
 type Totals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1593,7 +1763,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1775,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1788,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -1670,7 +1840,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1852,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1865,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PastOrder) GetId() string {
@@ -1738,7 +1908,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1920,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1933,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cutoff) GetSubject() string {
@@ -1795,13 +1965,15 @@ type TableOrigin struct {
 	// For how many settlements the table has stood only because it would have been empty.
 	// Under rules 2, how many had carried any old weights over.
 	CarriedEpochs uint32 `protobuf:"varint,2,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
+	// Under a reward pool, the highest total pace so far.
+	PeakPace      uint64 `protobuf:"varint,150,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1985,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1998,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -1839,6 +2011,13 @@ func (x *TableOrigin) GetParams() *Params {
 func (x *TableOrigin) GetCarriedEpochs() uint32 {
 	if x != nil {
 		return x.CarriedEpochs
+	}
+	return 0
+}
+
+func (x *TableOrigin) GetPeakPace() uint64 {
+	if x != nil {
+		return x.PeakPace
 	}
 	return 0
 }
@@ -1858,7 +2037,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2049,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2062,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Class) GetName() string {
@@ -1968,7 +2147,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2159,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2172,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2195,7 +2374,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2386,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2399,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2279,7 +2458,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2470,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2483,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2392,7 +2571,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2583,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2596,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2501,7 +2680,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2692,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2705,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2570,7 +2749,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2761,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2774,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2684,10 +2863,12 @@ func (x *Ballot) GetSigner() []byte {
 
 // A host's word that it leaves the weight table when the epoch settles.
 type Goodbye struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Host      []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Host  []byte                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// If set, the host does not leave, but is excused from claiming up to this epoch.
+	PauseUntil uint64 `protobuf:"varint,150,opt,name=pause_until,json=pauseUntil,proto3" json:"pause_until,omitempty"`
+	Signature  []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The key that signed, if the host's owner has replaced its first.
 	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The key leaves its class only to join another, and keeps its allowance.
@@ -2698,7 +2879,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2891,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2904,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -2738,6 +2919,13 @@ func (x *Goodbye) GetHost() []byte {
 		return x.Host
 	}
 	return nil
+}
+
+func (x *Goodbye) GetPauseUntil() uint64 {
+	if x != nil {
+		return x.PauseUntil
+	}
+	return 0
 }
 
 func (x *Goodbye) GetSignature() []byte {
@@ -2778,7 +2966,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2978,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2991,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -2878,7 +3066,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +3078,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2903,7 +3091,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -2988,7 +3176,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3188,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3201,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3048,7 +3236,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3248,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3261,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3106,7 +3294,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3306,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3319,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3177,7 +3365,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3377,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3390,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3251,7 +3439,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3451,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3464,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3306,7 +3494,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3506,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3519,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -3363,7 +3551,7 @@ type Share struct {
 	Purpose    Purpose                `protobuf:"varint,3,opt,name=purpose,proto3,enum=assay.v1.Purpose" json:"purpose,omitempty"`
 	Keeper     uint64                 `protobuf:"varint,4,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	Generation uint64                 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The checkpoint's hash for a challenge, the snapshot's for a seed.
+	// The checkpoint's hash for a challenge or a moment, the snapshot's for a seed.
 	StateHash     []byte `protobuf:"bytes,6,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	Partial       []byte `protobuf:"bytes,7,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3372,7 +3560,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3572,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3585,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3465,7 +3653,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3665,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3678,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3536,6 +3724,7 @@ type Order struct {
 	// The open epoch when it was signed.
 	Epoch     uint64      `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Transfers []*Transfer `protobuf:"bytes,3,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	Leases    []*Lease    `protobuf:"bytes,150,rep,name=leases,proto3" json:"leases,omitempty"`
 	// In force from the next epoch.
 	Params *Params `protobuf:"bytes,4,opt,name=params,proto3" json:"params,omitempty"`
 	Roster *Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -3597,7 +3786,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3798,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3811,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Order) GetId() string {
@@ -3642,6 +3831,13 @@ func (x *Order) GetEpoch() uint64 {
 func (x *Order) GetTransfers() []*Transfer {
 	if x != nil {
 		return x.Transfers
+	}
+	return nil
+}
+
+func (x *Order) GetLeases() []*Lease {
+	if x != nil {
+		return x.Leases
 	}
 	return nil
 }
@@ -3855,7 +4051,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3867,7 +4063,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3880,7 +4076,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -3908,7 +4104,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4116,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4129,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -3968,7 +4164,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4176,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4189,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4043,7 +4239,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4251,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4264,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -4101,7 +4297,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4309,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4322,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4181,7 +4377,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4389,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4402,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4262,7 +4458,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4470,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4483,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4337,7 +4533,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4545,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4558,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -4390,7 +4586,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4598,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4611,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -4449,7 +4645,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4657,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4670,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -4557,7 +4753,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4765,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4778,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -4709,7 +4905,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4721,7 +4917,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4734,7 +4930,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -4774,7 +4970,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4982,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4995,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Token) GetKey() []byte {
@@ -4850,7 +5046,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +5058,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +5071,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -4950,7 +5146,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5158,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5171,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5045,7 +5241,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +5253,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5070,7 +5266,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5108,7 +5304,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5316,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5329,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5214,7 +5410,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5422,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5435,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -5521,7 +5717,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5533,7 +5729,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5546,7 +5742,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -5589,7 +5785,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5797,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5810,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -5671,7 +5867,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5683,7 +5879,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5696,7 +5892,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -5737,7 +5933,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5749,7 +5945,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5762,7 +5958,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SealedClass) GetName() string {
@@ -5835,7 +6031,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5847,7 +6043,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5860,7 +6056,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -5993,7 +6189,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6005,7 +6201,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6018,7 +6214,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6130,6 +6326,10 @@ type Payout struct {
 	// What it would have scored in a work phase of the usual length, and its weight in the same units.
 	Pace   uint64 `protobuf:"varint,14,opt,name=pace,proto3" json:"pace,omitempty"`
 	Weight uint64 `protobuf:"varint,15,opt,name=weight,proto3" json:"weight,omitempty"`
+	// A lease or a pause covered the epoch.
+	Excused bool `protobuf:"varint,150,opt,name=excused,proto3" json:"excused,omitempty"`
+	// Absence.excused_weight in the same units. The reward counts it as weight.
+	ExcusedWeight uint64 `protobuf:"varint,151,opt,name=excused_weight,json=excusedWeight,proto3" json:"excused_weight,omitempty"`
 	// What rules 2 had left unpaid. It was paid when the epoch was upgraded, and is not part of reward.
 	BackPay uint64 `protobuf:"varint,16,opt,name=back_pay,json=backPay,proto3" json:"back_pay,omitempty"`
 	// Its slots that voted valid over a false claim's wrong sample, where that is not bonded. With any, slots_done is 0.
@@ -6140,7 +6340,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6152,7 +6352,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6165,7 +6365,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -6273,6 +6473,20 @@ func (x *Payout) GetWeight() uint64 {
 	return 0
 }
 
+func (x *Payout) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
+}
+
+func (x *Payout) GetExcusedWeight() uint64 {
+	if x != nil {
+		return x.ExcusedWeight
+	}
+	return 0
+}
+
 func (x *Payout) GetBackPay() uint64 {
 	if x != nil {
 		return x.BackPay
@@ -6327,7 +6541,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6339,7 +6553,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6352,7 +6566,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -6500,7 +6714,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6726,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6739,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -6572,7 +6786,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6584,7 +6798,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6597,7 +6811,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -6694,7 +6908,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6706,7 +6920,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6719,7 +6933,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -6855,7 +7069,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +7081,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +7094,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -6990,8 +7204,13 @@ type Epoch struct {
 	Rules uint32 `protobuf:"varint,20,opt,name=rules,proto3" json:"rules,omitempty"`
 	// If it was open under older rules, the stamp of the entry that upgraded it.
 	UpgradedAt int64 `protobuf:"varint,21,opt,name=upgraded_at,json=upgradedAt,proto3" json:"upgraded_at,omitempty"`
-	// Its place in the fixed period: when it is to begin, or was to.
+	// Its place in the fixed period: when it is to begin, or was to. With surprise that is only the average.
 	DueAt int64 `protobuf:"varint,22,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// Under a reward pool, the total pace that the pool is shared over. The settlement raises it to total_pace.
+	PeakPace uint64 `protobuf:"varint,150,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
+	// With surprise, the number and the time of the draw that is under way, or that won.
+	Draw   uint32 `protobuf:"varint,151,opt,name=draw,proto3" json:"draw,omitempty"`
+	DrawAt int64  `protobuf:"varint,152,opt,name=draw_at,json=drawAt,proto3" json:"draw_at,omitempty"`
 	// TableOrigin.carried_epochs of the checkpoint that it started from.
 	CarriedEpochs uint32 `protobuf:"varint,23,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
 	// Set at settlement: how the next table was made, the weight that neither left nor
@@ -7031,7 +7250,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7043,7 +7262,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7056,7 +7275,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -7213,6 +7432,27 @@ func (x *Epoch) GetDueAt() int64 {
 	return 0
 }
 
+func (x *Epoch) GetPeakPace() uint64 {
+	if x != nil {
+		return x.PeakPace
+	}
+	return 0
+}
+
+func (x *Epoch) GetDraw() uint32 {
+	if x != nil {
+		return x.Draw
+	}
+	return 0
+}
+
+func (x *Epoch) GetDrawAt() int64 {
+	if x != nil {
+		return x.DrawAt
+	}
+	return 0
+}
+
 func (x *Epoch) GetCarriedEpochs() uint32 {
 	if x != nil {
 		return x.CarriedEpochs
@@ -7344,7 +7584,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +7596,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7609,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -7447,7 +7687,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\akeepers\x18\x02 \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x18\n" +
 	"\acommits\x18\x03 \x03(\fR\acommits\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\xd1\x03\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\xb2\x04\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -7467,7 +7707,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tperiod_ms\x18\r \x01(\x03R\bperiodMs\x12 \n" +
 	"\vsmall_below\x18\x8c\x01 \x01(\rR\n" +
 	"smallBelow\x12\x15\n" +
-	"\x05trial\x18\x8d\x01 \x01(\bR\x05trial\"\x83\x04\n" +
+	"\x05trial\x18\x8d\x01 \x01(\bR\x05trial\x12 \n" +
+	"\vreward_pool\x18\x96\x01 \x01(\x04R\n" +
+	"rewardPool\x12\x1b\n" +
+	"\bsurprise\x18\x97\x01 \x01(\bR\bsurprise\x12 \n" +
+	"\vpool_resets\x18\x98\x01 \x01(\x04R\n" +
+	"poolResets\"\xb1\x04\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -7477,7 +7722,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0eweighted_epoch\x18\x06 \x01(\x04R\rweightedEpoch\x12\x16\n" +
 	"\x06staked\x18\a \x01(\x04R\x06staked\x12\x16\n" +
 	"\x06unpaid\x18\b \x01(\x04R\x06unpaid\x12\x1a\n" +
-	"\bearnings\x18\t \x01(\x04R\bearnings\x12\x14\n" +
+	"\bearnings\x18\t \x01(\x04R\bearnings\x12,\n" +
+	"\aabsence\x18\x96\x01 \x01(\v2\x11.assay.v1.AbsenceR\aabsence\x12\x14\n" +
 	"\x05owner\x18\n" +
 	" \x01(\fR\x05owner\x12\x16\n" +
 	"\x06signer\x18\v \x01(\fR\x06signer\x12\x1c\n" +
@@ -7488,7 +7734,16 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
 	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x84\x01\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x95\x01\n" +
+	"\aAbsence\x12!\n" +
+	"\fleased_until\x18\x01 \x01(\x04R\vleasedUntil\x12!\n" +
+	"\fpaused_until\x18\x02 \x01(\x04R\vpausedUntil\x12\x1d\n" +
+	"\n" +
+	"next_pause\x18\x03 \x01(\x04R\tnextPause\x12%\n" +
+	"\x0eexcused_weight\x18\x04 \x01(\x04R\rexcusedWeight\"3\n" +
+	"\x05Lease\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x16\n" +
+	"\x06epochs\x18\x02 \x01(\x04R\x06epochs\"\x84\x01\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
@@ -7503,10 +7758,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06Cutoff\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"^\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"|\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
-	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\"\x98\x01\n" +
+	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\x12\x1c\n" +
+	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\"\x98\x01\n" +
 	"\x05Class\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
@@ -7589,10 +7845,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vbriefs_hash\x18\n" +
 	" \x01(\fR\n" +
 	"briefsHash\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"\x80\x01\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\xa2\x01\n" +
 	"\aGoodbye\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\fR\x04host\x12\x1c\n" +
+	"\x04host\x18\x02 \x01(\fR\x04host\x12 \n" +
+	"\vpause_until\x18\x96\x01 \x01(\x04R\n" +
+	"pauseUntil\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06signer\x18< \x01(\fR\x06signer\x12\x15\n" +
 	"\x05moves\x18\x8c\x01 \x01(\bR\x05moves\"\xc8\x01\n" +
@@ -7660,11 +7918,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xc7\b\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xf1\b\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\ttransfers\x18\x03 \x03(\v2\x12.assay.v1.TransferR\ttransfers\x12(\n" +
+	"\x06leases\x18\x96\x01 \x03(\v2\x0f.assay.v1.LeaseR\x06leases\x12(\n" +
 	"\x06params\x18\x04 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12(\n" +
 	"\x06roster\x18\x05 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\"\n" +
 	"\n" +
@@ -7900,7 +8159,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xd3\x03\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x96\x04\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -7921,6 +8180,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04left\x18\r \x01(\bR\x04left\x12\x12\n" +
 	"\x04pace\x18\x0e \x01(\x04R\x04pace\x12\x16\n" +
 	"\x06weight\x18\x0f \x01(\x04R\x06weight\x12\x19\n" +
+	"\aexcused\x18\x96\x01 \x01(\bR\aexcused\x12&\n" +
+	"\x0eexcused_weight\x18\x97\x01 \x01(\x04R\rexcusedWeight\x12\x19\n" +
 	"\bback_pay\x18\x10 \x01(\x04R\abackPay\x12\x1f\n" +
 	"\vwrong_votes\x18\x11 \x01(\x04R\n" +
 	"wrongVotes\"\xfe\x04\n" +
@@ -8006,7 +8267,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validators\x12\x1a\n" +
 	"\baccepted\x18\t \x01(\rR\baccepted\x12\x1a\n" +
 	"\brewarded\x18\n" +
-	" \x01(\x04R\brewarded\"\xa7\n" +
+	" \x01(\x04R\brewarded\"\xf4\n" +
 	"\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -8035,7 +8296,10 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05rules\x18\x14 \x01(\rR\x05rules\x12\x1f\n" +
 	"\vupgraded_at\x18\x15 \x01(\x03R\n" +
 	"upgradedAt\x12\x15\n" +
-	"\x06due_at\x18\x16 \x01(\x03R\x05dueAt\x12%\n" +
+	"\x06due_at\x18\x16 \x01(\x03R\x05dueAt\x12\x1c\n" +
+	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\x12\x13\n" +
+	"\x04draw\x18\x97\x01 \x01(\rR\x04draw\x12\x18\n" +
+	"\adraw_at\x18\x98\x01 \x01(\x03R\x06drawAt\x12%\n" +
 	"\x0ecarried_epochs\x18\x17 \x01(\rR\rcarriedEpochs\x122\n" +
 	"\n" +
 	"table_rule\x18\x18 \x01(\x0e2\x13.assay.v1.TableRuleR\ttableRule\x12%\n" +
@@ -8074,11 +8338,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"SCOPE_SPOT\x10\x01\x12\x10\n" +
 	"\fSCOPE_SAMPLE\x10\x02\x12\r\n" +
-	"\tSCOPE_ALL\x10\x03*K\n" +
+	"\tSCOPE_ALL\x10\x03*`\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_CHALLENGE\x10\x01\x12\x10\n" +
-	"\fPURPOSE_SEED\x10\x02*\x99\x01\n" +
+	"\fPURPOSE_SEED\x10\x02\x12\x13\n" +
+	"\x0ePURPOSE_MOMENT\x10\x96\x01*\xaa\x01\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRIGHT_DEPOSIT\x10\x01\x12\x10\n" +
@@ -8088,7 +8353,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"RIGHT_NAME\x10\x04\x12\x0e\n" +
 	"\n" +
 	"RIGHT_HOLD\x10\x05\x12\x11\n" +
-	"\rRIGHT_APPROVE\x10\x06\x12\x10\n" +
+	"\rRIGHT_APPROVE\x10\x06\x12\x0f\n" +
+	"\vRIGHT_LEASE\x102\x12\x10\n" +
 	"\fRIGHT_FREEZE\x10P*\xcd\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
@@ -8166,7 +8432,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -8186,61 +8452,63 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Roster)(nil),           // 15: assay.v1.Roster
 	(*Params)(nil),           // 16: assay.v1.Params
 	(*Account)(nil),          // 17: assay.v1.Account
-	(*Totals)(nil),           // 18: assay.v1.Totals
-	(*PastOrder)(nil),        // 19: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 20: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 21: assay.v1.TableOrigin
-	(*Class)(nil),            // 22: assay.v1.Class
-	(*Checkpoint)(nil),       // 23: assay.v1.Checkpoint
-	(*Backup)(nil),           // 24: assay.v1.Backup
-	(*Claim)(nil),            // 25: assay.v1.Claim
-	(*Opening)(nil),          // 26: assay.v1.Opening
-	(*Seat)(nil),             // 27: assay.v1.Seat
-	(*Ballot)(nil),           // 28: assay.v1.Ballot
-	(*Goodbye)(nil),          // 29: assay.v1.Goodbye
-	(*Receipt)(nil),          // 30: assay.v1.Receipt
-	(*Ruling)(nil),           // 31: assay.v1.Ruling
-	(*Call)(nil),             // 32: assay.v1.Call
-	(*Join)(nil),             // 33: assay.v1.Join
-	(*Heartbeat)(nil),        // 34: assay.v1.Heartbeat
-	(*Closing)(nil),          // 35: assay.v1.Closing
-	(*Backlog)(nil),          // 36: assay.v1.Backlog
-	(*Finding)(nil),          // 37: assay.v1.Finding
-	(*Share)(nil),            // 38: assay.v1.Share
-	(*Transfer)(nil),         // 39: assay.v1.Transfer
-	(*Order)(nil),            // 40: assay.v1.Order
-	(*Upgrade)(nil),          // 41: assay.v1.Upgrade
-	(*Readiness)(nil),        // 42: assay.v1.Readiness
-	(*Grant)(nil),            // 43: assay.v1.Grant
-	(*Spending)(nil),         // 44: assay.v1.Spending
-	(*RecoveryKey)(nil),      // 45: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 46: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 47: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 48: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 49: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 50: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 51: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 52: assay.v1.MachineChange
-	(*Token)(nil),            // 53: assay.v1.Token
-	(*Enrolment)(nil),        // 54: assay.v1.Enrolment
-	(*Payee)(nil),            // 55: assay.v1.Payee
-	(*Held)(nil),             // 56: assay.v1.Held
-	(*Instruction)(nil),      // 57: assay.v1.Instruction
-	(*Command)(nil),          // 58: assay.v1.Command
-	(*Witness)(nil),          // 59: assay.v1.Witness
-	(*Batch)(nil),            // 60: assay.v1.Batch
-	(*Entry)(nil),            // 61: assay.v1.Entry
-	(*SealedClass)(nil),      // 62: assay.v1.SealedClass
-	(*Seal)(nil),             // 63: assay.v1.Seal
-	(*Fact)(nil),             // 64: assay.v1.Fact
-	(*Payout)(nil),           // 65: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 66: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 67: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 68: assay.v1.HostRecord
-	(*Counts)(nil),           // 69: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 70: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 71: assay.v1.Epoch
-	(*Refusal)(nil),          // 72: assay.v1.Refusal
+	(*Absence)(nil),          // 18: assay.v1.Absence
+	(*Lease)(nil),            // 19: assay.v1.Lease
+	(*Totals)(nil),           // 20: assay.v1.Totals
+	(*PastOrder)(nil),        // 21: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 22: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 23: assay.v1.TableOrigin
+	(*Class)(nil),            // 24: assay.v1.Class
+	(*Checkpoint)(nil),       // 25: assay.v1.Checkpoint
+	(*Backup)(nil),           // 26: assay.v1.Backup
+	(*Claim)(nil),            // 27: assay.v1.Claim
+	(*Opening)(nil),          // 28: assay.v1.Opening
+	(*Seat)(nil),             // 29: assay.v1.Seat
+	(*Ballot)(nil),           // 30: assay.v1.Ballot
+	(*Goodbye)(nil),          // 31: assay.v1.Goodbye
+	(*Receipt)(nil),          // 32: assay.v1.Receipt
+	(*Ruling)(nil),           // 33: assay.v1.Ruling
+	(*Call)(nil),             // 34: assay.v1.Call
+	(*Join)(nil),             // 35: assay.v1.Join
+	(*Heartbeat)(nil),        // 36: assay.v1.Heartbeat
+	(*Closing)(nil),          // 37: assay.v1.Closing
+	(*Backlog)(nil),          // 38: assay.v1.Backlog
+	(*Finding)(nil),          // 39: assay.v1.Finding
+	(*Share)(nil),            // 40: assay.v1.Share
+	(*Transfer)(nil),         // 41: assay.v1.Transfer
+	(*Order)(nil),            // 42: assay.v1.Order
+	(*Upgrade)(nil),          // 43: assay.v1.Upgrade
+	(*Readiness)(nil),        // 44: assay.v1.Readiness
+	(*Grant)(nil),            // 45: assay.v1.Grant
+	(*Spending)(nil),         // 46: assay.v1.Spending
+	(*RecoveryKey)(nil),      // 47: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 48: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 49: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 50: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 51: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 52: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 53: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 54: assay.v1.MachineChange
+	(*Token)(nil),            // 55: assay.v1.Token
+	(*Enrolment)(nil),        // 56: assay.v1.Enrolment
+	(*Payee)(nil),            // 57: assay.v1.Payee
+	(*Held)(nil),             // 58: assay.v1.Held
+	(*Instruction)(nil),      // 59: assay.v1.Instruction
+	(*Command)(nil),          // 60: assay.v1.Command
+	(*Witness)(nil),          // 61: assay.v1.Witness
+	(*Batch)(nil),            // 62: assay.v1.Batch
+	(*Entry)(nil),            // 63: assay.v1.Entry
+	(*SealedClass)(nil),      // 64: assay.v1.SealedClass
+	(*Seal)(nil),             // 65: assay.v1.Seal
+	(*Fact)(nil),             // 66: assay.v1.Fact
+	(*Payout)(nil),           // 67: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 68: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 69: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 70: assay.v1.HostRecord
+	(*Counts)(nil),           // 71: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 72: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 73: assay.v1.Epoch
+	(*Refusal)(nil),          // 74: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -8250,96 +8518,98 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	11, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
 	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
-	46, // 7: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	55, // 8: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	53, // 9: assay.v1.Account.tokens:type_name -> assay.v1.Token
-	16, // 10: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	16, // 11: assay.v1.Class.params:type_name -> assay.v1.Params
-	21, // 12: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
-	16, // 13: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	15, // 14: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	17, // 15: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	18, // 16: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	19, // 17: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	21, // 18: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	20, // 19: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	15, // 20: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	24, // 21: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	43, // 22: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	46, // 23: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	22, // 24: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	27, // 25: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 26: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 27: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	48, // 28: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 29: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	39, // 30: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	16, // 31: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 32: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	48, // 33: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	41, // 34: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	43, // 35: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	47, // 36: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 37: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	44, // 38: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	45, // 39: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	45, // 40: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	45, // 41: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	49, // 42: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	19, // 43: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	50, // 44: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	47, // 45: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	53, // 46: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	52, // 47: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	56, // 48: assay.v1.Payee.held:type_name -> assay.v1.Held
-	25, // 49: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	26, // 50: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	28, // 51: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	31, // 52: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	38, // 53: assay.v1.Command.share:type_name -> assay.v1.Share
-	40, // 54: assay.v1.Command.order:type_name -> assay.v1.Order
-	29, // 55: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	32, // 56: assay.v1.Command.call:type_name -> assay.v1.Call
-	34, // 57: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	51, // 58: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	33, // 59: assay.v1.Command.join:type_name -> assay.v1.Join
-	36, // 60: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	35, // 61: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	24, // 62: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	57, // 63: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	54, // 64: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	42, // 65: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	58, // 66: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	59, // 67: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	60, // 68: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	62, // 69: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,  // 70: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 71: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 72: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	31, // 73: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	64, // 74: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	64, // 75: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	64, // 76: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	37, // 77: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 78: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	27, // 79: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	66, // 80: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	65, // 81: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	67, // 82: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	16, // 83: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,  // 84: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,  // 85: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 86: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	63, // 87: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	69, // 88: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 89: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	70, // 90: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,  // 91: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	18, // 7: assay.v1.Account.absence:type_name -> assay.v1.Absence
+	48, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	57, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	55, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	16, // 11: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	16, // 12: assay.v1.Class.params:type_name -> assay.v1.Params
+	23, // 13: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	16, // 14: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	15, // 15: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	17, // 16: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	20, // 17: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	21, // 18: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	23, // 19: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	22, // 20: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	15, // 21: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	26, // 22: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	45, // 23: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	48, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	24, // 25: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	29, // 26: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 27: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 28: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	50, // 29: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 30: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	41, // 31: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	19, // 32: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	16, // 33: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 34: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	50, // 35: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	43, // 36: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	45, // 37: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	49, // 38: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 39: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	46, // 40: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	47, // 41: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	47, // 42: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	47, // 43: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	51, // 44: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	21, // 45: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	52, // 46: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	49, // 47: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	55, // 48: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	54, // 49: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	58, // 50: assay.v1.Payee.held:type_name -> assay.v1.Held
+	27, // 51: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	28, // 52: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	30, // 53: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	33, // 54: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	40, // 55: assay.v1.Command.share:type_name -> assay.v1.Share
+	42, // 56: assay.v1.Command.order:type_name -> assay.v1.Order
+	31, // 57: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	34, // 58: assay.v1.Command.call:type_name -> assay.v1.Call
+	36, // 59: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	53, // 60: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	35, // 61: assay.v1.Command.join:type_name -> assay.v1.Join
+	38, // 62: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	37, // 63: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	26, // 64: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	59, // 65: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	56, // 66: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	44, // 67: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	60, // 68: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	61, // 69: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	62, // 70: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	64, // 71: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,  // 72: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 73: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 74: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	33, // 75: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	66, // 76: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	66, // 77: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	66, // 78: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	39, // 79: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 80: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	29, // 81: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	68, // 82: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	67, // 83: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	69, // 84: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	16, // 85: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,  // 86: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,  // 87: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 88: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	65, // 89: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	71, // 90: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 91: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	72, // 92: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,  // 93: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -8347,11 +8617,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[30].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[42].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[32].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[43].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[44].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[49].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[50].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -8376,7 +8646,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   63,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,7 @@ var bugs = map[string][]bt.Mutation{
 		"$0; if $samples.Has(0) && $right[0] < 8 { $wrong = $wrong.Union(Only(0)) }")},
 	// Undone duties are paid, weights move a quarter of the way, and 5 slots cover a sample.
 	"wrong-sums": {
-		bt.Rewrite("nothing-owed", "$a", "$a || $4 == 0"),
+		bt.Rewrite("nothing-owed", "$a", "$a || $3 == 0"),
 		bt.Rewrite("next-weight", "return $a", "return (3*$1 + $2) / 4"),
 		bt.Rewrite("slots-to-cover", "7", "5"),
 	},

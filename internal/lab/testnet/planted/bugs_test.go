@@ -123,7 +123,7 @@ var bugs = []struct {
 		bt.Before("post-opening", "inject.Log($2.GetOpening().GetOutputs())"),
 	}},
 	{"a silent host is paid for its checks", thinVotes, "P8", "was paid", []bt.Mutation{
-		bt.Rewrite("nothing-owed", "$owed == 0", "$4 == 0"),
+		bt.Rewrite("nothing-owed", "$owed == 0", "$3 == 0"),
 	}},
 	{"backers keep their bonds", captured, "P8", "where OFFENCE_BACKED_FALSE_CLAIM is due", []bt.Mutation{bt.Never("backed-false-claim")}},
 	{"an epoch settles with a claim open", rogues, "P9", "still open", []bt.Mutation{

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"fmt"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A lease or a pause excuses a host from claiming: it stays known, and comes back at full pay.
+// Neither forbids anything, or keeps any voting weight. journal/leases.md has the reasons.
+
+func checkLeases(leases []*pb.Lease) error {
+	if len(leases) > protocol.MaxLeases {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d leases, not %d; split it", protocol.MaxLeases, len(leases))
+	}
+	for _, lease := range leases {
+		if lease.GetEpochs() > protocol.MaxLeaseEpochs {
+			return malformed("a lease is for at most %d epochs, not %d", protocol.MaxLeaseEpochs, lease.GetEpochs())
+		}
+		if err := checkKey(lease.GetHost()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaseSubjects returns the cutoffs by which an old order cannot undo a host's later lease.
+func leaseSubjects(o *pb.Order) (subjects []string) {
+	for _, lease := range o.GetLeases() {
+		subjects = append(subjects, fmt.Sprintf("lease %x", lease.GetHost()))
+	}
+	return subjects
+}
+
+func (s *state) needLeasedAccounts(o *pb.Order) error {
+	for _, lease := range o.GetLeases() {
+		if s.bank.of(lease.GetHost()) == nil {
+			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has no account, so it cannot be leased", lease.GetHost())
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) lease(leases []*pb.Lease) {
+	for _, lease := range leases {
+		until := protocol.FirstNotBegun(l.summary) + lease.GetEpochs() - 1
+		host := l.bank.of(lease.GetHost())
+		l.remember(host)
+		host.changeAbsence(func(a *pb.Absence) {
+			if lease.GetEpochs() > 0 || until < a.GetLeasedUntil() {
+				a.LeasedUntil = until
+			}
+		})
+	}
+}
+
+func (a *account) changeAbsence(edit func(*pb.Absence)) {
+	a.change(func(h *holding) { h.absence = protocol.EditAbsence(h.absence, edit) })
+}
+
+func checkPause(g *pb.Goodbye) error {
+	if until := g.GetPauseUntil(); until != 0 && (until < g.GetEpoch() || until-g.GetEpoch() >= protocol.MaxPauseEpochs) {
+		return malformed("a pause covers 1 to %d epochs, the open one included", protocol.MaxPauseEpochs)
+	}
+	return nil
+}
+
+// planPause takes a goodbye that is only for some epochs, once its epoch and signer are checked.
+func (s *state) planPause(a *account, until uint64) (change, error) {
+	switch was := a.read().absence; {
+	case until == was.GetPausedUntil():
+		return nil, nil
+	case a == nil || !s.known(a):
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has had no claim accepted lately, so a pause would keep nothing")
+	case s.number() < was.GetNextPause():
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a host may pause for one epoch in %d; this one's next pause can begin in epoch %d",
+			protocol.PauseSpacing, was.GetNextPause())
+	}
+	next := s.number() + protocol.PauseSpacing*(until-s.number()+1)
+	return func(*Ledger) {
+		a.changeAbsence(func(to *pb.Absence) { to.PausedUntil, to.NextPause = until, next })
+	}, nil
+}
+
+// settleAbsence takes an account's absence into the next epoch, once it has been paid.
+func (s *state) settleAbsence(of *account, next *pb.Account, convert func(uint64) uint64) {
+	if next.GetAbsence() == nil {
+		return
+	}
+	// A key with neither weight nor claim has no payout.
+	now, p := s.number(), &pb.Payout{Left: of.read().leaving}
+	s.excuse(p, of, convert)
+	if of.position != absent {
+		p = s.payouts[of.position]
+	}
+	if p.GetExcused() && next.GetWeightedEpoch() <= now && protocol.Known(next.GetWeightedEpoch(), now) {
+		next.WeightedEpoch++
+	}
+	next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) {
+		a.ExcusedWeight = 0
+		if stays(p) && protocol.Known(next.GetWeightedEpoch(), now+1) {
+			a.ExcusedWeight = nextExcusedWeight(p)
+		}
+		if !stays(p) || a.GetLeasedUntil() <= now {
+			a.LeasedUntil = 0
+		}
+		if !stays(p) || a.GetPausedUntil() <= now {
+			a.PausedUntil = 0
+		}
+		if a.GetNextPause() <= now+1 {
+			a.NextPause = 0
+		}
+	})
+}
+
+// nextExcusedWeight takes up all the weight that an excused epoch costs, and gives it back as fast as the weight returns.
+func nextExcusedWeight(p *pb.Payout) uint64 {
+	fading, paid := protocol.NextWeight(p.GetExcusedWeight(), 0), protocol.PaidWeight(p)
+	if !p.GetExcused() {
+		return fading
+	}
+	return max(fading, paid-min(paid, p.GetNextWeight()))
+}
+
+// excuse notes an account's absence in its payout. convert turns a weight into the epoch's units.
+func (s *state) excuse(p *pb.Payout, a *account, convert func(uint64) uint64) {
+	if absence := a.holding.Load().absence; absence != nil {
+		p.Excused, p.ExcusedWeight = stays(p) && protocol.Excused(absence, s.number()), convert(absence.GetExcusedWeight())
+	}
+}
