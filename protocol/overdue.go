@@ -21,3 +21,6 @@ func OverdueMs(e *pb.Epoch, now int64) int64 {
 	}
 	return max(now-end, 0)
 }
+
+// ChallengeAt returns the stamp of an epoch's challenge, or 0 if it has none.
+func ChallengeAt(e *pb.Epoch) int64 { return e.GetWorkAt() - int64(e.GetToldAfterMs()) }

@@ -138,7 +138,7 @@ func falseEpoch(said, later *pb.Epoch) bool {
 	case !sameAttempt(said, later):
 		return said.GetNumber() == later.GetNumber() && said.GetAttempt() > later.GetAttempt()
 	}
-	falseWork := len(said.GetChallenge()) > 0 && (!sameWork(said, later) || said.GetWorkAt() != later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
+	falseWork := len(said.GetChallenge()) > 0 && (!sameWork(said, later) || protocol.ChallengeAt(said) != protocol.ChallengeAt(later) || said.GetWorkAt() > later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
 	return falseWork || said.GetPhase() > later.GetPhase() || said.GetSeal() != nil && !proto.Equal(said.GetSeal(), later.GetSeal())
 }
 

@@ -32,8 +32,8 @@ type signing struct {
 }
 
 // with returns a copy of a map that also holds a keeper's value.
-func with(held map[uint64][]byte, keeper uint64, value []byte) map[uint64][]byte {
-	more := map[uint64][]byte{}
+func with[V any](held map[uint64]V, keeper uint64, value V) map[uint64]V {
+	more := map[uint64]V{}
 	maps.Copy(more, held)
 	more[keeper] = value
 	return more

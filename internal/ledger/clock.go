@@ -22,8 +22,9 @@ type clock struct {
 	graceMs [milestones]int64
 	// restarts counts the times that an outage has made the work start again.
 	restarts int
-	// told lists the keepers that say they told their hosts the challenge in time. It is replaced, never changed.
-	told []uint64
+	// told lists the keepers that say they told their hosts the challenge in time, and hadAt when each had it. Both are replaced, never changed.
+	told  []uint64
+	hadAt map[uint64]int64
 	// Each is set once its milestone has been dealt with.
 	pastMidpoint, pastSecondDeadline bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.

@@ -90,8 +90,9 @@ func (l *Ledger) hear(batch *pb.Batch, results []Result) {
 		if h == nil || l.phase() == pb.Phase_PHASE_WAITING || !l.isKeeper(keeper) {
 			continue
 		}
-		if l.phase() == pb.Phase_PHASE_WORK && h.GetTold() == l.summary.GetWorkAt() && !slices.Contains(l.clock.told, keeper) {
-			l.clock.told = append(slices.Clip(l.clock.told), keeper)
+		if l.phase() == pb.Phase_PHASE_WORK {
+			l.noteTold(keeper, h.GetTold())
+			l.noteDelay(keeper, h.GetHadChallengeAt())
 		}
 		heard := l.service.heard(keeper)
 		news := span{max(h.GetSince(), heard), min(h.GetUntil(), l.now)}

@@ -12,7 +12,7 @@ const passageTicks, longestPassageMs = 5, 2000
 
 func (l *Ledger) beginWork(challenge []byte) {
 	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
-	l.clock.windowAt, l.clock.told = l.now, nil
+	l.clock.windowAt, l.clock.told, l.clock.hadAt = l.now, nil, nil
 	l.setDue(theSeal, l.now+l.params().GetWorkMs())
 	l.placeInPeriod()
 	l.enter(pb.Phase_PHASE_WORK)
@@ -28,7 +28,7 @@ func (l *Ledger) restartWork() {
 	l.counts().Claims = 0
 	l.summary.Attempt++
 	l.clock.due[theSeal] = 0
-	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt = nil, 0, 0
+	l.summary.Challenge, l.summary.WorkAt, l.summary.SealAt, l.summary.ToldAfterMs = nil, 0, 0, 0
 	l.enter(pb.Phase_PHASE_CHALLENGE)
 }
 
@@ -44,7 +44,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	pace := s.paceOf(&holding{score: posted.GetScore(), claimedAt: claimedAt})
 	stake := protocol.Stake(s.params(), pace)
 	// Each quarter of the work phase has its own limit on posts, so earlier ones cannot use up the last.
-	if quarter := int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs()); quarter > h.postsQuarter || h.posts == 0 {
+	if quarter := s.quarter(); quarter > h.postsQuarter || h.posts == 0 {
 		h.posts, h.postsQuarter = 0, quarter
 	}
 	switch funds := h.balance + h.staked; {
@@ -73,6 +73,11 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
+}
+
+// quarter counts the whole quarters of the work phase that have passed.
+func (s *state) quarter() int32 {
+	return int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs())
 }
 
 // claimTime returns the time at which a claim in this entry counts. The way through a keeper's queue and the log

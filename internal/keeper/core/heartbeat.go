@@ -231,7 +231,7 @@ func (c *Core) hasTimedLog(now time.Duration) bool {
 	case p.probe == nil:
 		probe := &beat{waitsSince: now}
 		p.probe = probe
-		c.outbox.add(heartbeat(0, 0, 0), func(ledger.Result) { probe.logged.Store(true) })
+		c.outbox.add(heartbeat(0, 0, telling{}), func(ledger.Result) { probe.logged.Store(true) })
 	case p.probe.logged.Load():
 		p.lastTook, p.probe = max(now-p.probe.waitsSince, 1), nil
 	}
@@ -300,7 +300,7 @@ func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	}
 	var commands []*pb.Command
 	report := func(since, until int64) {
-		commands = append(commands, heartbeat(since, until, c.pulse.telling.told))
+		commands = append(commands, heartbeat(since, until, c.pulse.telling))
 		heard = until
 	}
 	for _, s := range c.pulse.spans {
@@ -321,6 +321,7 @@ func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	}
 }
 
-func heartbeat(since, until, told int64) *pb.Command {
-	return &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: &pb.Heartbeat{Since: since, Until: until, Told: told}}}
+func heartbeat(since, until int64, t telling) *pb.Command {
+	h := &pb.Heartbeat{Since: since, Until: until, Told: t.told, HadChallengeAt: t.hadAt}
+	return &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: h}}
 }

@@ -156,7 +156,7 @@ func (c *serviceClock) served(keepers []uint64) (served []span) {
 
 // serve moves the clock to the end of a served span. An outage before that puts off every open milestone.
 func (c *serviceClock) serve(s span, stamp int64) {
-	if c.servedUntil == 0 && stamp >= c.summary.GetWorkAt() {
+	if c.servedUntil == 0 && stamp >= c.work.workAt {
 		c.work.serve(s, stamp)
 	}
 	if c.servedUntil == 0 && stamp == c.summary.GetSealedAt() && s.until >= c.summary.GetSealAt() {

@@ -18,7 +18,7 @@ type workClock struct {
 }
 
 func newWorkClock(e *pb.Epoch, log *history.Log) workClock {
-	workAt, workMs := e.GetWorkAt(), e.GetParams().GetWorkMs()
+	workAt, workMs := e.GetWorkAt()-int64(e.GetToldAfterMs()), e.GetParams().GetWorkMs()
 	earliestStart := log.Before.GetStamp()
 	if earliestStart == 0 && len(log.Entries) > 0 {
 		earliestStart = log.Entries[0].GetStamp() // a genesis has no time
@@ -26,7 +26,7 @@ func newWorkClock(e *pb.Epoch, log *history.Log) workClock {
 	if e.GetDueAt() == log.Before.GetDueAt() { // an order may change it
 		earliestStart = max(earliestStart, e.GetDueAt())
 	}
-	w := workClock{workAt: workAt, servedUntil: workAt, seal: milestone{due: workAt + workMs}, safeUntil: earliestStart + workMs}
+	w := workClock{workAt: workAt, servedUntil: workAt, seal: milestone{due: e.GetWorkAt() + workMs}, safeUntil: earliestStart + workMs}
 	w.atLeast = workAt > w.safeUntil
 	if e.GetAttempt() > 0 {
 		w.atLeast, w.seal.graceUsed = true, mostGraceMs // an earlier attempt may have used it up

@@ -30,6 +30,9 @@ func waits(e *pb.Epoch) (t text) {
 		return t
 	}
 	ms := func(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+	if e.GetToldAfterMs() > 0 {
+		t.say("The challenge took %v to reach the keepers, and the work phase began that much later.", ms(int64(e.GetToldAfterMs())))
+	}
 	if e.GetOutageMs() > 0 {
 		t.say("For %v, no majority of keepers served hosts. Its windows were made longer for that.", ms(e.GetOutageMs()))
 	}

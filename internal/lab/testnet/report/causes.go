@@ -70,7 +70,7 @@ func (s settled) unitsBeforeHearing(role *history.Role, sealed uint64, posts []*
 	if role.GetSteady() == nil || first < 0 {
 		return 0
 	}
-	_, hearing := calmTimes(role.GetSteady())
+	_, hearing := calmTimes(s.summary.GetParams(), role.GetSteady())
 	calmWork := time.UnixMicro(posts[first].GetAtUs()).Sub(time.UnixMilli(s.summary.GetWorkAt())) - hearing
 	perMs := float64(role.ScoreIn(s.events.Number)) / float64(s.summary.GetParams().GetWorkMs())
 	return int64(math.Floor(perMs*float64(calmWork.Milliseconds()))) - int64(sealed)

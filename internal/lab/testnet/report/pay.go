@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -116,7 +117,7 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 	if steady == nil {
 		return score
 	}
-	post, hearing := calmTimes(steady)
+	post, hearing := calmTimes(s.summary.GetParams(), steady)
 	// The host times its closing post by its quickest one. If even that was slower, a fault or an overload is the cause.
 	if quickest > 0 {
 		post = min(post, quickest)
@@ -128,14 +129,15 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 	return protocol.MulDiv(score, uint64(worked), uint64(work))
 }
 
-// calmTimes returns how long a post takes on a calm day, and how long the challenge takes to reach a host.
-func calmTimes(steady *history.SteadyWork) (post, hearing time.Duration) {
+// calmTimes returns how long a post takes on a calm day, and how long after work_at the challenge reaches a host.
+func calmTimes(p *pb.Params, steady *history.SteadyWork) (post, hearing time.Duration) {
 	toServer := time.Duration(steady.GetHostDelayUs()) * time.Microsecond
 	toKeeper := time.Duration(steady.GetKeeperDelayUs()) * time.Microsecond
 	// A post goes to the leader, to a majority and back, and to the follower again.
 	post = 2*toServer + 4*toKeeper + calmHandling
-	// The leader stamps the challenge, which then makes the rest of that trip.
-	return post, post/2 + toKeeper
+	// The leader stamps the challenge, which then makes the rest of that trip. The rules make up for its way to a follower.
+	madeUp := time.Duration(ledger.MadeUpMs(p, (3*toKeeper).Milliseconds())) * time.Millisecond
+	return post, post/2 + toKeeper - madeUp
 }
 
 // calmHandling is the most that keepers and relays which are not busy add to a post.

@@ -98,9 +98,9 @@ func TestWhatTheScenarioTakesFromAHostIsNoLoss(t *testing.T) {
 }
 
 func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
-	// The challenge takes 245 ms of the 10 s. The closing post leaves 100 ms, and one and a half posts of at most 410 ms,
+	// The challenge takes 245 ms, of which 125 come out of the 10 s. The closing post leaves 100 ms, and one and a half posts of at most 410 ms,
 	// by a clock that is 100 ms behind.
-	for postMs, score := range map[int64]int64{300: 930, 410: 914, 5000: 914} {
+	for postMs, score := range map[int64]int64{300: 942, 410: 926, 5000: 926} {
 		h, _ := calmHistory(t)
 		h.Roles[victim].Steady = &history.SteadyWork{HostDelayUs: 100_000, KeeperDelayUs: 40_000}
 		for _, claim := range h.Epochs[1].Claims {

@@ -80,10 +80,10 @@ func losePay(t *testing.T, s *scenario.Scenario, cause string) {
 	knownbug.Want(t, failure == "", "with %s, %s", cause, failure)
 }
 
-func TestKnownIssueSlowChallenge(t *testing.T) {
+func TestASlowCommitOfTheChallengeCostsNoPay(t *testing.T) {
 	t.Parallel()
 	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
-	losePay(t, s, "a log that is slow just as it commits the challenge")
+	play(t, s)
 }
 
 func TestKnownIssueBothPathsLost(t *testing.T) {
