@@ -215,6 +215,10 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: "The network has no backup that payments wait for. Give the keepers --backup."}
+      - alert: AssayKeeperOutdated
+        expr: assay_keeper_upgrade_epoch > 0 and assay_keeper_newest_rules == assay_keeper_rules
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} does not know the rules that are ordered. Upgrade it, or run assay upgrade cancel."}
       - alert: AssayBackupBehind
         expr: max((assay_keeper_backup_age_seconds > 60 or assay_keeper_backup_lacks_epochs > 2) and assay_keeper_ready == 1)
         for: 5m

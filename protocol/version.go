@@ -10,26 +10,32 @@ import (
 
 // One version number covers both the rules and the formats that store what they decide.
 const (
-	// Versions before the last are only read and replayed.
+	// Versions 1 to 4 are only read and replayed.
 	Version1 = 1
 	Version2 = 2
 	Version3 = 3
 	Version4 = 4
 	Version5 = 5
-	// Version is the one that this program writes and runs under.
-	Version = Version5
+	// Version is the newest that this program knows. A network runs under it once it is founded by this program, or
+	// its operator has activated it. So what is written or sent depends on the rules in force, and never on this.
+	Version = Version5 // guard: newest-rules
 	// NetworkFileVersion is the last version that changed the network file. New ones have it, so that hosts need no upgrade for nothing.
 	NetworkFileVersion = Version4
-	// HostRules is the last version that changed what a host must do. Hosts and keepers work together if theirs are equal.
+	// HostRules is what a host must do under rules 3 to 5, and the oldest that this program can. HostRulesUnder has later ones.
 	HostRules = Version3
 	// ModuleRules is the first version whose programs give a module's right outputs. Earlier ones could be wrong
 	// alike on every machine, so under a module neither kind may judge the other.
 	ModuleRules = Version4
 )
 
-// ErrOutdatedHost is a keeper's answer to a host that follows older rules.
-var ErrOutdatedHost = pb.Refuse(pb.Reason_REASON_OUTDATED,
-	"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", HostRules)
+// OutdatedHost is a keeper's answer to a host that does not know some rules, and must.
+func OutdatedHost(rules uint32) error {
+	return pb.Refuse(pb.Reason_REASON_OUTDATED,
+		"this network follows rules %d, and this host's program does not: upgrade assay, and start it again on the same folder", rules)
+}
+
+// ErrOutdatedHost is the answer to a host of version 1 or 2.
+var ErrOutdatedHost = OutdatedHost(HostRules)
 
 // ErrUnknownVersion is what CheckVersion's errors match.
 var ErrUnknownVersion = fmt.Errorf("this program reads versions %d to %d", Version1, Version)

@@ -194,14 +194,23 @@ var (
 // CheckRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
 func CheckRules(e *pb.Epoch) error {
 	switch rules := protocol.HostRulesOf(e); {
-	case rules > protocol.HostRules:
-		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.HostRules, rules)
+	case rules > protocol.Version:
+		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.Version, rules)
 	case rules < protocol.HostRules:
 		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.HostRules)
 	case puzzle.IsModule(e.GetParams().GetPuzzle()) && protocol.RulesOf(e) < protocol.ModuleRules:
 		return fmt.Errorf("%w: they follow rules %d, and a module needs rules %d", errOlderRules, protocol.RulesOf(e), protocol.ModuleRules)
 	}
 	return nil
+}
+
+// warnOfUpgrade says once an epoch that rules are ordered which this program does not know.
+func (h *Host) warnOfUpgrade(was, e *pb.Epoch) {
+	isNews := e.GetUpgradeEpoch() != was.GetUpgradeEpoch() || e.GetNumber() != was.GetNumber()
+	if isNews && e.GetUpgradeEpoch() != 0 && !protocol.KnowsNextRules(e) {
+		h.log.Warn("the network will change to rules that this program does not know", "rules", protocol.RulesOf(e)+1, "from_epoch", e.GetUpgradeEpoch(),
+			"advice", "Upgrade assay before then. If the new rules ask more of hosts, this one earns nothing until it is upgraded.")
+	}
 }
 
 // update replaces the view, unless change returns nil, and starts and stops the host's tasks to suit.
@@ -218,6 +227,7 @@ func (h *Host) update(change func(old *view) *view) {
 	if v.epoch == nil {
 		return
 	}
+	h.warnOfUpgrade(old.epoch, v.epoch)
 	t := h.term.Load()
 	if v.misled {
 		if t != nil {

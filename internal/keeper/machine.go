@@ -82,6 +82,10 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	if err != nil {
 		return err
 	}
+	if err := m.core.CheckRules(checkpoint); err != nil {
+		m.health.Halt(err)
+		return err
+	}
 	m.archiving.Lock()
 	defer m.archiving.Unlock()
 	m.log.Info("copying settled epochs", "from", from, "through", checkpoint.GetEpoch()-1)

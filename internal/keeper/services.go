@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/version"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // nodeService serves hosts.
@@ -139,6 +140,6 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(),
 		SignedTwoHistories: moment.Faulty, SignedUnsoundBatch: k.forgers(moment.Members), Deposed: moment.Deposed,
-		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(),
+		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(), NewestRules: protocol.Version,
 	}, nil
 }

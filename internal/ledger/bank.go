@@ -42,6 +42,8 @@ type holding struct {
 	earnings        uint64
 	leaving         bool
 	absence         *pb.Absence
+	// knowsNextRules is as in its claim.
+	knowsNextRules bool
 	// score is 0 if it has no claim.
 	score  uint64
 	root   [32]byte

@@ -23,6 +23,10 @@ func DecodeEntry(index uint64, stamp int64, data []byte) *pb.Entry {
 	if len(data) > maxBatchBytes || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, batch) != nil {
 		return entry
 	}
+	// One release would drop such a field and the next would read it, and they would then keep two records.
+	if version := batch.GetVersion(); !isEarlier(version) && protocol.HasLaterField(data, batch.ProtoReflect().Descriptor(), version) {
+		return entry
+	}
 	for _, cmd := range batch.GetCommands() {
 		// The signature does not cover a proof, so another keeper may have added it.
 		if o := cmd.GetOpening(); o != nil && !isEarlier(batch.GetVersion()) {
@@ -80,8 +84,8 @@ func (v *View) checkBatch(batch *pb.Batch) *Skip {
 		return &Skip{Err: malformed("it is not a batch")}
 	case v.upgrading && v.stopped == nil && isEarlier(version) && len(batch.GetSignature())+len(batch.GetWitnesses()) == 0:
 		return nil // earlier rules signed no batch
-	case version != protocol.Version:
-		return &Skip{Err: malformed("its batch has version %d, not %d", version, protocol.Version)}
+	case version < protocol.Version5 || version > v.rules():
+		return &Skip{Err: malformed("its batch has version %d, not %d", version, v.rules())}
 	}
 	hash, err := protocol.BatchHash(v.network, batch)
 	if err != nil {
@@ -111,6 +115,8 @@ func Speaker(cmd *pb.Command) (keeper uint64, names bool) {
 		return kind.Closing.GetKeeper(), true
 	case *pb.Command_Backup:
 		return kind.Backup.GetKeeper(), true
+	case *pb.Command_Readiness:
+		return kind.Readiness.GetKeeper(), true
 	}
 	return 0, false
 }

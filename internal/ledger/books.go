@@ -2,14 +2,13 @@ package ledger
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // Books returns what a new network takes over if this one ends with the last entry. Every order stands.
 // The open epoch is dropped: its claims are refunded, and it pays, burns and weighs nothing. Earlier must be nil.
 func (l *Ledger) Books() *pb.Checkpoint {
 	books := &pb.Checkpoint{
-		Version: protocol.Version, Epoch: l.number(), Index: l.index, Stamp: l.now,
+		Version: l.rules(), Epoch: l.number(), Index: l.index, Stamp: l.now,
 		Params: l.nextParams, Module: l.nextModule, TableOrigin: &pb.TableOrigin{Params: l.tableUnits, CarriedEpochs: l.summary.GetCarriedEpochs()},
 		Orders: l.orders, PaymentsKey: l.paymentsKey, Backups: l.backups,
 		Grants: l.grants,

@@ -49,7 +49,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.Checkpoint {
 	next := l.number() + 1
 	return &pb.Checkpoint{
-		Version: protocol.Version, Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
+		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
@@ -74,7 +74,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkNextRoster(c), checkGrantList(c.GetGrants())); err != nil {
+	if err := cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkGrantList(c.GetGrants())); err != nil {
 		return err
 	}
 	if err := checkAccounts(c.GetAccounts()); err != nil {

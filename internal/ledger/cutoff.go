@@ -63,6 +63,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, holdSubject)
 	}
 	subjects = append(subjects, leaseSubjects(o)...)
+	if o.GetUpgrade() != nil {
+		subjects = append(subjects, rulesSubject)
+	}
 	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
 		subjects = append(subjects, operatorSubject)
 	}

@@ -117,6 +117,9 @@ func (l *Ledger) ApplyRead(entry *Reading) (applied Applied, err error) {
 	if entry.GetIndex() <= l.index {
 		return Applied{}, fmt.Errorf("entry %d cannot follow entry %d", entry.GetIndex(), l.index)
 	}
+	if err := protocol.CheckVersion("the open epoch", l.rules()); err != nil {
+		return Applied{}, err
+	}
 	if skip := l.checkEntry(entry); skip != nil {
 		return Applied{Skipped: skip, Results: slices.Repeat([]Result{{Err: skip.Err}}, len(entry.GetBatch().GetCommands()))}, nil
 	}
@@ -214,6 +217,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planJoin(kind.Join)
 	case *pb.Command_Backup:
 		return s.planBackup(kind.Backup)
+	case *pb.Command_Readiness:
+		return s.planReadiness(kind.Readiness)
 	case *pb.Command_Closing:
 		return nil, nil // earlier rules have ended without it
 	case *pb.Command_Heartbeat:

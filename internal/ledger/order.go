@@ -27,7 +27,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	sets := s.subjectsSetBy(o)
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
-	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()))
+	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
 	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkLimit(grant, o, short))
 	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
@@ -83,6 +83,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.setGrants(o)
 	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)
+	}
+	if o.GetUpgrade() != nil {
+		l.orderUpgrade(o.GetUpgrade())
 	}
 	if o.HoldEpoch != nil {
 		l.hold(o.GetHoldEpoch())

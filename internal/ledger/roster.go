@@ -83,6 +83,7 @@ func (l *Ledger) replaceOperator(r *pb.Roster) {
 
 func (l *Ledger) putInForce(r *pb.Roster) {
 	l.roster, l.nextRoster = r, nil
+	l.readiness.keepers = listedIn(r, l.readiness.keepers)
 	// Shares of two generations do not combine, so any signing starts again.
 	l.signing = signing{}
 	if l.court != nil {

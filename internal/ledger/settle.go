@@ -48,6 +48,7 @@ func (l *Ledger) settle() (Record, error) {
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)
 	l.after = l.checkpoint(accounts, origin)
+	l.chooseRules(l.after)
 	settled := &View{l.state}
 	if err := l.openEpoch(settled.after); err != nil {
 		return nil, fmt.Errorf("settling epoch %d: %w", settled.Number(), err)

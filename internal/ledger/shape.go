@@ -24,7 +24,7 @@ func checkShape(cmd *pb.Command) error {
 		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye))
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
-	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Closing:
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Readiness, *pb.Command_Closing:
 		return nil
 	case *pb.Command_Heartbeat:
 		if h := kind.Heartbeat; h.GetSince() < 0 || h.GetSince() > h.GetUntil() {
@@ -110,6 +110,9 @@ func checkOrderShape(o *pb.Order) error {
 	}
 	if o.GetRecall() != nil {
 		return malformed("no order has a recall: the keepers have put back all that earlier rules forgot")
+	}
+	if o.GetUpgrade() != nil && o.GetUpgrade().GetEpoch() == 0 {
+		return malformed("an upgrade needs its first epoch")
 	}
 	if o.GetEarnings() && o.GetDeposit() {
 		return malformed("an order cannot have both earnings and deposit")

@@ -43,6 +43,7 @@ type state struct {
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
+	readiness  readiness
 	// rekeyed is set once any host's signer has been replaced in this epoch.
 	rekeyed bool
 
@@ -78,9 +79,11 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
 	l.grants = from.GetGrants()
+	l.readiness.keepers = from.GetReadyKeepers()
 	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{
-		Number: from.GetEpoch(), Version: protocol.Version, Rules: protocol.HostRules, FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
+		Number: from.GetEpoch(), FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
+		Version: from.GetVersion(), Rules: protocol.HostRulesUnder(from.GetVersion()), UpgradeEpoch: from.GetUpgradeEpoch(),
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
 	}

@@ -11,13 +11,13 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Today's rules know one version. A Ledger that starts from an earlier checkpoint hands
+// Today's rules are those from version 5 on. A Ledger that starts from an earlier checkpoint hands
 // its entries to package rules4, until that has closed its last epoch and gives a checkpoint back.
 
 var errUpgrading = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is upgrading its record")
 
 func isEarlier(version uint32) bool {
-	return protocol.Version1 <= version && version < protocol.Version
+	return protocol.Version1 <= version && version < protocol.Version5
 }
 
 // Upgrading reports whether the open epoch is still under earlier rules.

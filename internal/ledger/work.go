@@ -70,6 +70,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 				to.raised = &raisedClaim{to.score, [8]byte(to.root[:]), to.raised}
 			}
 			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), claimedAt
+			to.knowsNextRules = posted.GetKnowsNextRules()
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Start struct {
 	orders   []*pb.PastOrder
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
+	// rules is the version to begin under, or 0 for the newest.
+	rules uint32
 	// origin has the units of the weights, if they are known.
 	origin *pb.TableOrigin
 	// MadeKeys counts the hosts that had no key, Funded those that had no
@@ -57,10 +60,11 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 	return s
 }
 
-// Succeeding starts from another network's books under today's rules: its funds, bonds, owners,
+// Succeeding starts from another network's books: its rules, or at least version 5, its funds, bonds, owners,
 // weights and settings, and the IDs of its orders, so that none is carried out twice.
 func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
+	s.rules = max(last.GetVersion(), protocol.Version5)
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
@@ -115,7 +119,8 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
-	return genesis, nil
+	genesis.Version = cmp.Or(s.rules, protocol.Version)
+	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
 }
 
 // hostKey returns the public half of the key at path, which it makes if need be.

@@ -17,7 +17,7 @@ import (
 type Operator struct {
 	Client *client.Client
 	Signer protocol.Signer
-	// Cautious makes Transfer refuse likely slips, with ErrNeedsForce.
+	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
 }
 

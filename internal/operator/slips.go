@@ -13,7 +13,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// ErrNeedsForce means that a credit or debit would change earnings in a way that is likely to be a slip.
+// ErrNeedsForce means that an order is likely to be a slip.
 var ErrNeedsForce = errors.New("add --force if you mean it")
 
 const (

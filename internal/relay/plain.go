@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/version"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // plainService is the keepers' own API at a relay, for tools such as curl. Its answers are unsigned.
@@ -35,6 +36,7 @@ func (p plainService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetS
 	now := p.relay.state.Load()
 	return &pb.GetStatusResponse{
 		Ready: now.trouble == "", Waiting: now.trouble, Epoch: now.epoch, NetworkId: p.relay.networkID(), Version: version.String(),
+		NewestRules: protocol.Version,
 	}, nil
 }
 

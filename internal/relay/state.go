@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -45,6 +46,10 @@ type state struct {
 
 // after returns the state that follows from a message. Marked says whether the one before it in its feed had marks.
 func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err error) {
+	// One keeper may lie, so this only ends its feed.
+	if rules := protocol.RulesOf(message.GetEpoch()); rules > protocol.Version {
+		return nil, fmt.Errorf("the network runs under rules %d, and this relay knows them only up to %d: upgrade assay, and start it again", rules, protocol.Version)
+	}
 	next := *s
 	next.epoch, next.facts, next.fedAt, next.trouble = message.GetEpoch(), message.GetFacts(), time.Now(), ""
 	if protocol.LaterRoster(message.GetRoster(), s.roster) {

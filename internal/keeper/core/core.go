@@ -51,6 +51,8 @@ type Config struct {
 	Workers func(*pb.Params) int
 	// Runner, if set, runs the samples that it is trusted with.
 	Runner *trust.Runner
+	// NewestRules is the last version that this keeper will run; protocol.Version if 0.
+	NewestRules uint32
 	// Skipped is told of each entry that the rules skip.
 	Skipped func(*pb.Entry, ledger.Skip)
 }
@@ -87,8 +89,9 @@ type Core struct {
 	planner *checks.Planner
 	ticker  ticker
 	sharing sharing
-	// joining is set while this keeper's Join is under way.
-	joining   atomic.Bool
+	// These are set while this keeper's Join, and its Readiness, are under way.
+	joining, sayingReadiness atomic.Bool
+
 	pulse     pulse
 	refill    refill
 	gathering gathering
@@ -156,6 +159,10 @@ func (c *Core) Apply(committed replica.Entry) error {
 		c.broken.Store(true)
 		return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 	}
+	if err := c.CheckRules(c.ledger.View().Before()); err != nil {
+		c.broken.Store(true)
+		return err
+	}
 	if applied.Skipped != nil {
 		c.publish(func(s *state) { s.skipped = append(s.skipped, committed.Index) })
 		c.outbox.abandon(committed.Data)
@@ -191,6 +198,9 @@ func decodeEntry(committed replica.Entry) *pb.Entry {
 func (c *Core) Restore(index uint64, snapshot []byte) error {
 	checkpoint, err := DecodeSnapshot(snapshot)
 	if err != nil {
+		return err
+	}
+	if err := c.CheckRules(checkpoint); err != nil {
 		return err
 	}
 	if checkpoint.GetIndex() != index {
@@ -233,6 +243,10 @@ func DecodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
 // with REASON_UNAVAILABLE if that takes too long, or with REASON_OVERLOADED if too many
 // proofs wait. The caller bounds how many commands are under way.
 func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
+	if err := c.View().CheckFields(command.Command()); err != nil {
+		done(ledger.Result{Err: err})
+		return
+	}
 	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
 		c.submitOpening(command, done)

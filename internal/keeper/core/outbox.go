@@ -88,7 +88,8 @@ type leadership struct{ leader, term uint64 }
 type outbox struct {
 	keeper uint64
 	signer protocol.Signer
-	// The next three belong to Step. crowded is set if the last round had several commands.
+	// The next four belong to Step. rules is the version in force, and crowded is set if the last round had several commands.
+	rules     uint32
 	nonce     uint64
 	lastRound time.Duration
 	crowded   bool
@@ -120,7 +121,7 @@ func (o *outbox) press() {
 
 func (o *outbox) newBatch() *pb.Batch {
 	o.nonce++
-	return &pb.Batch{Version: protocol.Version, Keeper: o.keeper, Nonce: o.nonce}
+	return &pb.Batch{Version: o.rules, Keeper: o.keeper, Nonce: o.nonce} // guard: batch-version
 }
 
 // encode signs a batch, and returns it as the log holds it.

@@ -26,7 +26,7 @@ type sender struct {
 }
 
 func newSender(t *testing.T) *sender {
-	return &sender{outbox: outbox{keeper: 1, signer: ledgertest.Keeper(nil, 1)}, t: t}
+	return &sender{outbox: outbox{keeper: 1, rules: protocol.Version, signer: ledgertest.Keeper(nil, 1)}, t: t}
 }
 
 func (s *sender) submit(command *pb.Command) {

@@ -33,12 +33,14 @@ var ErrShareRejected = errors.New("this keeper's share reached the log damaged, 
 // proof store's Wake, and at the latest when pause has passed. An error is no reason
 // to halt: Step tries again later.
 func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Duration, err error) {
+	c.outbox.rules = c.View().Rules()
 	gap := roundGap(now, c.View())
 	pause = min(MaxPause, c.stepProofs(now, c.View(), gap))
 	if now.Ready() {
 		tickPause, tickErr := c.tick(now, c.View(), propose)
 		pause, err = min(pause, tickPause), errors.Join(tickErr, c.queueShare(now))
 		c.queueJoin(now)
+		c.queueReadiness(now)
 	}
 	pause = min(pause, c.beat(now, c.View()))
 	flushPause, flushErr := c.outbox.flush(now, gap, propose)

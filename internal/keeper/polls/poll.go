@@ -50,8 +50,11 @@ func CheckWatch(r *pb.WatchRequest) error {
 	return nil
 }
 
-// CheckHostSuits refuses a host whose program is too old for the open epoch's settings.
+// CheckHostSuits refuses a host whose program is too old for the open epoch's rules or settings.
 func CheckHostSuits(view *ledger.View, r *pb.WatchRequest) error {
+	if rules := protocol.HostRulesOf(view.Summary()); len(r.GetHost()) > 0 && r.GetRules() < rules {
+		return protocol.OutdatedHost(rules)
+	}
 	if rules, need := protocol.NeededRules(view.Summary().GetParams()); len(r.GetHost()) > 0 && r.GetRules() < rules {
 		return pb.Refuse(pb.Reason_REASON_OUTDATED,
 			"this network's %s needs a host of rules %d: upgrade assay, and start it again on the same folder", need, rules)

@@ -78,7 +78,7 @@ func (n *Net) LogAs(keeper uint64, commands ...*pb.Command) []ledger.Result {
 		first := n.LogAs(keeper, commands[:fit]...)
 		return append(first, n.LogAs(keeper, commands[fit:]...)...)
 	}
-	batch := &pb.Batch{Version: protocol.Version, Keeper: keeper, Commands: commands}
+	batch := &pb.Batch{Version: n.Open().Rules(), Keeper: keeper, Commands: commands}
 	if !n.Unsigned {
 		n.must(SignBatch(n.Operator.Network, n.Open().Roster(), batch))
 	}

@@ -28,7 +28,7 @@ func (r *replay) verify(run []item) {
 	for i := range run {
 		batch := run[i].GetEntry().GetBatch()
 		for _, command := range batch.GetCommands() {
-			if batch.GetVersion() == protocol.Version && !lacksProof(command.GetOpening()) {
+			if batch.GetVersion() >= protocol.Version5 && !lacksProof(command.GetOpening()) {
 				together, places = append(together, command), append(places, &run[i])
 			} else {
 				fail(&run[i], command, r.verifyAlone(batch.GetVersion(), command))
@@ -63,7 +63,7 @@ type storedVerifier interface {
 // verifyAlone checks a command of older rules, or an opening that may lack its proof.
 func (r *replay) verifyAlone(version uint32, command *pb.Command) error {
 	var verifier storedVerifier = r.verifier
-	if version < protocol.Version {
+	if version < protocol.Version5 {
 		verifier = rules4.NewVerifier(r.Network, version)
 	}
 	o, err := command.GetOpening(), verifier.VerifyStored(command)

@@ -4095,9 +4095,11 @@ func (x *Upgrade) GetEpoch() uint64 {
 
 // A keeper's word on the newest rules that its program knows.
 type Readiness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Keeper  uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Version uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The last entry that it had applied. The word is void if the epoch began, or another of its words counted, after that.
+	SeenIndex     uint64 `protobuf:"varint,3,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4142,6 +4144,13 @@ func (x *Readiness) GetKeeper() uint64 {
 func (x *Readiness) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Readiness) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
 	}
 	return 0
 }
@@ -7961,10 +7970,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0e_forget_backup\"9\n" +
 	"\aUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"=\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\\\n" +
 	"\tReadiness\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\rR\aversion\"\x98\x01\n" +
+	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1d\n" +
+	"\n" +
+	"seen_index\x18\x03 \x01(\x04R\tseenIndex\"\x98\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06rights\x18\x02 \x03(\x0e2\x0f.assay.v1.RightR\x06rights\x12\x14\n" +

@@ -1,0 +1,206 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// leastReadyShare of the weight gives all but 3 committees in 10,000 their quorum.
+const leastReadyShare = 0.8
+
+// Readiness says who knows the rules that follow those in force.
+type Readiness struct {
+	// Epoch is the open one, and Rules are in force in it.
+	Epoch uint64 `json:"epoch"`
+	Rules uint32 `json:"rules"`
+	// UpgradeEpoch is the epoch from which the next rules are ordered, or 0.
+	UpgradeEpoch uint64   `json:"upgrade_epoch"`
+	Keepers      []Server `json:"keepers"`
+	// KeepersNeeded must be ready, or the rules do not change.
+	KeepersNeeded int `json:"keepers_needed"`
+	// KeepersChange is set while one is joining or leaving.
+	KeepersChange bool     `json:"keepers_change"`
+	Relays        []Server `json:"relays"`
+	// The weights are as of the seal of WeightEpoch. That is 0 if none has been sealed under these rules.
+	WeightEpoch uint64 `json:"weight_epoch"`
+	ReadyWeight uint64 `json:"ready_weight"`
+	TotalWeight uint64 `json:"total_weight"`
+}
+
+// Server is a keeper or a relay. A keeper is ready by its last word on the record, and a relay by its answer.
+type Server struct {
+	ID      uint64 `json:"id"`
+	Answers bool   `json:"answers"`
+	Ready   bool   `json:"ready"`
+}
+
+// SurveyReadiness reads the record, and gives each server the timeout to answer.
+func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duration) (Readiness, error) {
+	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		return Readiness{}, err
+	}
+	return surveyReadiness(ctx, c, now, timeout)
+}
+
+func surveyReadiness(ctx context.Context, c *client.Client, now *pb.GetSettingsResponse, timeout time.Duration) (Readiness, error) {
+	open := now.GetEpoch()
+	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch()}
+	if err := r.weigh(ctx, c, open); err != nil {
+		return r, err
+	}
+	// This brings the client the latest list of relays.
+	if _, err := c.Watch(ctx, new(pb.WatchRequest)); err != nil {
+		return r, err
+	}
+	r.askRelays(ctx, c, timeout)
+	r.countKeepers(now, c.Survey(ctx, timeout))
+	return r, ctx.Err()
+}
+
+func (r *Readiness) weigh(ctx context.Context, c *client.Client, e *pb.Epoch) error {
+	if e.GetSeal() == nil && e.GetNumber() > 1 {
+		last, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: e.GetNumber() - 1})
+		if err != nil {
+			return err
+		}
+		e = last.GetEpoch()
+	}
+	if e.GetSeal() != nil && protocol.RulesOf(e) == r.Rules {
+		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = e.GetNumber(), e.GetReadyWeight(), e.GetSeal().GetTotalWeight()
+	}
+	return nil
+}
+
+func (r *Readiness) askRelays(ctx context.Context, c *client.Client, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	relays := c.Relays().GetRelays()
+	r.Relays = make([]Server, len(relays))
+	var asking sync.WaitGroup
+	for i, relay := range relays {
+		asking.Go(func() {
+			status, _ := c.ProbeRelay(ctx, relay) // one that is out of service still says what it knows
+			r.Relays[i] = Server{ID: relay.GetId(), Answers: status != nil, Ready: status.GetNewestRules() > r.Rules}
+		})
+	}
+	asking.Wait()
+}
+
+func (r *Readiness) countKeepers(now *pb.GetSettingsResponse, status *pb.NetworkStatus) {
+	keepers := now.GetRoster().GetKeepers()
+	r.KeepersNeeded = protocol.KeepersToActivate(len(keepers))
+	r.KeepersChange = protocol.IsWaiting(now.GetNextRoster()) || len(status.GetLeaving()) > 0
+	for _, k := range keepers {
+		answers := slices.ContainsFunc(slices.Concat(status.GetKeepers(), status.GetLeaving()), func(report *pb.NetworkStatus_Report) bool {
+			return report.GetKeeper() == k.GetId() && report.GetStatus() != nil
+		})
+		r.Keepers = append(r.Keepers, Server{ID: k.GetId(), Answers: answers, Ready: slices.Contains(now.GetReadyKeepers(), k.GetId())})
+	}
+}
+
+// CountReady returns how many of some servers answer, and are ready.
+func CountReady(servers []Server) (count int) {
+	for _, s := range servers {
+		if s.Answers && s.Ready {
+			count++
+		}
+	}
+	return count
+}
+
+// ReadyShare returns the share of the weight that is ready, from 0 to 1.
+func (r Readiness) ReadyShare() float64 {
+	return float64(r.ReadyWeight) / float64(max(r.TotalWeight, 1))
+}
+
+// NeedsHosts reports whether a host that does not know the next rules stops under them, as far as this program can tell.
+func (r Readiness) NeedsHosts() bool {
+	return r.Rules < protocol.Version5 || r.Rules >= protocol.Version || protocol.HostRulesUnder(r.Rules+1) > r.Rules
+}
+
+// Obstacle says why the next rules could stop the whole network, or returns nil.
+func (r Readiness) Obstacle() error {
+	switch next := r.Rules + 1; {
+	case next > protocol.Version:
+		return fmt.Errorf("rules %d are in force, and this program knows no later ones", r.Rules)
+	case CountReady(r.Keepers) < r.KeepersNeeded:
+		return fmt.Errorf("rules %d need %d keepers that know them and answer, and have %d", next, r.KeepersNeeded, CountReady(r.Keepers))
+	case len(r.Relays) > 0 && CountReady(r.Relays) == 0:
+		return fmt.Errorf("no relay knows rules %d and answers, so no host could reach the keepers", next)
+	}
+	return nil
+}
+
+// Risks lists who would stop, or might, while the rest went on under the next rules.
+func (r Readiness) Risks() []string {
+	risks := slices.Concat(r.unready("keeper", r.Keepers), r.unready("relay", r.Relays))
+	if r.KeepersChange {
+		risks = append(risks, "a change of keepers is under way")
+	}
+	if r.NeedsHosts() && r.ReadyShare() < leastReadyShare {
+		risks = append(risks, fmt.Sprintf("hosts with less than %.0f%% of the weight have said that they know rules %d", 100*leastReadyShare, r.Rules+1))
+	}
+	return risks
+}
+
+func (r Readiness) unready(role string, servers []Server) (risks []string) {
+	for _, s := range servers {
+		if !s.Answers {
+			risks = append(risks, fmt.Sprintf("%s %d does not answer", role, s.ID))
+		} else if !s.Ready {
+			risks = append(risks, fmt.Sprintf("%s %d does not know rules %d", role, s.ID, r.Rules+1))
+		}
+	}
+	return risks
+}
+
+// Activate orders this program's newest rules, or the next step towards them, from an epoch on. Epoch 0 stands for the one
+// after the open one. It returns what is ordered, whose epoch is 0 if those rules are in force already.
+// If the operator is Cautious, it fails with ErrNeedsForce on any of the Risks.
+func (o Operator) Activate(ctx context.Context, epoch uint64, timeout time.Duration) (*pb.Upgrade, error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if protocol.RulesOf(now.GetEpoch()) == protocol.Version {
+		return &pb.Upgrade{Version: protocol.Version}, nil
+	}
+	r, err := surveyReadiness(ctx, o.Client, now, timeout)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.Obstacle() != nil:
+		return nil, r.Obstacle()
+	case epoch != 0 && epoch <= r.Epoch:
+		return nil, fmt.Errorf("epoch %d is open, so the first that can have other rules is %d", r.Epoch, r.Epoch+1)
+	case o.Cautious && len(r.Risks()) > 0:
+		return nil, fmt.Errorf("%s; %w", strings.Join(r.Risks(), "; "), ErrNeedsForce)
+	}
+	upgrade := &pb.Upgrade{Version: r.Rules + 1, Epoch: max(epoch, r.Epoch+1)}
+	_, err = o.give(ctx, now, &pb.Order{Upgrade: upgrade})
+	return upgrade, err
+}
+
+// CancelUpgrade keeps the rules in force, and returns their version. It also voids any activation that is signed and not yet logged.
+func (o Operator) CancelUpgrade(ctx context.Context) (uint32, error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	rules := protocol.RulesOf(now.GetEpoch())
+	_, err = o.give(ctx, now, &pb.Order{Upgrade: &pb.Upgrade{Version: rules, Epoch: now.GetEpoch().GetNumber() + 1}})
+	if err == nil && rules >= protocol.Version && now.GetEpoch().GetUpgradeEpoch() == 0 {
+		// A script that takes this for success would go on to put back a release that cannot run.
+		err = fmt.Errorf("rules %d are in force and no later ones are ordered, so there is nothing to cancel: no release that lacks them can run", rules)
+	}
+	return rules, err
+}
