@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -166,7 +167,7 @@ func TestARemovedRelayHasTheLatestListAfterEveryKeeperIsReplaced(t *testing.T) {
 	n.Until("it has the roster", func() bool { return len(stored) > 0 })
 	n.Until("the new keeper votes", func() bool { return len(n.Status(1).GetMembers()) == 2 && n.Status(2).GetHoldsShare() })
 	n.Change(1, 0)
-	n.Until("the new keeper is alone", func() bool { return len(n.Status(2).GetMembers()) == 1 })
+	n.Until("the new keeper is alone", func() bool { return slices.Equal(n.Status(2).GetMembers(), []uint64{2}) })
 	n.Stop(1)
 	n.changeRelays(operator.RelayChange{Add: []string{n.Reserve(9).API}})
 	n.Until("a returning host is given the list", func() bool {
