@@ -77,13 +77,21 @@ func (h history) check(t *testing.T, s *Store) {
 
 func record(epoch uint64) archive.File { return archive.File{Epoch: epoch, Part: archive.Record} }
 
+// recordBytes returns the size of a record before it is packed.
+func recordBytes(s *Store, epoch uint64) (size int) {
+	for item, err := range s.archive.Stream(epoch, archive.Record, 0) {
+		size += len(get(item, err))
+	}
+	return size
+}
+
 func TestIdleAccountsAddNothingToAStoredEpoch(t *testing.T) {
 	const epochs, idle = 12, 5000
 	h := playHistory(t, idle, epochs)
-	s, d := h.store(1)
+	s, _ := h.store(1)
 	h.check(t, s)
 	for epoch := uint64(2); epoch <= epochs; epoch++ {
-		if size := len(get(disk.ReadFile(d, record(epoch).Name()))); size >= idle {
+		if size := recordBytes(s, epoch); size >= idle {
 			t.Errorf("the record of epoch %d has %d bytes, with %d idle accounts", epoch, size, idle)
 		}
 	}

@@ -94,6 +94,19 @@ func (e stored) entries() iter.Seq2[*pb.Entry, error] {
 	return e.decodeEntries(e.store.archive.Stream(e.number, archive.Record, 0))
 }
 
+// skim is entries for a reader that needs nothing which archive.Table.Skim may leave out. Orders and proofs' digests are whole.
+func (e stored) skim() iter.Seq2[*pb.Entry, error] {
+	return e.decodeEntries(func(yield func([]byte, error) bool) {
+		table, err := e.store.archive.Table(e.file(archive.Record))
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer table.Close()
+		table.Skim().Scan(nil)(func(row archive.Row, err error) bool { return yield(row.Value, err) })
+	})
+}
+
 // decodeEntries yields the entries among a record's items.
 func (e stored) decodeEntries(items iter.Seq2[[]byte, error]) iter.Seq2[*pb.Entry, error] {
 	return func(yield func(*pb.Entry, error) bool) {

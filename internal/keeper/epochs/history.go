@@ -206,7 +206,7 @@ func (e stored) checkProofs(table *archive.Table) error {
 
 func (e stored) checkOpenings(table *archive.Table) error {
 	var count uint64
-	for entry, err := range e.entries() {
+	for entry, err := range e.skim() {
 		if err != nil {
 			return err
 		}

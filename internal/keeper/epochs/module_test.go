@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -27,11 +26,11 @@ func TestAModuleIsNotStoredAgainWithEachEpoch(t *testing.T) {
 		}
 		h.settled = append(h.settled, h.net.Settle())
 	}
-	s, d := h.store(1)
+	s, _ := h.store(1)
 	h.check(t, s)
 	var large []uint64
 	for epoch := uint64(1); epoch <= epochs; epoch++ {
-		if len(get(disk.ReadFile(d, record(epoch).Name()))) > len(largest)/2 {
+		if recordBytes(s, epoch) > len(largest)/2 {
 			large = append(large, epoch)
 		}
 	}

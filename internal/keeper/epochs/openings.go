@@ -57,7 +57,7 @@ func (s *Store) LacksProofs(number uint64) (bool, error) {
 
 // Proofs returns the digests of all of a stored epoch's proofs.
 func (s *Store) Proofs(number uint64) (digests []proofs.Digest, _ error) {
-	for entry, err := range (stored{store: s, number: number}).entries() {
+	for entry, err := range (stored{store: s, number: number}).skim() {
 		if err != nil {
 			return nil, err
 		}

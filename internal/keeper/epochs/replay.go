@@ -66,7 +66,11 @@ func (r Replay) WriteIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.Store.archive.WriteTable(e.file(archive.Index), func(yield func(archive.Row, error) bool) {
+	packings, err := r.Store.packings(settled)
+	if err != nil {
+		return err
+	}
+	err = r.Store.archive.WritePacked(e.file(archive.Index), packings[archive.Index], func(yield func(archive.Row, error) bool) {
 		wanted := true
 		w := &writer{putRow: func(key, value []byte) error {
 			wanted = wanted && yield(archive.Row{Key: key, Value: value}, nil)

@@ -18,7 +18,7 @@ func (s *Store) Transfers(number uint64) (orders []*pb.Order, _ error) {
 	for _, past := range end.GetOrders() {
 		sought[past.GetId()] = past.GetContentHash()
 	}
-	for entry, err := range (stored{store: s, number: number}).entries() {
+	for entry, err := range (stored{store: s, number: number}).skim() {
 		if err != nil {
 			return nil, err
 		}

@@ -25,7 +25,7 @@ import (
 // openings stream, in the same order, and so are their outputs in an epoch of rules
 // 1 or 2. Later batches hold digests, which are the keys of the epoch's proofs.
 const (
-	sectionBallots   = 'b' // from rules 4 on, ballot hash: court.LoggedBallot
+	sectionBallots   = 'b' // from rules 4 on, ballotKey: court.LoggedBallot; from rules 5 on, the salt comes first
 	sectionClaims    = 'c' // claim index: HostRecord with only the key
 	sectionSummary   = 'e' // layout version: Epoch
 	sectionFacts     = 'f' // seq: Fact
@@ -52,7 +52,11 @@ func textKey[T string | []byte](section byte, text T) []byte { return append([]b
 // Write stores a settled epoch with its log entries, unless it is stored already.
 // If another history's epoch is stored under its number, the error is a ForeignError.
 func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) error {
-	begun, err := s.archive.Begin(epoch.Number())
+	packings, err := s.packings(epoch)
+	if err != nil {
+		return err
+	}
+	begun, err := s.archive.BeginPacked(epoch.Number(), packings)
 	if errors.Is(err, fs.ErrExist) {
 		if err := s.CheckEnd(epoch.After()); IsForeign(err) {
 			return err
@@ -122,9 +126,7 @@ func (w *writer) index(epoch ledger.Record) {
 	summary := epoch.Summary()
 	view, hasLines := epoch.(ledger.Details)
 	if hasLines && protocol.RulesOf(summary) >= protocol.Version4 {
-		for hash, logged := range view.LoggedBallots() {
-			w.put(textKey(sectionBallots, hash), logged)
-		}
+		w.putBallots(view)
 	}
 	for claim := range protocol.SealedClaims(summary.GetSeal()) {
 		position, _ := epoch.Claimant(claim)

@@ -1,5 +1,4 @@
-// Package archive keeps settled epochs as immutable files, knowing nothing of
-// what they hold.
+// Package archive keeps settled epochs as immutable files, which are plain or packed.
 //
 // An epoch has up to four parts, each a file holding a sorted, checksummed table.
 // The index and the proofs have the caller's keys. The record and the openings are

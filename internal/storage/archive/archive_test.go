@@ -40,7 +40,7 @@ func sample(epoch uint64, rows, maxValue int) content {
 	rng, c := rand.New(rand.NewPCG(epoch, 2)), content{}
 	for _, part := range parts {
 		for i := range rows {
-			row := Row{PositionKey(uint64(i)), bytes.Repeat([]byte{byte(rng.Uint32())}, rng.IntN(maxValue)>>rng.IntN(12))}
+			row := Row{Key: PositionKey(uint64(i)), Value: bytes.Repeat([]byte{byte(rng.Uint32())}, rng.IntN(maxValue)>>rng.IntN(12))}
 			if part == Index {
 				row.Key = fmt.Appendf(nil, "host-%05d", 2*i)
 			}
@@ -296,7 +296,7 @@ func FuzzTable(f *testing.F) {
 		place := func(data []byte, offset int) extent {
 			return extent{uint64(offset), uint32(len(data)), disk.Checksum(data)}
 		}
-		head := []byte(header(file))
+		head := []byte(header(plainMagic, file))
 		directory := appendRow(nil, key, place(raw, len(head)).encode())
 		asBlock := slices.Concat(head, raw, directory, encodeFooter(place(directory, len(head)+len(raw)), rows))
 		asDirectory := slices.Concat(head, raw, encodeFooter(place(raw, len(head)), rows))

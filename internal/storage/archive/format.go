@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 
+	"kestrelgrid.example/assay/internal/storage/columns"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
@@ -13,10 +14,13 @@ import (
 //	directory  one row for each block: its last key, and its extent
 //	extent     offset (8 bytes), size (4) and checksum (4), big-endian
 //	footer     the directory's extent, the number of rows (8), a checksum of both (4)
+//
+// In a packed file, a block's kind follows its extent. The hosts' keys come first, and then any basis.
 const (
-	magic      = "assay/1/archive/"
-	extentSize = 8 + 4 + 4
-	footerSize = extentSize + 8 + 4
+	plainMagic  = "assay/1/archive/"
+	packedMagic = "assay/2/archive/"
+	extentSize  = 8 + 4 + 4
+	footerSize  = extentSize + 8 + 4
 	// blockBytes is what a look-up reads besides the directory. A larger row
 	// has a block to itself.
 	blockBytes = 16 << 10
@@ -30,14 +34,32 @@ const (
 )
 
 // Row is a key and its value. The caller may keep it.
-type Row struct {
-	Key, Value []byte
-}
+type Row = columns.Row
+
+// kind says what a block of a packed file holds.
+type kind byte
+
+const (
+	kindPlain    kind = iota // rows, as in a plain file
+	kindColumns              // rows, as package columns packs them
+	kindStripped             // the same, after package basis has stripped them
+	kindKeys                 // a page of hosts' keys
+	kindBasis
+)
 
 // PositionKey is the key of a stream's item in its Table. Positions start at 0.
 func PositionKey(position uint64) []byte { return binary.BigEndian.AppendUint64(nil, position) }
 
-func header(f File) string { return magic + f.Name() + "\n" }
+func header(magic string, f File) string { return magic + f.Name() + "\n" }
+
+func cutRows(block []byte) (rows []Row, ok bool) {
+	for ok = true; ok && len(block) > 0; {
+		var row Row
+		row, block, ok = cutRow(block)
+		rows = append(rows, row)
+	}
+	return rows, ok
+}
 
 func appendRow(block, key, value []byte) []byte {
 	block = append(binary.AppendUvarint(block, uint64(len(key))), key...)

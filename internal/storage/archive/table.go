@@ -8,34 +8,38 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"sync"
 	"syscall"
 
+	"kestrelgrid.example/assay/internal/storage/basis"
+	"kestrelgrid.example/assay/internal/storage/columns"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 // Table is an open file of the archive. It is safe for concurrent use.
 type Table struct {
 	io.Closer
-	in     io.ReaderAt
-	path   string
-	rows   uint64
-	blocks []block
-}
+	in   io.ReaderAt
+	path string
+	rows uint64
+	*contents
 
-type block struct {
-	lastKey []byte
-	extent
+	packed, skims bool
+	pages         *readPages
+	parsedBasis   func() (*basis.Basis, error)
 }
 
 // readTable checks all but the blocks. The header makes sure that a file under
 // the wrong name is not taken for another epoch.
 func readTable(in io.ReaderAt, size int64, f File, path string, known directories) (*Table, error) {
-	t, want := &Table{in: in, path: path}, header(f)
+	t := &Table{in: in, path: path, pages: &readPages{byNumber: map[uint64]columns.Keys{}}}
+	t.parsedBasis = sync.OnceValues(t.readBasis)
+	want := header(plainMagic, f)
 	head, err := t.read(0, uint32(min(int64(len(want)), size)))
 	if err != nil {
 		return nil, err
 	}
-	if err := disk.CheckMagic(path, head, want); err != nil {
+	if err := t.checkHeader(head, f); err != nil {
 		return nil, err
 	}
 	if size < int64(len(want)+footerSize) {
@@ -54,6 +58,16 @@ func readTable(in io.ReaderAt, size int64, f File, path string, known directorie
 	return t, known.load(t, directory, uint64(len(want)))
 }
 
+// checkHeader also notes whether the file is packed.
+func (t *Table) checkHeader(head []byte, f File) error {
+	asPlain, asPacked := disk.CheckMagic(t.path, head, header(plainMagic, f)), disk.CheckMagic(t.path, head, header(packedMagic, f))
+	t.packed = asPacked == nil
+	if _, other := errors.AsType[*disk.VersionError](asPlain); other {
+		return asPacked
+	}
+	return asPlain
+}
+
 // readDirectory checks that the blocks exactly fill the file from offset on.
 func (t *Table) readDirectory(directory extent, offset uint64) error {
 	rest, err := t.readBlock(directory)
@@ -61,18 +75,18 @@ func (t *Table) readDirectory(directory extent, offset uint64) error {
 		return err
 	}
 	// Blocks are mostly near full, and each has a row here.
-	t.blocks = make([]block, 0, min(directory.offset/blockBytes*9/8+1, uint64(len(rest)/extentSize)))
+	t.contents = &contents{blocks: make([]block, 0, min(directory.offset/blockBytes*9/8+1, uint64(len(rest)/extentSize)))}
 	for len(rest) > 0 {
 		var row Row
-		var ok bool
-		if row, rest, ok = cutRow(rest); !ok || len(row.Value) != extentSize {
+		row, rest, _ = cutRow(rest)
+		b, ok := decodeBlock(row, t.packed)
+		if !ok || !t.add(b) {
 			return t.corrupt("its directory is malformed")
 		}
-		b := block{row.Key, decodeExtent(row.Value)}
 		if b.offset != offset {
 			return t.corrupt("its directory skips from offset %d to %d", offset, b.offset)
 		}
-		t.blocks, offset = append(t.blocks, b), b.end()
+		offset = b.end()
 	}
 	if offset != directory.offset {
 		return t.corrupt("its blocks end at offset %d, not %d", offset, directory.offset)
@@ -100,24 +114,23 @@ func (t *Table) Scan(from []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		first, _ := slices.BinarySearchFunc(t.blocks, from, func(b block, key []byte) int { return bytes.Compare(b.lastKey, key) })
 		for _, b := range t.blocks[first:] {
-			rows, err := t.readRows(b)
-			if err != nil {
-				yield(Row{}, err)
+			if !t.scanBlock(b, from, yield) {
 				return
-			}
-			for _, row := range rows {
-				if bytes.Compare(row.Key, from) >= 0 && !yield(row, nil) {
-					return
-				}
 			}
 		}
 	}
 }
 
 func (t *Table) verify() error {
+	if _, err := t.allKeys(); err != nil {
+		return err
+	}
+	if _, err := t.readBlock(t.basis); err != nil {
+		return err
+	}
 	var count uint64
 	var previous []byte
-	for row, err := range t.Scan(nil) {
+	for row, err := range t.Skim().Scan(nil) {
 		if err != nil {
 			return err
 		}
@@ -132,28 +145,76 @@ func (t *Table) verify() error {
 	return nil
 }
 
-func (t *Table) readRows(b block) ([]Row, error) {
-	rest, err := t.readBlock(b.extent)
-	if err != nil {
-		return nil, err
+// scanBlock yields a block's rows from a key on, and reports whether the scan goes on.
+func (t *Table) scanBlock(b block, from []byte, yield func(Row, error) bool) bool {
+	var lastKey []byte
+	for row, err := range t.rowsOf(b, from) {
+		if err != nil {
+			yield(Row{}, err)
+			return false
+		}
+		if bytes.Compare(row.Key, from) >= 0 && !yield(row, nil) {
+			return false
+		}
+		lastKey = row.Key
 	}
-	rows := make([]Row, 0, min(t.rows/uint64(len(t.blocks))+8, uint64(len(rest))))
-	for ok := true; ok; {
-		var row Row
-		row, rest, ok = cutRow(rest)
-		if rows = append(rows, row); ok && len(rest) == 0 && bytes.Equal(row.Key, b.lastKey) {
-			return rows, nil
+	if lastKey == nil || !bytes.Equal(lastKey, b.lastKey) {
+		yield(Row{}, t.malformed(b))
+		return false
+	}
+	return true
+}
+
+// rowsOf yields a block's rows, and may leave out those before a key.
+func (t *Table) rowsOf(b block, from []byte) iter.Seq2[Row, error] {
+	data, err := t.readBlock(b.extent)
+	switch {
+	case err != nil:
+		return Rows(nil, err)
+	case b.kind == kindStripped && !t.skims:
+		return Rows(t.restore(b, data))
+	case b.kind != kindPlain:
+		return t.unpack(b, data, from)
+	}
+	rows, ok := cutRows(data)
+	if !ok {
+		return Rows(nil, t.malformed(b))
+	}
+	return Rows(rows, nil)
+}
+
+// Rows yields a list of rows, or only the error if there is one.
+func Rows(rows []Row, err error) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		for _, row := range rows {
+			if !yield(row, nil) {
+				return
+			}
 		}
 	}
-	return nil, t.corrupt("the block at offset %d is malformed", b.offset)
+}
+
+func (t *Table) malformed(b block) error {
+	return t.corrupt("the block at offset %d is malformed", b.offset)
 }
 
 func (t *Table) readBlock(e extent) ([]byte, error) {
 	data, err := t.read(e.offset, e.size)
-	if err == nil && disk.Checksum(data) != e.checksum {
-		return nil, t.corrupt("the block at offset %d fails its checksum", e.offset)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	return data, t.checkBlock(e, data)
+}
+
+func (t *Table) checkBlock(e extent, data []byte) error {
+	if disk.Checksum(data) != e.checksum {
+		return t.corrupt("the block at offset %d fails its checksum", e.offset)
+	}
+	return nil
 }
 
 func (t *Table) read(offset uint64, size uint32) ([]byte, error) {

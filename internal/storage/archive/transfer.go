@@ -57,7 +57,7 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Che
 	if err := draft.Sync(); err != nil {
 		return cannotStore(err)
 	}
-	table, err := readTable(draft, size, f, f.Name(), directories{})
+	table, err := readTable(untilDone{ctx, draft}, size, f, f.Name(), directories{})
 	if err == nil {
 		err = table.verify()
 	}
@@ -79,6 +79,19 @@ func cannotStore(err error) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrCannotStore, err)
+}
+
+// untilDone ends the checks of a copy with their context. A small forged file can unpack for a long time.
+type untilDone struct {
+	ctx context.Context //nolint:containedctx // ReadAt takes none
+	in  io.ReaderAt
+}
+
+func (u untilDone) ReadAt(p []byte, offset int64) (int, error) {
+	if err := u.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return u.in.ReadAt(p, offset)
 }
 
 // ownDisk tells a failed write from a failed read of the source.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -21,13 +22,16 @@ type Writer struct {
 
 // Begin starts an epoch. The caller should defer Discard. An epoch that is
 // already stored is an error that matches fs.ErrExist.
-func (a *Archive) Begin(epoch uint64) (*Writer, error) {
+func (a *Archive) Begin(epoch uint64) (*Writer, error) { return a.BeginPacked(epoch, nil) }
+
+// BeginPacked is Begin for an epoch of which the given parts are packed.
+func (a *Archive) BeginPacked(epoch uint64, packings map[Part]*Packing) (*Writer, error) {
 	if has, err := a.Has(epoch); has || err != nil {
 		return nil, fmt.Errorf("archive epoch %d: %w", epoch, cmp.Or(err, fs.ErrExist))
 	}
 	w := &Writer{archive: a, epoch: epoch, tables: map[Part]*tableWriter{}}
 	for _, part := range writerParts {
-		table, err := a.newTable(File{epoch, part})
+		table, err := a.newTable(File{epoch, part}, packings[part])
 		if err != nil {
 			w.Discard()
 			return nil, fmt.Errorf("archive epoch %d: %w", epoch, err)
@@ -45,7 +49,12 @@ func (a *Archive) WriteProofs(epoch uint64, rows iter.Seq2[Row, error]) error {
 // WriteTable durably stores one file, whose keys must come in strictly
 // ascending order. If the rows end with an error, it stores nothing.
 func (a *Archive) WriteTable(f File, rows iter.Seq2[Row, error]) error {
-	table, err := a.newTable(f)
+	return a.WritePacked(f, nil, rows)
+}
+
+// WritePacked is WriteTable for a file that is packed, unless packing is nil.
+func (a *Archive) WritePacked(f File, packing *Packing, rows iter.Seq2[Row, error]) error {
+	table, err := a.newTable(f, packing)
 	if err != nil {
 		return err
 	}
@@ -64,13 +73,13 @@ func (a *Archive) WriteTable(f File, rows iter.Seq2[Row, error]) error {
 	return a.commit(table.draft, f)
 }
 
-func (a *Archive) newTable(f File) (*tableWriter, error) {
+func (a *Archive) newTable(f File, packing *Packing) (*tableWriter, error) {
 	draft, err := a.newDraft(f)
 	if err != nil {
 		return nil, err
 	}
 	table := &tableWriter{draft: draft}
-	if _, err := table.write([]byte(header(f))); err != nil {
+	if err := table.begin(f, packing); err != nil {
 		draft.Discard()
 		return nil, err
 	}
@@ -132,6 +141,35 @@ type tableWriter struct {
 	draft                     *disk.Draft
 	size, rows                uint64
 	block, lastKey, directory []byte
+	// packer is nil for a plain file.
+	packer *packer
+}
+
+func (t *tableWriter) begin(f File, packing *Packing) error {
+	if packing == nil {
+		_, err := t.write([]byte(header(plainMagic, f)))
+		return err
+	}
+	t.packer = newPacker(*packing)
+	if _, err := t.write([]byte(header(packedMagic, f))); err != nil {
+		return err
+	}
+	for page := range slices.Chunk(packing.Keys, keyPageBytes) {
+		if err := t.writeBlock(kindKeys, page); err != nil {
+			return err
+		}
+	}
+	return t.writeBlock(kindBasis, packing.Basis)
+}
+
+// hasRoomFor reports whether a row goes in the open block.
+func (t *tableWriter) hasRoomFor(row Row) bool {
+	size := len(t.block) + len(row.Key) + len(row.Value)
+	if t.packer == nil {
+		return size <= blockBytes
+	}
+	first, _, _ := cutRow(t.block)
+	return t.packer.joins(first, row, size)
 }
 
 func (t *tableWriter) add(key, value []byte) error {
@@ -140,7 +178,7 @@ func (t *tableWriter) add(key, value []byte) error {
 		return fmt.Errorf("a key of %d bytes with a value of %d is over the limits of %d and %d", len(key), len(value), MaxKeyBytes, MaxValueBytes)
 	case t.rows > 0 && bytes.Compare(key, t.lastKey) <= 0:
 		return fmt.Errorf("key %x does not come after %x", key, t.lastKey)
-	case len(t.block)+len(key)+len(value) > blockBytes:
+	case !t.hasRoomFor(Row{Key: key, Value: value}):
 		if err := t.closeBlock(); err != nil {
 			return err
 		}
@@ -154,8 +192,21 @@ func (t *tableWriter) closeBlock() error {
 	if len(t.block) == 0 {
 		return nil
 	}
-	written, err := t.write(t.block)
-	t.block, t.directory = t.block[:0], appendRow(t.directory, t.lastKey, written.encode())
+	full := t.block
+	t.block = t.block[:0]
+	if t.packer == nil {
+		return t.writeBlock(kindPlain, full)
+	}
+	return t.writeBlock(t.packer.pack(full))
+}
+
+func (t *tableWriter) writeBlock(k kind, data []byte) error {
+	written, err := t.write(data)
+	listing := written.encode()
+	if t.packer != nil {
+		listing = append(listing, byte(k))
+	}
+	t.directory = appendRow(t.directory, t.lastKey, listing)
 	return err
 }
 

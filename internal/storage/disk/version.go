@@ -38,7 +38,7 @@ func magicVersion(start string) (version uint64, ok bool) {
 // starts as another version's file does, and otherwise a *CorruptError.
 //
 // No checksum covers a magic, so a version that is one flipped bit from ours
-// counts as damage. The format that follows version 1 must not be 3, 5 or 9.
+// counts as damage. So 3, 5 and 9 cannot follow version 1, nor 6 version 2.
 func CheckMagic(path string, data []byte, magic string) error {
 	start := string(data[:min(len(data), len(magic))])
 	if start == magic {
