@@ -34,6 +34,8 @@ type mock struct {
 	assayv1connect.UnimplementedRecordServiceHandler
 	assayv1connect.UnimplementedUplinkServiceHandler
 	assayv1connect.UnimplementedOperatorServiceHandler
+	assayv1connect.UnimplementedProofServiceHandler
+	feed        serveFeed
 	id          uint64
 	signer      protocol.Signer
 	server      *http.Server
@@ -117,6 +119,7 @@ func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
 	mux.Handle(assayv1connect.NewRelayServiceHandler(m))
 	mux.Handle(assayv1connect.NewUplinkServiceHandler(m))
 	mux.Handle(assayv1connect.NewOperatorServiceHandler(m))
+	mux.Handle(assayv1connect.NewProofServiceHandler(m))
 	m.certificate = certificate
 	m.server = &http.Server{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},

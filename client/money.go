@@ -80,8 +80,8 @@ func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*
 	}.reach(ctx, c)
 }
 
-// earners returns a list of the accounts with earnings, in which two keepers have given the same payees and amounts.
-func (c *Client) earners(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+// agreedAccounts returns a list in which two keepers have given the same payees and amounts.
+func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsRequest, amount func(*pb.Account) uint64) (*pb.ListAccountsResponse, error) {
 	// The network file may list keepers that have gone.
 	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
 		return nil, err
@@ -90,7 +90,7 @@ func (c *Client) earners(ctx context.Context, which *pb.ListAccountsRequest) (*p
 		ask: func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
 			return keeper.listAccountsOfOneEpoch(ctx, which)
 		},
-		gist:    func(answer *pb.ListAccountsResponse) string { return gistOf(answer.GetAccounts(), protocol.Payable) },
+		gist:    func(answer *pb.ListAccountsResponse) string { return gistOf(answer.GetAccounts(), amount) },
 		keepers: secondOpinion, changes: true,
 	}.reach(ctx, c)
 }

@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -73,10 +75,13 @@ func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) ([
 }
 
 // AllAccounts is Accounts with the owner, if the request names one.
-// A list of earnings has keys, names, owners and payable amounts on which two keepers agree.
+// A list of earnings has keys, names, owners and payable amounts on which two keepers agree. So has one of all accounts, with their totals.
 func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	if which.GetWithEarnings() { // guard: agreed-earnings
-		return c.earners(ctx, which)
+		return c.agreedAccounts(ctx, which, protocol.Payable)
+	}
+	if which.GetAll() {
+		return c.agreedAccounts(ctx, which, protocol.Total)
 	}
 	return c.listAccountsOfOneEpoch(ctx, which)
 }
@@ -94,13 +99,13 @@ func (c *Client) listAccountsOfOneEpoch(ctx context.Context, which *pb.ListAccou
 func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	all := new(pb.ListAccountsResponse)
 	get := func(token string) (*pb.ListAccountsResponse, error) {
-		r := &pb.ListAccountsRequest{
-			PageSize: cmp.Or(which.GetPageSize(), pageSize), PageToken: token, Owner: which.GetOwner(), WithEarnings: which.GetWithEarnings(),
-		}
+		r := &pb.ListAccountsRequest{PageSize: pageSize}
+		proto.Merge(r, which)
+		r.PageToken = token
 		page, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
 			return e.operator().ListAccounts(ctx, r)
 		})
-		all.Owner = page.GetOwner()
+		all.Owner, all.Books = page.GetOwner(), cmp.Or(all.GetBooks(), page.GetBooks())
 		return page, err
 	}
 	for account, err := range paging.Items((*pb.ListAccountsResponse).GetAccounts, get) {

@@ -102,7 +102,7 @@ func (r refusals) ofMalformedLookUps() {
 		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},
 		&pb.ListHistoryRequest{Host: r.member.Name, PageToken: "?"}, &pb.ListAccountsRequest{PageToken: "?"},
 		new(pb.ListStatementRequest), &pb.ListStatementRequest{Host: r.member.Name, PageToken: "?"}, new(pb.ProveLinesRequest),
-		new(pb.GetProofRequest), new(pb.GetPrefixRequest))
+		new(pb.GetProofRequest), new(pb.GetPrefixRequest), new(pb.GetFeedRequest), new(pb.ListFiguresRequest), &pb.ListOrdersRequest{PageToken: "?"})
 	r.check(refusalCase{"results.csv", "MALFORMED"}, r.send(http.MethodGet, "/v1/epochs/one/results.csv", "", nil))
 }
 
@@ -151,6 +151,7 @@ func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
 		&pb.GetVerdictRequest{Host: nobody}, &pb.GetHostRequest{Host: nobody}, &pb.GetCommitteeRequest{Host: nobody},
 		&pb.ListHostsRequest{Claims: []uint32{farAhead}}, &pb.ListStatementRequest{Host: nobody},
 		&pb.ProveLinesRequest{Epoch: 1, Host: r.stranger.Public(), Lines: []uint32{0}},
+		&pb.GetFeedRequest{From: &pb.FeedPlace{Epoch: farAhead}}, &pb.ListFiguresRequest{Epochs: []uint64{farAhead}},
 		&pb.GetProofRequest{Facts: []uint64{farAhead}}, &pb.GetPrefixRequest{Size: 1, TreeSize: farAhead})
 
 	opening := r.member.Opening(e).GetOpening()

@@ -33,23 +33,22 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	network, asJSON, flags := networkFlag(cmd), jsonFlag(cmd), cmd.Flags()
 	asCSV := flags.Bool("csv", false, "print the result as CSV")
 	asProof := flags.Bool("proof", false, "print a proof of the lines, which must be of one epoch, for assay verify")
-	first := flags.Uint64("from", 0, "leave out epochs before this `epoch`")
-	last := flags.Uint64("to", 0, "leave out epochs after this `epoch`")
+	span := spanFlags(cmd)
 	epoch := flags.Uint64("epoch", 0, "list only this `epoch`")
 	order := flags.String("order", "", "list only the lines of the order with this `ID`")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv", "proof")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *last > 0 && *first > *last {
-			return fmt.Errorf("--from %d is after --to %d", *first, *last)
+		if err := span.check(); err != nil {
+			return err
 		}
 		c, err := network.connect()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		lines := c.Statement(cmd.Context(), args[0], cmp.Or(*epoch, *first), cmp.Or(*epoch, *last))
+		lines := c.Statement(cmd.Context(), args[0], cmp.Or(*epoch, span.first), cmp.Or(*epoch, span.last))
 		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || operator.IsPartOf(l.GetOrder(), *order) })
 		write := printStatement
 		switch {

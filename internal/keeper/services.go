@@ -114,10 +114,12 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
-		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
+		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Feed: reader.NewFeed(protocol.NetworkID(k.config.Network)).Read,
+		Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
 	})
 	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
 	mux.HandleFunc("GET "+prover.LinesPeerPath, k.prover.LinesPeerHandler)
+	mux.HandleFunc("GET "+prover.FeedPeerPath, k.prover.FeedPeerHandler)
 	return err
 }
 

@@ -102,8 +102,12 @@ type bank struct {
 	// all is for the applying goroutine alone. It is in order of key unless accounts have been added.
 	all      []*account
 	unsorted bool
-	// newEarners are the accounts opened in this epoch that have had earnings, in order of key. It is replaced whole.
-	newEarners atomic.Pointer[[]*account]
+	// opened are the accounts that the last checkpoint lacks. Readers keep the first of them in openedSorted, in order of key.
+	opened       growing[*account]
+	openedSorted atomic.Pointer[[]*account]
+	// booked and orders are the epoch's lines and orders, oldest first. The settlement's lines are not among them.
+	booked growing[*pb.Line]
+	orders growing[*pb.OrderSummary]
 	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
 	// The log waits for its readers, so they may hold it only for a few accounts.
 	transferring sync.RWMutex
@@ -152,6 +156,7 @@ func (b *bank) open(key []byte) *account {
 		a = &account{key: protocol.Key(key), row: absent, claim: absent, position: absent}
 		a.holding.Store(new(holding))
 		b.byKey.add(a.key, a)
+		b.opened.add(a)
 		b.all, b.unsorted = append(b.all, a), true
 	}
 	return a

@@ -25,6 +25,7 @@ func (l *Ledger) move(a *account, line *pb.Line) {
 		h.balance += uint64(line.GetAmount())
 		h.lines = append(h.lines, l.completeLine(line, a.message(*h)))
 	})
+	l.bank.booked.add(line)
 }
 
 // moveAtSettlement is move for an account of the next checkpoint. Every payout must have been made.
@@ -58,6 +59,7 @@ func (l *Ledger) bookOpeningFunds() {
 		if held := protocol.Total(founded); held > 0 {
 			line := l.completeLine(&pb.Line{Kind: pb.LineKind_LINE_KIND_OPENING, Amount: int64(held)}, founded)
 			a.change(func(h *holding) { h.lines = []*pb.Line{line} })
+			l.bank.booked.add(line)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -25,29 +27,15 @@ func (l *Ledger) remember(a *account) {
 	}
 }
 
-func loaded[T any](list *[]T) []T {
-	if list == nil {
-		return nil
+// openedByKey returns the accounts that the last checkpoint lacks, in order of key.
+func (b *bank) openedByKey() []*account {
+	sorted, opened := loaded(b.openedSorted.Load()), b.opened.all()
+	if len(sorted) < len(opened) {
+		sorted = slices.Concat(sorted, opened[len(sorted):])
+		slices.SortFunc(sorted, func(x, y *account) int { return byKey(x, y.key[:]) })
+		b.openedSorted.Store(&sorted)
 	}
-	return *list
-}
-
-// noteEarners lets Earners find the accounts that the checkpoint lacks, among those that an order has changed.
-func (l *Ledger) noteEarners(changed ...*account) {
-	known := loaded(l.bank.newEarners.Load())
-	found := slices.DeleteFunc(changed, func(a *account) bool {
-		if a.read().earnings == 0 {
-			return true
-		}
-		_, stored := slices.BinarySearchFunc(l.before.GetAccounts(), a.key[:], storedByKey)
-		_, noted := slices.BinarySearchFunc(known, a.key[:], byKey)
-		return stored || noted
-	})
-	if len(found) > 0 {
-		all := slices.Concat(known, found)
-		slices.SortFunc(all, func(a, b *account) int { return byKey(a, b.key[:]) })
-		l.bank.newEarners.Store(new(slices.Compact(all)))
-	}
+	return sorted
 }
 
 // ListedAt returns a View whose lists show the orders up to an earlier entry of the open epoch, and no later one.
@@ -116,6 +104,18 @@ func within[T any](list []T, r Range, compare func(T, []byte) int) []T {
 	return list[first:]
 }
 
+// AllAccounts yields the accounts of a range in order of key. One that has nothing but its key was opened by a later order, or is about to be forgotten.
+func (v *View) AllAccounts(r Range) iter.Seq[*pb.Account] {
+	return func(yield func(*pb.Account) bool) {
+		for a := range v.accountsThat(r, func(_, _ uint64) bool { return true }) {
+			blank := protocol.Total(a) == 0 && proto.Equal(a, &pb.Account{Key: a.GetKey()})
+			if !blank && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
 // Earners yields the accounts of a range that have earnings, in order of key.
 func (v *View) Earners(r Range) iter.Seq[*pb.Account] {
 	return v.accountsThat(r, func(_, earnings uint64) bool { return earnings > 0 })
@@ -126,10 +126,10 @@ func (v *View) Validators(r Range) iter.Seq[*pb.Account] {
 	return v.accountsThat(r, func(weight, _ uint64) bool { return weight > 0 })
 }
 
-// accountsThat yields, as they are listed, the accounts that pass a test, among the last checkpoint's and the new earners.
+// accountsThat yields, as they are listed, the accounts that pass a test.
 func (v *View) accountsThat(r Range, pass func(weight, earnings uint64) bool) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
-		old, opened := within(v.before.GetAccounts(), r, storedByKey), within(loaded(v.bank.newEarners.Load()), r, byKey)
+		old, opened := within(v.before.GetAccounts(), r, storedByKey), within(v.bank.openedByKey(), r, byKey)
 		for len(old)+len(opened) > 0 {
 			var a *account
 			if len(old) == 0 || len(opened) > 0 && byKey(opened[0], old[0].GetKey()) < 0 {

@@ -75,6 +75,7 @@ func (s *state) checkParams(o *pb.Order) error {
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
+	l.bank.orders.add(Summarize(o, past, l.now))
 	l.transfer(o, past.GetShort())
 	l.lease(o.GetLeases())
 	if o.ForgetBackup != nil {

@@ -221,7 +221,6 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 		l.setAllowance(owner, machine, o.GetAllowance())
 	}
 	owner.change(func(h *holding) { h.earnings = netEarnings(h.earnings, 0, fee) })
-	l.noteEarners(owner, machine)
 }
 
 func adopt(owner, machine *account) {

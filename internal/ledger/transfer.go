@@ -12,7 +12,6 @@ import (
 func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 	l.bank.transferring.Lock()
 	defer l.bank.transferring.Unlock()
-	var changed []*account
 	for i, t := range o.GetTransfers() {
 		if _, leftOut := slices.BinarySearch(short, uint32(i)); leftOut {
 			continue
@@ -27,14 +26,12 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 			h.earnings = earningsAfter(h.earnings, o, t)
 		})
 		l.bookTransfer(a, t, o.GetId())
-		changed = append(changed, a)
 		if t.GetName() != "" {
 			l.bank.byName.add(t.GetName(), a)
 		}
 		l.totals.credited += t.GetCredit()
 		l.totals.debited += t.GetDebit()
 	}
-	l.noteEarners(changed...)
 }
 
 // checkTransfers refuses an order if any of its transfers would fail, taken in order. It returns those that are left out.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/hex"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -115,6 +114,6 @@ func (l *Ledger) restart(r *rules4.Restart) error {
 	for _, a := range l.bank.all {
 		a.change(func(h *holding) { h.lines, h.leaving = booked[a.key], r.Leaving[a.key] })
 	}
-	l.noteEarners(slices.Clone(l.bank.all)...)
+	l.listRestarted(r)
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/flood"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
+	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -108,6 +109,14 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 			break
 		}
 	}
+	var last proof.Item
+	for page, err := range reader.Feed(ctx, proof.Cursor{}, 1) {
+		last = get(page, err)[len(page)-1]
+	}
+	if books := get(reader.Books(ctx, 1)); !proto.Equal(last.GetBooks(), books) {
+		t.Errorf("the feed ends with %v, and the books are %v", last.FeedItem, books)
+	}
+	get(reader.ListOrders(ctx, new(pb.ListOrdersRequest)))
 	exports := make([]string, 2)
 	for i, c := range []*client.Client{reader.Client, n.Client} {
 		for item, err := range c.Export(ctx, 1) {

@@ -33,12 +33,7 @@ func (s *Store) OldLines(number uint64) ([]archive.Row, error) {
 // carriedOut finds in the log the orders that the epoch added to its checkpoint. The
 // log may also hold refused orders and repeats, and only a replay tells which try of an order counted.
 func (e stored) carriedOut(before, after *pb.Checkpoint) (found []rules4.CarriedOut, _ error) {
-	// An order's epoch would not do: a network made from a backup starts with the old network's orders.
-	earlier := make(map[string]bool, len(before.GetOrders()))
-	for _, o := range before.GetOrders() {
-		earlier[o.GetId()] = true
-	}
-	sought := slices.DeleteFunc(slices.Clone(after.GetOrders()), func(o *pb.PastOrder) bool { return earlier[o.GetId()] })
+	sought := ordersAdded(before, after)
 	if len(sought) == 0 {
 		return nil, nil
 	}
@@ -72,4 +67,14 @@ func (e stored) carriedOut(before, after *pb.Checkpoint) (found []rules4.Carried
 		return nil, err
 	}
 	return l.ReplayOldOrders(e.entries())
+}
+
+// ordersAdded returns the orders that an epoch added to its checkpoint.
+func ordersAdded(before, after *pb.Checkpoint) []*pb.PastOrder {
+	// An order's epoch would not do: a network made from a backup starts with the old network's orders.
+	earlier := make(map[string]bool, len(before.GetOrders()))
+	for _, o := range before.GetOrders() {
+		earlier[o.GetId()] = true
+	}
+	return slices.DeleteFunc(slices.Clone(after.GetOrders()), func(o *pb.PastOrder) bool { return earlier[o.GetId()] })
 }

@@ -43,6 +43,9 @@ type Store struct {
 	// sizes holds what CheckpointRows has counted. Holding the lock while counting bounds the memory that this uses.
 	sizesLock sync.Mutex
 	sizes     map[uint64]uint64
+
+	// oldFigures holds, by epoch, the figures that have been worked out for lack of a digest.
+	oldFigures sync.Map
 }
 
 // NewStore returns a store that reads and writes a, for the network with the given ID.

@@ -27,6 +27,7 @@ import (
 const (
 	sectionBallots   = 'b' // from rules 4 on, ballotKey: court.LoggedBallot; from rules 5 on, the salt comes first
 	sectionClaims    = 'c' // claim index: HostRecord with only the key
+	sectionDigest    = 'd' // from rules 5 on, 0: Figures, and from 1: OrderSummary
 	sectionSummary   = 'e' // layout version: Epoch
 	sectionFacts     = 'f' // seq: Fact
 	sectionHosts     = 'h' // host key: HostRecord
@@ -131,6 +132,9 @@ func (w *writer) index(epoch ledger.Record) {
 	for claim := range protocol.SealedClaims(summary.GetSeal()) {
 		position, _ := epoch.Claimant(claim)
 		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
+	}
+	if today, isToday := epoch.(*ledger.View); isToday {
+		w.putDigest(today)
 	}
 	layout := uint64(layoutWithoutLines)
 	if hasLines {

@@ -108,6 +108,23 @@ func (p *Prover) signTogether(
 	return nil, nil, errors.Join(failures...)
 }
 
+// signWithPeers is signTogether for a message that the other keepers work out for themselves from a path.
+func (p *Prover) signWithPeers(ctx context.Context, message []byte, path string) ([]byte, error) {
+	signature, _, err := p.signTogether(ctx, message, func(ctx context.Context, k *pb.Keeper) (*pb.Cosignature, error) {
+		if k.GetId() == p.ID {
+			return p.cosignMessage(message)
+		}
+		cosignature := new(pb.Cosignature)
+		return cosignature, peer.Get(ctx, p.Peers, k.GetId(), path, cosignature)
+	})
+	return signature, err
+}
+
+func (p *Prover) cosignMessage(message []byte) (*pb.Cosignature, error) {
+	partial, err := p.SignShare(p.Record.Roster(), message)
+	return &pb.Cosignature{Partial: partial}, err
+}
+
 func (p *Prover) agree(tree tlog.Tree, signature []byte, notes []string) error {
 	joined, err := proof.JoinHead(proof.Text(p.network, tree), p.Network.GetGroupKey(), signature, notes)
 	if err == nil {

@@ -34,13 +34,7 @@ func (p *Prover) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.P
 		return nil, err
 	}
 	path := LinesPeerPath + "?request=" + base64.RawURLEncoding.EncodeToString(encoded)
-	signature, _, err := p.signTogether(ctx, protocol.LinesHash(p.network, lines), func(ctx context.Context, k *pb.Keeper) (*pb.Cosignature, error) {
-		if k.GetId() == p.ID {
-			return p.cosignLines(lines)
-		}
-		cosignature := new(pb.Cosignature)
-		return cosignature, peer.Get(ctx, p.Peers, k.GetId(), path, cosignature)
-	})
+	signature, err := p.signWithPeers(ctx, protocol.LinesHash(p.network, lines), path)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no majority of keepers signed the lines: %v", err)
 	}
@@ -58,11 +52,6 @@ func (p *Prover) readLines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.
 	return p.Lines(ctx, r)
 }
 
-func (p *Prover) cosignLines(lines []*pb.Line) (*pb.Cosignature, error) {
-	partial, err := p.SignShare(p.Record.Roster(), protocol.LinesHash(p.network, lines))
-	return &pb.Cosignature{Partial: partial}, err
-}
-
 // LinesPeerHandler signs this keeper's own copy of the lines that another asks for.
 // It is told only their places, so no keeper can lead it to sign an amount that it does not hold.
 func (p *Prover) LinesPeerHandler(w http.ResponseWriter, r *http.Request) {
@@ -75,7 +64,7 @@ func (p *Prover) LinesPeerHandler(w http.ResponseWriter, r *http.Request) {
 	var cosignature *pb.Cosignature
 	lines, err := p.readLines(r.Context(), request)
 	if err == nil {
-		cosignature, err = p.cosignLines(lines)
+		cosignature, err = p.cosignMessage(protocol.LinesHash(p.network, lines))
 	}
 	peer.Answer(w, cosignature, err)
 }

@@ -57,6 +57,7 @@ type Config struct {
 	Record    Record
 	// Lines returns this keeper's copy of the lines that a well-formed request names.
 	Lines func(context.Context, *pb.ProveLinesRequest) ([]*pb.Line, error)
+	Feed  ReadFeed
 	// Dir holds one file, which may be deleted while the keeper is stopped.
 	Dir disk.FS
 	// Peers reaches other keepers' PeerHandler by peer.URL.

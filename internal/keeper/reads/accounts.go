@@ -59,6 +59,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	switch {
 	case r.GetOwner() != "" && r.GetWithEarnings():
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
+	case r.GetAll() && (r.GetOwner() != "" || r.GetWithEarnings()):
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for all accounts or for some, not both")
 	case r.GetOwner() != "":
 		if owner, err = s.parseHost(r.GetOwner()); err != nil {
 			return nil, err
@@ -66,6 +68,9 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	}
 	view = view.ListedAt(at.index)
 	answer := new(pb.ListAccountsResponse)
+	if r.GetAll() && r.GetPageToken() == "" {
+		answer.Books = view.Figures().GetBooks()
+	}
 	keys, searched := view.RangeFrom(at.from, searchedAPage)
 	accounts := view.Validators(keys)
 	switch {
@@ -74,6 +79,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		answer.Owner, accounts = view.Owner(owner), view.Machines(owner, at.from)
 	case r.GetWithEarnings():
 		accounts = view.Earners(keys)
+	case r.GetAll():
+		accounts = view.AllAccounts(keys)
 	}
 	next, err := readInTurn(ctx, s, func() ([]byte, error) {
 		for a := range accounts {

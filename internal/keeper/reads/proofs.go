@@ -40,6 +40,10 @@ func (s Proofs) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.Pr
 	return health.UnlessLagging(s.Health, func() (*pb.ProveLinesResponse, error) { return s.Prover.ProveLines(ctx, r) })
 }
 
+func (s Proofs) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+	return health.UnlessLagging(s.Health, func() (*pb.GetFeedResponse, error) { return s.Prover.GetFeed(ctx, r) })
+}
+
 func (s Proofs) GetHead(ctx context.Context, r *pb.GetHeadRequest) (*pb.GetHeadResponse, error) {
 	return health.UnlessLagging(s.Health, func() (*pb.GetHeadResponse, error) { return s.Prover.GetHead(ctx, r) })
 }

@@ -39,6 +39,7 @@ func (n *network) expectStatementsAddUp(last uint64) (kinds map[pb.LineKind]int,
 		}
 		proofs = append(proofs, &pb.Proof{Version: proof.Version, Statement: get(n.client.ProveLines(n.ctx, ask)).GetStatement()})
 	}
+	n.expectFeedAddsUp(last)
 	return kinds, proofs
 }
 

@@ -26,14 +26,18 @@ type Change struct {
 
 // NewChange flattens a line.
 func NewChange(l *pb.Line) Change {
-	c := Change{
-		Epoch: l.GetEpoch(), Index: l.GetIndex(), Kind: pb.Word(l.GetKind()), Amount: l.GetAmount(), Total: l.GetTotal(),
+	return Change{
+		Epoch: l.GetEpoch(), Index: l.GetIndex(), Time: timeOf(l.GetStamp()), Kind: pb.Word(l.GetKind()), Amount: l.GetAmount(), Total: l.GetTotal(),
 		Order: l.GetOrder(), Other: hex.EncodeToString(l.GetOther()), Host: hex.EncodeToString(l.GetHost()), Name: l.GetName(),
 	}
-	if l.GetStamp() != 0 {
-		c.Time = time.UnixMilli(l.GetStamp()).UTC().Format(time.RFC3339)
+}
+
+// timeOf returns a stamp in UTC, or nothing for 0.
+func timeOf(stamp int64) string {
+	if stamp == 0 {
+		return ""
 	}
-	return c
+	return time.UnixMilli(stamp).UTC().Format(time.RFC3339)
 }
 
 // Statement is a sequence of lines that may break off with an error.

@@ -128,6 +128,21 @@ func (c Caller) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (
 	return call[pb.ListStatementResponse](ctx, c, api.RecordServiceListStatementProcedure, r)
 }
 
+// ListFigures is part of RecordService.
+func (c Caller) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
+	return call[pb.ListFiguresResponse](ctx, c, api.RecordServiceListFiguresProcedure, r)
+}
+
+// ListOrders is part of RecordService.
+func (c Caller) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
+	return call[pb.ListOrdersResponse](ctx, c, api.RecordServiceListOrdersProcedure, r)
+}
+
+// GetFeed is part of ProofService.
+func (c Caller) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+	return call[pb.GetFeedResponse](ctx, c, api.ProofServiceGetFeedProcedure, r)
+}
+
 // ProveLines is part of ProofService.
 func (c Caller) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.ProveLinesResponse, error) {
 	return call[pb.ProveLinesResponse](ctx, c, api.ProofServiceProveLinesProcedure, r)

@@ -2843,6 +2843,219 @@ func (x *ListStatementResponse) GetHost() []byte {
 	return nil
 }
 
+type ListFiguresRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 500 of them. 0 is the open epoch.
+	Epochs        []uint64 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFiguresRequest) Reset() {
+	*x = ListFiguresRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFiguresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFiguresRequest) ProtoMessage() {}
+
+func (x *ListFiguresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFiguresRequest.ProtoReflect.Descriptor instead.
+func (*ListFiguresRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ListFiguresRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+type ListFiguresResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the first epochs asked for, and at least one. Ask again for the rest.
+	Figures       []*Figures `protobuf:"bytes,1,rep,name=figures,proto3" json:"figures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFiguresResponse) Reset() {
+	*x = ListFiguresResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFiguresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFiguresResponse) ProtoMessage() {}
+
+func (x *ListFiguresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFiguresResponse.ProtoReflect.Descriptor instead.
+func (*ListFiguresResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ListFiguresResponse) GetFigures() []*Figures {
+	if x != nil {
+		return x.Figures
+	}
+	return nil
+}
+
+type ListOrdersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leaves out earlier epochs.
+	FirstEpoch uint64 `protobuf:"varint,1,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// Leaves out later epochs. If this one is settled, no quorum is needed. 0 is the open epoch.
+	LastEpoch     uint64 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersRequest) Reset() {
+	*x = ListOrdersRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersRequest) ProtoMessage() {}
+
+func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
+func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ListOrdersRequest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListOrdersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. A page may be short, or empty, and still have a next one.
+	Orders        []*OrderSummary `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	NextPageToken string          `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ListOrdersResponse) GetOrders() []*OrderSummary {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ListOrdersResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type StreamFactsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The seq of the first fact wanted: one more than the last one seen.
@@ -2853,7 +3066,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +3078,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +3091,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -2897,7 +3110,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3122,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3135,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -2948,7 +3161,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3173,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3186,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -3017,7 +3230,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3242,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3255,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -3094,7 +3307,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3319,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3332,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -3269,7 +3482,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3494,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3542,7 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
@@ -3534,6 +3747,21 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\fR\x04host\",\n" +
+	"\x12ListFiguresRequest\x12\x16\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"B\n" +
+	"\x13ListFiguresResponse\x12+\n" +
+	"\afigures\x18\x01 \x03(\v2\x11.assay.v1.FiguresR\afigures\"\x8f\x01\n" +
+	"\x11ListOrdersRequest\x12\x1f\n" +
+	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"l\n" +
+	"\x12ListOrdersResponse\x12.\n" +
+	"\x06orders\x18\x01 \x03(\v2\x16.assay.v1.OrderSummaryR\x06orders\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\",\n" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
@@ -3569,7 +3797,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x0fPostInstruction\x12 .assay.v1.PostInstructionRequest\x1a!.assay.v1.PostInstructionResponse\x12P\n" +
 	"\rPostEnrolment\x12\x1e.assay.v1.PostEnrolmentRequest\x1a\x1f.assay.v1.PostEnrolmentResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
-	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xf3\a\n" +
+	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\x92\t\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bGetEpoch\x12\x19.assay.v1.GetEpochRequest\x1a\x1a.assay.v1.GetEpochResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -3583,7 +3811,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\tListHosts\x12\x1a.assay.v1.ListHostsRequest\x1a\x1b.assay.v1.ListHostsResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tGetModule\x12\x1a.assay.v1.GetModuleRequest\x1a\x1b.assay.v1.GetModuleResponse\"\x03\x90\x02\x01\x12U\n" +
-	"\rListStatement\x12\x1e.assay.v1.ListStatementRequest\x1a\x1f.assay.v1.ListStatementResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\rListStatement\x12\x1e.assay.v1.ListStatementRequest\x1a\x1f.assay.v1.ListStatementResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vListFigures\x12\x1c.assay.v1.ListFiguresRequest\x1a\x1d.assay.v1.ListFiguresResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\n" +
+	"ListOrders\x12\x1b.assay.v1.ListOrdersRequest\x1a\x1c.assay.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vStreamFacts\x12\x1c.assay.v1.StreamFactsRequest\x1a\x1d.assay.v1.StreamFactsResponse0\x01\x12=\n" +
 	"\x06Export\x12\x17.assay.v1.ExportRequest\x1a\x18.assay.v1.ExportResponse0\x012H\n" +
 	"\fAdminService\x128\n" +
@@ -3601,7 +3832,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
 	(*Standing)(nil),                // 1: assay.v1.Standing
@@ -3650,143 +3881,155 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*GetModuleResponse)(nil),       // 44: assay.v1.GetModuleResponse
 	(*ListStatementRequest)(nil),    // 45: assay.v1.ListStatementRequest
 	(*ListStatementResponse)(nil),   // 46: assay.v1.ListStatementResponse
-	(*StreamFactsRequest)(nil),      // 47: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),     // 48: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),           // 49: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),          // 50: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),          // 51: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),    // 52: assay.v1.NetworkStatus.Report
-	(*Account)(nil),                 // 53: assay.v1.Account
-	(*Seat)(nil),                    // 54: assay.v1.Seat
-	(*Epoch)(nil),                   // 55: assay.v1.Epoch
-	(*Roster)(nil),                  // 56: assay.v1.Roster
-	(*RelayList)(nil),               // 57: assay.v1.RelayList
-	(*Claim)(nil),                   // 58: assay.v1.Claim
-	(*Opening)(nil),                 // 59: assay.v1.Opening
-	(*Ballot)(nil),                  // 60: assay.v1.Ballot
-	(*Receipt)(nil),                 // 61: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 62: assay.v1.Goodbye
-	(*Instruction)(nil),             // 63: assay.v1.Instruction
-	(*Enrolment)(nil),               // 64: assay.v1.Enrolment
-	(*Order)(nil),                   // 65: assay.v1.Order
-	(*OwnerOrder)(nil),              // 66: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 67: assay.v1.Finding
-	(*Keeper)(nil),                  // 68: assay.v1.Keeper
-	(*Backup)(nil),                  // 69: assay.v1.Backup
-	(*Succession)(nil),              // 70: assay.v1.Succession
-	(*Fact)(nil),                    // 71: assay.v1.Fact
-	(*HostRecord)(nil),              // 72: assay.v1.HostRecord
-	(*Line)(nil),                    // 73: assay.v1.Line
-	(*PastOrder)(nil),               // 74: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 75: assay.v1.Cutoff
-	(*Class)(nil),                   // 76: assay.v1.Class
-	(*Network)(nil),                 // 77: assay.v1.Network
-	(*Checkpoint)(nil),              // 78: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 79: assay.v1.Entry
+	(*ListFiguresRequest)(nil),      // 47: assay.v1.ListFiguresRequest
+	(*ListFiguresResponse)(nil),     // 48: assay.v1.ListFiguresResponse
+	(*ListOrdersRequest)(nil),       // 49: assay.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 50: assay.v1.ListOrdersResponse
+	(*StreamFactsRequest)(nil),      // 51: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),     // 52: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),           // 53: assay.v1.ExportRequest
+	(*CheckpointPart)(nil),          // 54: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 55: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 56: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 57: assay.v1.Account
+	(*Seat)(nil),                    // 58: assay.v1.Seat
+	(*Epoch)(nil),                   // 59: assay.v1.Epoch
+	(*Roster)(nil),                  // 60: assay.v1.Roster
+	(*RelayList)(nil),               // 61: assay.v1.RelayList
+	(*Claim)(nil),                   // 62: assay.v1.Claim
+	(*Opening)(nil),                 // 63: assay.v1.Opening
+	(*Ballot)(nil),                  // 64: assay.v1.Ballot
+	(*Receipt)(nil),                 // 65: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 66: assay.v1.Goodbye
+	(*Instruction)(nil),             // 67: assay.v1.Instruction
+	(*Enrolment)(nil),               // 68: assay.v1.Enrolment
+	(*Order)(nil),                   // 69: assay.v1.Order
+	(*OwnerOrder)(nil),              // 70: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 71: assay.v1.Finding
+	(*Keeper)(nil),                  // 72: assay.v1.Keeper
+	(*Backup)(nil),                  // 73: assay.v1.Backup
+	(*Succession)(nil),              // 74: assay.v1.Succession
+	(*Fact)(nil),                    // 75: assay.v1.Fact
+	(*HostRecord)(nil),              // 76: assay.v1.HostRecord
+	(*Line)(nil),                    // 77: assay.v1.Line
+	(*Figures)(nil),                 // 78: assay.v1.Figures
+	(*OrderSummary)(nil),            // 79: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 80: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 81: assay.v1.Cutoff
+	(*Class)(nil),                   // 82: assay.v1.Class
+	(*Network)(nil),                 // 83: assay.v1.Network
+	(*Checkpoint)(nil),              // 84: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 85: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	53, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	54, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	55, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	57, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	58, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	59, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	56, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	57, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	58, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	59, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	60, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	61, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	62, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	63, // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	64, // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	65, // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	66, // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	67, // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	55, // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	56, // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	68, // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	69, // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	55, // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	52, // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	52, // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	70, // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	55, // 24: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	53, // 25: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	53, // 26: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	71, // 27: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	71, // 28: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	71, // 29: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	60, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	61, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	62, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	63, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	64, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	65, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	66, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	67, // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	68, // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	69, // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	70, // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	71, // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	59, // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	60, // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	72, // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	73, // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	59, // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	56, // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	56, // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	74, // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	59, // 24: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	57, // 25: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	57, // 26: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	75, // 27: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	75, // 28: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	75, // 29: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
 	35, // 30: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	72, // 31: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	72, // 32: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	72, // 33: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	73, // 34: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	71, // 35: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	53, // 36: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	74, // 37: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	75, // 38: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	76, // 39: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	77, // 40: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	78, // 41: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	79, // 42: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	55, // 43: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	71, // 44: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	72, // 45: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	78, // 46: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	50, // 47: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	22, // 48: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 49: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 50: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 51: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 52: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 53: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	15, // 54: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 55: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	13, // 56: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	17, // 57: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	19, // 58: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	21, // 59: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	26, // 60: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	28, // 61: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	30, // 62: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	32, // 63: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	34, // 64: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	37, // 65: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	39, // 66: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	41, // 67: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	43, // 68: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	45, // 69: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	47, // 70: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	49, // 71: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	24, // 72: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 73: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 74: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 75: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 76: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 77: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	16, // 78: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 79: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	14, // 80: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	18, // 81: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	20, // 82: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	22, // 83: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	27, // 84: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	29, // 85: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	31, // 86: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	33, // 87: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	36, // 88: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	38, // 89: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	40, // 90: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	42, // 91: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	44, // 92: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	46, // 93: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	48, // 94: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	51, // 95: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	25, // 96: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	73, // [73:97] is the sub-list for method output_type
-	49, // [49:73] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	76, // 31: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	76, // 32: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	76, // 33: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	77, // 34: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	78, // 35: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	79, // 36: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	75, // 37: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	57, // 38: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	80, // 39: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	81, // 40: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	82, // 41: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	83, // 42: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	84, // 43: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	85, // 44: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	59, // 45: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	75, // 46: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	76, // 47: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	84, // 48: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	54, // 49: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	22, // 50: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 51: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 52: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 53: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 54: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 55: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	15, // 56: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 57: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	13, // 58: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	17, // 59: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	19, // 60: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	21, // 61: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	26, // 62: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	28, // 63: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	30, // 64: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	32, // 65: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	34, // 66: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	37, // 67: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	39, // 68: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	41, // 69: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	43, // 70: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	45, // 71: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	47, // 72: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	49, // 73: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	51, // 74: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	53, // 75: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	24, // 76: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 77: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 78: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 79: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 80: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 81: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	16, // 82: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 83: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	14, // 84: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	18, // 85: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	20, // 86: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	22, // 87: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	27, // 88: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	29, // 89: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	31, // 90: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	33, // 91: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	36, // 92: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	38, // 93: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	40, // 94: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	42, // 95: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	44, // 96: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	46, // 97: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	48, // 98: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	50, // 99: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	52, // 100: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	55, // 101: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	25, // 102: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	77, // [77:103] is the sub-list for method output_type
+	51, // [51:77] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -3794,9 +4037,10 @@ func file_assay_v1_api_proto_init() {
 	if File_assay_v1_api_proto != nil {
 		return
 	}
+	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[51].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[55].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -3812,7 +4056,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -310,7 +310,9 @@ type ListAccountsRequest struct {
 	// Lists the accounts that have earnings instead.
 	WithEarnings bool `protobuf:"varint,61,opt,name=with_earnings,json=withEarnings,proto3" json:"with_earnings,omitempty"`
 	// Lists the accounts that have a payout address instead, or wait for one.
-	WithAddress   bool `protobuf:"varint,80,opt,name=with_address,json=withAddress,proto3" json:"with_address,omitempty"`
+	WithAddress bool `protobuf:"varint,80,opt,name=with_address,json=withAddress,proto3" json:"with_address,omitempty"`
+	// Lists every account instead.
+	All           bool `protobuf:"varint,70,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *ListAccountsRequest) GetWithAddress() bool {
 	return false
 }
 
+func (x *ListAccountsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
@@ -389,6 +398,8 @@ type ListAccountsResponse struct {
 	Owner *Account `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
 	// With a list of addresses: as in Checkpoint.
 	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
+	// On the first page of all accounts: the books that the whole list adds up to.
+	Books         *Books `protobuf:"bytes,70,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +460,13 @@ func (x *ListAccountsResponse) GetPayoutDelayMs() uint64 {
 		return x.PayoutDelayMs
 	}
 	return 0
+}
+
+func (x *ListAccountsResponse) GetBooks() *Books {
+	if x != nil {
+		return x.Books
+	}
+	return nil
 }
 
 type ReshareRequest struct {
@@ -1127,7 +1145,7 @@ var File_assay_v1_operator_proto protoreflect.FileDescriptor
 
 const file_assay_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x17assay/v1/operator.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\"\x85\x01\n" +
+	"\x17assay/v1/operator.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\"\x85\x01\n" +
 	"\bHandover\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1f\n" +
@@ -1152,19 +1170,21 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x123\n" +
-	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\"\xaf\x01\n" +
+	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\"\xc1\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
 	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\x12!\n" +
-	"\fwith_address\x18P \x01(\bR\vwithAddress\"\xbe\x01\n" +
+	"\fwith_address\x18P \x01(\bR\vwithAddress\x12\x10\n" +
+	"\x03all\x18F \x01(\bR\x03all\"\xe5\x01\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
 	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
-	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\"\x85\x01\n" +
+	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x12%\n" +
+	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\"\x85\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
@@ -1254,11 +1274,12 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Recovery)(nil),               // 26: assay.v1.Recovery
 	(*Class)(nil),                  // 27: assay.v1.Class
 	(*Account)(nil),                // 28: assay.v1.Account
-	(*Order)(nil),                  // 29: assay.v1.Order
-	(*Succession)(nil),             // 30: assay.v1.Succession
-	(*Keeper)(nil),                 // 31: assay.v1.Keeper
-	(*Network)(nil),                // 32: assay.v1.Network
-	(*Checkpoint)(nil),             // 33: assay.v1.Checkpoint
+	(*Books)(nil),                  // 29: assay.v1.Books
+	(*Order)(nil),                  // 30: assay.v1.Order
+	(*Succession)(nil),             // 31: assay.v1.Succession
+	(*Keeper)(nil),                 // 32: assay.v1.Keeper
+	(*Network)(nil),                // 33: assay.v1.Network
+	(*Checkpoint)(nil),             // 34: assay.v1.Checkpoint
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1274,38 +1295,39 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	27, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
 	28, // 11: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
 	28, // 12: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	19, // 13: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	29, // 14: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 15: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	30, // 16: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	31, // 17: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 18: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	32, // 19: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	33, // 20: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 21: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 22: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 23: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 24: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 25: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 26: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 27: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 28: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 29: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 30: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 31: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 32: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 33: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 34: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 35: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 36: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 37: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 38: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 39: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	29, // 13: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	19, // 14: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	30, // 15: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 16: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	31, // 17: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	32, // 18: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	19, // 19: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	33, // 20: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	34, // 21: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 22: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	1,  // 23: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 24: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 25: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 26: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 27: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	11, // 28: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	13, // 29: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	15, // 30: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	17, // 31: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 32: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 33: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 34: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 35: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 36: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	12, // 37: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	14, // 38: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	16, // 39: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	18, // 40: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }
@@ -1313,6 +1335,7 @@ func file_assay_v1_operator_proto_init() {
 	if File_assay_v1_operator_proto != nil {
 		return
 	}
+	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

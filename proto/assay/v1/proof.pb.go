@@ -696,11 +696,119 @@ func (x *GetPrefixResponse) GetPrefix() *Prefix {
 	return nil
 }
 
+type GetFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first item wanted. The feed starts at index 0 of epoch 1.
+	From *FeedPlace `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// 8,192 by default and at most.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFeedRequest) Reset() {
+	*x = GetFeedRequest{}
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFeedRequest) ProtoMessage() {}
+
+func (x *GetFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFeedRequest.ProtoReflect.Descriptor instead.
+func (*GetFeedRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetFeedRequest) GetFrom() *FeedPlace {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *GetFeedRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+type GetFeedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The items from that place on, of at most 64 epochs. There is none if the feed ends there for now.
+	Items []*FeedItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// The group's, if there are items.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFeedResponse) Reset() {
+	*x = GetFeedResponse{}
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFeedResponse) ProtoMessage() {}
+
+func (x *GetFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFeedResponse.ProtoReflect.Descriptor instead.
+func (*GetFeedResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetFeedResponse) GetItems() []*FeedItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *GetFeedResponse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_assay_v1_proof_proto protoreflect.FileDescriptor
 
 const file_assay_v1_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x9f\x01\n" +
+	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x9f\x01\n" +
 	"\x05Proof\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\n" +
@@ -739,11 +847,18 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1b\n" +
 	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"=\n" +
 	"\x11GetPrefixResponse\x12(\n" +
-	"\x06prefix\x18\x01 \x01(\v2\x10.assay.v1.PrefixR\x06prefix2\xb4\x02\n" +
+	"\x06prefix\x18\x01 \x01(\v2\x10.assay.v1.PrefixR\x06prefix\"V\n" +
+	"\x0eGetFeedRequest\x12'\n" +
+	"\x04from\x18\x01 \x01(\v2\x13.assay.v1.FeedPlaceR\x04from\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"Y\n" +
+	"\x0fGetFeedResponse\x12(\n" +
+	"\x05items\x18\x01 \x03(\v2\x12.assay.v1.FeedItemR\x05items\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature2\xf9\x02\n" +
 	"\fProofService\x12F\n" +
 	"\bGetProof\x12\x19.assay.v1.GetProofRequest\x1a\x1a.assay.v1.GetProofResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ProveLines\x12\x1b.assay.v1.ProveLinesRequest\x1a\x1c.assay.v1.ProveLinesResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\aGetFeed\x12\x18.assay.v1.GetFeedRequest\x1a\x19.assay.v1.GetFeedResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aGetHead\x12\x18.assay.v1.GetHeadRequest\x1a\x19.assay.v1.GetHeadResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tGetPrefix\x12\x1a.assay.v1.GetPrefixRequest\x1a\x1b.assay.v1.GetPrefixResponse\"\x03\x90\x02\x01B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
@@ -759,7 +874,7 @@ func file_assay_v1_proof_proto_rawDescGZIP() []byte {
 	return file_assay_v1_proof_proto_rawDescData
 }
 
-var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_assay_v1_proof_proto_goTypes = []any{
 	(*Proof)(nil),              // 0: assay.v1.Proof
 	(*Inclusion)(nil),          // 1: assay.v1.Inclusion
@@ -774,30 +889,38 @@ var file_assay_v1_proof_proto_goTypes = []any{
 	(*GetHeadResponse)(nil),    // 10: assay.v1.GetHeadResponse
 	(*GetPrefixRequest)(nil),   // 11: assay.v1.GetPrefixRequest
 	(*GetPrefixResponse)(nil),  // 12: assay.v1.GetPrefixResponse
-	(*SignedLines)(nil),        // 13: assay.v1.SignedLines
-	(*Fact)(nil),               // 14: assay.v1.Fact
+	(*GetFeedRequest)(nil),     // 13: assay.v1.GetFeedRequest
+	(*GetFeedResponse)(nil),    // 14: assay.v1.GetFeedResponse
+	(*SignedLines)(nil),        // 15: assay.v1.SignedLines
+	(*Fact)(nil),               // 16: assay.v1.Fact
+	(*FeedPlace)(nil),          // 17: assay.v1.FeedPlace
+	(*FeedItem)(nil),           // 18: assay.v1.FeedItem
 }
 var file_assay_v1_proof_proto_depIdxs = []int32{
 	1,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
-	13, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
-	14, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
+	15, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
+	16, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
 	2,  // 3: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
 	0,  // 4: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
-	13, // 5: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
+	15, // 5: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
 	2,  // 6: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
-	5,  // 7: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
-	7,  // 8: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
-	9,  // 9: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
-	11, // 10: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
-	6,  // 11: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
-	8,  // 12: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
-	10, // 13: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
-	12, // 14: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 7: assay.v1.GetFeedRequest.from:type_name -> assay.v1.FeedPlace
+	18, // 8: assay.v1.GetFeedResponse.items:type_name -> assay.v1.FeedItem
+	5,  // 9: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
+	7,  // 10: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
+	13, // 11: assay.v1.ProofService.GetFeed:input_type -> assay.v1.GetFeedRequest
+	9,  // 12: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
+	11, // 13: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
+	6,  // 14: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
+	8,  // 15: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
+	14, // 16: assay.v1.ProofService.GetFeed:output_type -> assay.v1.GetFeedResponse
+	10, // 17: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
+	12, // 18: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_proof_proto_init() }
@@ -805,6 +928,7 @@ func file_assay_v1_proof_proto_init() {
 	if File_assay_v1_proof_proto != nil {
 		return
 	}
+	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
 	type x struct{}
@@ -813,7 +937,7 @@ func file_assay_v1_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_proof_proto_rawDesc), len(file_assay_v1_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

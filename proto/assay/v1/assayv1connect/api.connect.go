@@ -90,6 +90,12 @@ const (
 	// RecordServiceListStatementProcedure is the fully-qualified name of the RecordService's
 	// ListStatement RPC.
 	RecordServiceListStatementProcedure = "/assay.v1.RecordService/ListStatement"
+	// RecordServiceListFiguresProcedure is the fully-qualified name of the RecordService's ListFigures
+	// RPC.
+	RecordServiceListFiguresProcedure = "/assay.v1.RecordService/ListFigures"
+	// RecordServiceListOrdersProcedure is the fully-qualified name of the RecordService's ListOrders
+	// RPC.
+	RecordServiceListOrdersProcedure = "/assay.v1.RecordService/ListOrders"
 	// RecordServiceStreamFactsProcedure is the fully-qualified name of the RecordService's StreamFacts
 	// RPC.
 	RecordServiceStreamFactsProcedure = "/assay.v1.RecordService/StreamFacts"
@@ -479,6 +485,10 @@ type RecordServiceClient interface {
 	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
 	// Pages through the changes to one account's funds, those of the open epoch included.
 	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
+	// Returns the books of some epochs, with their work and how their weight is spread.
+	ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error)
+	// Pages through the operator's orders that were carried out.
+	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error)
 	// Sends all that is needed to recompute a settled epoch.
@@ -573,6 +583,20 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listFigures: connect.NewClient[v1.ListFiguresRequest, v1.ListFiguresResponse](
+			httpClient,
+			baseURL+RecordServiceListFiguresProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("ListFigures")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listOrders: connect.NewClient[v1.ListOrdersRequest, v1.ListOrdersResponse](
+			httpClient,
+			baseURL+RecordServiceListOrdersProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("ListOrders")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		streamFacts: connect.NewClient[v1.StreamFactsRequest, v1.StreamFactsResponse](
 			httpClient,
 			baseURL+RecordServiceStreamFactsProcedure,
@@ -601,6 +625,8 @@ type recordServiceClient struct {
 	listHistory   *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 	getModule     *connect.Client[v1.GetModuleRequest, v1.GetModuleResponse]
 	listStatement *connect.Client[v1.ListStatementRequest, v1.ListStatementResponse]
+	listFigures   *connect.Client[v1.ListFiguresRequest, v1.ListFiguresResponse]
+	listOrders    *connect.Client[v1.ListOrdersRequest, v1.ListOrdersResponse]
 	streamFacts   *connect.Client[v1.StreamFactsRequest, v1.StreamFactsResponse]
 	export        *connect.Client[v1.ExportRequest, v1.ExportResponse]
 }
@@ -704,6 +730,24 @@ func (c *recordServiceClient) ListStatement(ctx context.Context, req *v1.ListSta
 	return nil, err
 }
 
+// ListFigures calls assay.v1.RecordService.ListFigures.
+func (c *recordServiceClient) ListFigures(ctx context.Context, req *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error) {
+	response, err := c.listFigures.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOrders calls assay.v1.RecordService.ListOrders.
+func (c *recordServiceClient) ListOrders(ctx context.Context, req *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {
+	response, err := c.listOrders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamFacts calls assay.v1.RecordService.StreamFacts.
 func (c *recordServiceClient) StreamFacts(ctx context.Context, req *v1.StreamFactsRequest) (*connect.ServerStreamForClient[v1.StreamFactsResponse], error) {
 	return c.streamFacts.CallServerStream(ctx, connect.NewRequest(req))
@@ -736,6 +780,10 @@ type RecordServiceHandler interface {
 	GetModule(context.Context, *v1.GetModuleRequest) (*v1.GetModuleResponse, error)
 	// Pages through the changes to one account's funds, those of the open epoch included.
 	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
+	// Returns the books of some epochs, with their work and how their weight is spread.
+	ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error)
+	// Pages through the operator's orders that were carried out.
+	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
 	StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error
 	// Sends all that is needed to recompute a settled epoch.
@@ -826,6 +874,20 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	recordServiceListFiguresHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceListFiguresProcedure,
+		svc.ListFigures,
+		connect.WithSchema(recordServiceMethods.ByName("ListFigures")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	recordServiceListOrdersHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceListOrdersProcedure,
+		svc.ListOrders,
+		connect.WithSchema(recordServiceMethods.ByName("ListOrders")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	recordServiceStreamFactsHandler := connect.NewServerStreamHandlerSimple(
 		RecordServiceStreamFactsProcedure,
 		svc.StreamFacts,
@@ -862,6 +924,10 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 			recordServiceGetModuleHandler.ServeHTTP(w, r)
 		case RecordServiceListStatementProcedure:
 			recordServiceListStatementHandler.ServeHTTP(w, r)
+		case RecordServiceListFiguresProcedure:
+			recordServiceListFiguresHandler.ServeHTTP(w, r)
+		case RecordServiceListOrdersProcedure:
+			recordServiceListOrdersHandler.ServeHTTP(w, r)
 		case RecordServiceStreamFactsProcedure:
 			recordServiceStreamFactsHandler.ServeHTTP(w, r)
 		case RecordServiceExportProcedure:
@@ -917,6 +983,14 @@ func (UnimplementedRecordServiceHandler) GetModule(context.Context, *v1.GetModul
 
 func (UnimplementedRecordServiceHandler) ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListStatement is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListFigures is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListOrders is not implemented"))
 }
 
 func (UnimplementedRecordServiceHandler) StreamFacts(context.Context, *v1.StreamFactsRequest, *connect.ServerStream[v1.StreamFactsResponse]) error {

@@ -39,6 +39,8 @@ const (
 	ProofServiceGetProofProcedure = "/assay.v1.ProofService/GetProof"
 	// ProofServiceProveLinesProcedure is the fully-qualified name of the ProofService's ProveLines RPC.
 	ProofServiceProveLinesProcedure = "/assay.v1.ProofService/ProveLines"
+	// ProofServiceGetFeedProcedure is the fully-qualified name of the ProofService's GetFeed RPC.
+	ProofServiceGetFeedProcedure = "/assay.v1.ProofService/GetFeed"
 	// ProofServiceGetHeadProcedure is the fully-qualified name of the ProofService's GetHead RPC.
 	ProofServiceGetHeadProcedure = "/assay.v1.ProofService/GetHead"
 	// ProofServiceGetPrefixProcedure is the fully-qualified name of the ProofService's GetPrefix RPC.
@@ -51,6 +53,8 @@ type ProofServiceClient interface {
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
 	// Returns lines of a statement under the signature of a majority of keepers.
 	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
+	// Returns a page of the feed of all facts, lines and books, under the signature of a majority of keepers.
+	GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -82,6 +86,13 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getFeed: connect.NewClient[v1.GetFeedRequest, v1.GetFeedResponse](
+			httpClient,
+			baseURL+ProofServiceGetFeedProcedure,
+			connect.WithSchema(proofServiceMethods.ByName("GetFeed")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHead: connect.NewClient[v1.GetHeadRequest, v1.GetHeadResponse](
 			httpClient,
 			baseURL+ProofServiceGetHeadProcedure,
@@ -103,6 +114,7 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 type proofServiceClient struct {
 	getProof   *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
 	proveLines *connect.Client[v1.ProveLinesRequest, v1.ProveLinesResponse]
+	getFeed    *connect.Client[v1.GetFeedRequest, v1.GetFeedResponse]
 	getHead    *connect.Client[v1.GetHeadRequest, v1.GetHeadResponse]
 	getPrefix  *connect.Client[v1.GetPrefixRequest, v1.GetPrefixResponse]
 }
@@ -119,6 +131,15 @@ func (c *proofServiceClient) GetProof(ctx context.Context, req *v1.GetProofReque
 // ProveLines calls assay.v1.ProofService.ProveLines.
 func (c *proofServiceClient) ProveLines(ctx context.Context, req *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error) {
 	response, err := c.proveLines.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFeed calls assay.v1.ProofService.GetFeed.
+func (c *proofServiceClient) GetFeed(ctx context.Context, req *v1.GetFeedRequest) (*v1.GetFeedResponse, error) {
+	response, err := c.getFeed.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -149,6 +170,8 @@ type ProofServiceHandler interface {
 	GetProof(context.Context, *v1.GetProofRequest) (*v1.GetProofResponse, error)
 	// Returns lines of a statement under the signature of a majority of keepers.
 	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
+	// Returns a page of the feed of all facts, lines and books, under the signature of a majority of keepers.
+	GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -176,6 +199,13 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	proofServiceGetFeedHandler := connect.NewUnaryHandlerSimple(
+		ProofServiceGetFeedProcedure,
+		svc.GetFeed,
+		connect.WithSchema(proofServiceMethods.ByName("GetFeed")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	proofServiceGetHeadHandler := connect.NewUnaryHandlerSimple(
 		ProofServiceGetHeadProcedure,
 		svc.GetHead,
@@ -196,6 +226,8 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 			proofServiceGetProofHandler.ServeHTTP(w, r)
 		case ProofServiceProveLinesProcedure:
 			proofServiceProveLinesHandler.ServeHTTP(w, r)
+		case ProofServiceGetFeedProcedure:
+			proofServiceGetFeedHandler.ServeHTTP(w, r)
 		case ProofServiceGetHeadProcedure:
 			proofServiceGetHeadHandler.ServeHTTP(w, r)
 		case ProofServiceGetPrefixProcedure:
@@ -215,6 +247,10 @@ func (UnimplementedProofServiceHandler) GetProof(context.Context, *v1.GetProofRe
 
 func (UnimplementedProofServiceHandler) ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.ProveLines is not implemented"))
+}
+
+func (UnimplementedProofServiceHandler) GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.GetFeed is not implemented"))
 }
 
 func (UnimplementedProofServiceHandler) GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error) {

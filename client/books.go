@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"kestrelgrid.example/assay/internal/support/paging"
+	"kestrelgrid.example/assay/internal/wire/envelope"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Books returns the network's totals at the end of an epoch, or so far in the open one, which 0 stands for. Two keepers have given the same.
+func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
+	// The network file may list keepers that have gone.
+	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
+		return nil, err
+	}
+	return agreement[*pb.Books]{
+		ask: func(ctx context.Context, keeper *Client) (*pb.Books, error) {
+			figures, err := keeper.Figures(ctx, []uint64{epoch})
+			if err != nil {
+				return nil, err
+			}
+			return figures[0].GetBooks(), nil
+		},
+		gist: func(books *pb.Books) string {
+			if !books.GetSettled() {
+				books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
+			}
+			return books.String()
+		},
+		keepers: secondOpinion, changes: true,
+	}.reach(ctx, c)
+}
+
+// Figures returns the figures of each of some epochs, as one keeper gives them.
+func (c *Client) Figures(ctx context.Context, epochs []uint64) (figures []*pb.Figures, _ error) {
+	for len(figures) < len(epochs) {
+		rest := epochs[len(figures):]
+		answer, err := c.ListFigures(ctx, &pb.ListFiguresRequest{Epochs: rest[:min(len(rest), protocol.MaxFigures)]})
+		if err != nil {
+			return nil, err
+		}
+		figures = append(figures, answer.GetFigures()...)
+	}
+	return figures, nil
+}
+
+// ListFigures returns the figures of the first of some epochs, and at least of one. [Client.Figures] returns all.
+func (c *Client) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListFiguresResponse, error) {
+		answer, err := e.unary().ListFigures(ctx, r)
+		if n := len(answer.GetFigures()); err == nil && (n == 0 || n > len(r.GetEpochs())) {
+			return nil, errors.New("its figures are not those asked for")
+		}
+		return answer, err
+	})
+}
+
+// Orders yields the operator's orders that were carried out in epochs first to last, oldest first,
+// as one keeper gives them. With last 0 it runs through the open epoch. An error ends it.
+func (c *Client) Orders(ctx context.Context, first, last uint64) iter.Seq2[*pb.OrderSummary, error] {
+	return paging.Items((*pb.ListOrdersResponse).GetOrders, func(token string) (*pb.ListOrdersResponse, error) {
+		return c.ListOrders(ctx, &pb.ListOrdersRequest{FirstEpoch: first, LastEpoch: last, PageSize: pageSize, PageToken: token})
+	})
+}
+
+// ListOrders returns one page of past orders. [Client.Orders] returns all.
+func (c *Client) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
+	return callUnary(ctx, c, r, envelope.Caller.ListOrders)
+}

@@ -1,0 +1,165 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// feedPause is the wait after a page that reached the end of the feed, or after a failure.
+	feedPause = 500 * time.Millisecond
+	// feedCheckPause is the time between two keepers that are asked whether the client's own holds items back.
+	feedCheckPause = 2 * time.Second
+	// feedLoadMs is how long a page may take before it is late, since a majority may first have to read its epoch.
+	feedLoadMs = 5000
+)
+
+// Feed yields every outcome, every line of every statement and each epoch's books, in one order and once each, a page at a time.
+// A majority of keepers has signed each item at its place, and no one keeper or relay can hold it back.
+// It starts after a cursor, and ends with the books of epoch last, or with 0 never.
+//
+// It carries on through outages of any length, so its only errors are that of ctx, and a cursor that is not of this feed.
+// Options.Observe hears of the failures meanwhile.
+func (c *Client) Feed(ctx context.Context, after proof.Cursor, last uint64) iter.Seq2[[]proof.Item, error] {
+	last = cmp.Or(last, math.MaxUint64)
+	return func(yield func([]proof.Item, error) bool) {
+		var sources sync.WaitGroup
+		defer sources.Wait()
+		ctx, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		f := &follower{client: c, after: after, pages: make(chan []proof.Item, 1), stop: stop}
+		// The cursor's own item comes first, to be compared with it.
+		f.next.Store(&pb.FeedPlace{Epoch: max(after.Epoch, 1), Index: after.Index})
+		c.keepUpBeside(ctx)
+		sources.Go(func() { f.askOwnServer(ctx) })
+		sources.Go(func() { f.askEachKeeper(ctx) })
+		for {
+			select {
+			case page := <-f.pages:
+				ended := page[len(page)-1].Next().GetEpoch() > last
+				page = slices.DeleteFunc(page, func(i proof.Item) bool { return i.Cursor == after || i.Cursor.Epoch > last })
+				if len(page) > 0 && !yield(page, nil) || ended {
+					return
+				}
+			case <-ctx.Done():
+				yield(nil, context.Cause(ctx))
+				return
+			}
+		}
+	}
+}
+
+// follower joins the pages of two sources. Signatures leave a server one lie: that there is nothing more.
+// So while the client's own server is asked for speed, each keeper is asked in turn, and neither source waits for the other.
+type follower struct {
+	client *Client
+	after  proof.Cursor
+	pages  chan []proof.Item
+	stop   context.CancelCauseFunc
+	// next is the place of the first item that has not been taken. taking is held to move it.
+	next   atomic.Pointer[pb.FeedPlace]
+	taking sync.Mutex
+}
+
+func (f *follower) askOwnServer(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := f.drain(ctx, f.client); isFinalRefusal(err) {
+			f.confirmRefusal(ctx)
+		}
+		sleep(ctx, feedPause)
+	}
+}
+
+func (f *follower) askEachKeeper(ctx context.Context) {
+	for turn := 0; ctx.Err() == nil; turn++ {
+		sleep(ctx, feedCheckPause)
+		if keepers := f.client.Keepers(); !f.client.isAlone() {
+			_ = f.drain(ctx, f.client.unobserved().Via(keepers[turn%len(keepers)].GetId())) // the next keeper may do better
+		}
+	}
+}
+
+// drain takes pages from one source for as long as they are full, and it is the first to bring them.
+func (f *follower) drain(ctx context.Context, source *Client) error {
+	for ctx.Err() == nil {
+		from := f.next.Load()
+		page, err := source.GetFeed(ctx, &pb.GetFeedRequest{From: from})
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		full := isFull(page)
+		isNew := f.take(ctx, page)
+		if !isNew || !full {
+			break
+		}
+	}
+	return nil
+}
+
+func isFull(page []proof.Item) bool {
+	return len(page) >= proof.MaxFeedItems || page[len(page)-1].Next().GetEpoch()-page[0].Cursor.Epoch >= proof.MaxFeedEpochs
+}
+
+// take passes on the items of a page that are new, and reports whether it has any.
+func (f *follower) take(ctx context.Context, page []proof.Item) bool {
+	f.taking.Lock()
+	defer f.taking.Unlock()
+	next := f.next.Load()
+	first := slices.IndexFunc(page, func(i proof.Item) bool { return i.Cursor.Epoch == next.GetEpoch() && i.Cursor.Index == next.GetIndex() })
+	if first < 0 || ctx.Err() != nil {
+		return false
+	}
+	if at := page[first].Cursor; at.Epoch == f.after.Epoch && at.Index == f.after.Index && at != f.after {
+		f.stop(pb.Refuse(pb.Reason_REASON_CONFLICT, "the cursor %v is of another network or history: this feed has %v there", f.after, at))
+		return false
+	}
+	f.next.Store(page[len(page)-1].Next())
+	select {
+	case f.pages <- page[first:]:
+	case <-ctx.Done():
+	}
+	return true
+}
+
+// confirmRefusal ends the feed if two keepers refuse its next place.
+func (f *follower) confirmRefusal(ctx context.Context) {
+	request := &pb.GetFeedRequest{From: f.next.Load(), PageSize: 1}
+	_, err := agreement[[]proof.Item]{
+		ask:     func(ctx context.Context, keeper *Client) ([]proof.Item, error) { return keeper.GetFeed(ctx, request) },
+		gist:    func([]proof.Item) string { return "" },
+		keepers: secondOpinion,
+	}.reach(ctx, f.client)
+	if isFinalRefusal(err) {
+		f.stop(fmt.Errorf("the cursor %v is of another network or history: %w", f.after, err))
+	}
+}
+
+// GetFeed returns one page of the feed, which it has verified. That no more follows is one keeper's word. [Client.Feed] follows the whole.
+func (c *Client) GetFeed(ctx context.Context, r *pb.GetFeedRequest) ([]proof.Item, error) {
+	type verified struct {
+		*pb.GetFeedResponse
+		items []proof.Item
+	}
+	page, err := call(ctx, c, r, feedLoadMs, func(ctx context.Context, e *endpoint) (verified, error) {
+		answer, err := e.unary().GetFeed(ctx, r)
+		if err != nil {
+			return verified{}, err
+		}
+		items, err := proof.VerifyFeed(c.Network(), r.GetFrom(), answer)
+		if err != nil {
+			return verified{}, fmt.Errorf("its page of the feed is not valid: %w", err)
+		}
+		return verified{answer, items}, nil
+	})
+	return page.items, err
+}

@@ -1,0 +1,101 @@
+package epochs
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// An epoch's digest is its figures and its orders in brief, so that hundreds of epochs can be read for one
+// answer. An index of rules 1 to 4 has none, and they are worked out from the epoch's checkpoints and log.
+
+var errNoDigest = errors.New("the epoch's index has no digest")
+
+func (w *writer) putDigest(epoch *ledger.View) {
+	w.put(numberKey(sectionDigest, 0), epoch.Figures())
+	for i, order := range epoch.Orders() {
+		w.put(numberKey(sectionDigest, uint64(i+1)), order)
+	}
+}
+
+// storedFigures returns an epoch with the figures in its digest, or with errNoDigest.
+func (s *Store) storedFigures(number uint64) (stored, *pb.Figures, error) {
+	e, figures := stored{store: s, number: number, summary: new(pb.Epoch)}, new(pb.Figures)
+	return e, figures, e.read(func(i index) error {
+		if _, err := i.readSummary(); err != nil {
+			return err
+		}
+		if err := i.checkLineage(); err != nil {
+			return err
+		}
+		return i.get(numberKey(sectionDigest, 0), figures, errNoDigest)
+	})
+}
+
+// Figures returns those of a stored epoch.
+func (s *Store) Figures(number uint64) (*pb.Figures, error) {
+	if figures, known := s.oldFigures.Load(number); known {
+		return figures.(*pb.Figures), nil
+	}
+	e, figures, err := s.storedFigures(number)
+	if !errors.Is(err, errNoDigest) {
+		return figures, err
+	}
+	_, after, err := s.Checkpoints(number)
+	if err != nil {
+		return nil, err
+	}
+	figures = ledger.SettledFigures(e.summary, after)
+	s.oldFigures.Store(number, figures)
+	return figures, nil
+}
+
+// Orders returns the orders of a stored epoch, as they were carried out.
+func (s *Store) Orders(number uint64) ([]*pb.OrderSummary, error) {
+	e, _, err := s.storedFigures(number)
+	if err == nil {
+		return page[pb.OrderSummary](e, numberKey(sectionDigest, 1), math.MaxInt)
+	} else if !errors.Is(err, errNoDigest) {
+		return nil, err
+	}
+	before, after, err := s.Checkpoints(number)
+	if err != nil {
+		return nil, err
+	}
+	recalled := func(o *pb.PastOrder) bool { return o.GetEpoch() != number }
+	return e.summarize(slices.DeleteFunc(ordersAdded(before, after), recalled))
+}
+
+// summarize finds some orders in the log. That does not say which try of an order counted, so one with several gets no time.
+func (e stored) summarize(orders []*pb.PastOrder) ([]*pb.OrderSummary, error) {
+	if len(orders) == 0 {
+		return nil, nil
+	}
+	summaries, places, tried := make([]*pb.OrderSummary, len(orders)), map[string]int{}, make([]bool, len(orders))
+	for i, past := range orders {
+		summaries[i], places[past.GetId()] = ledger.Summarize(nil, past, 0), i
+	}
+	for entry, err := range e.entries() {
+		if err != nil {
+			return nil, err
+		}
+		for _, command := range entry.GetBatch().GetCommands() {
+			o := command.GetOrder()
+			i, sought := places[o.GetId()]
+			if !sought || !bytes.Equal(protocol.OrderContentHash(o), orders[i].GetContentHash()) {
+				continue
+			}
+			if tried[i] {
+				summaries[i].Stamp = 0
+				continue
+			}
+			summaries[i], tried[i] = ledger.Summarize(o, orders[i], entry.GetStamp()), true
+		}
+	}
+	return summaries, nil
+}

@@ -1,0 +1,202 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const score = 256
+
+func get[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type record struct {
+	*ledgertest.Net
+	store *epochs.Store
+}
+
+func (r record) Store() *epochs.Store { return r.store }
+
+func (record) AwaitArchived(context.Context, uint64) error { return nil }
+
+func newRecord(t *testing.T, hosts int) record {
+	short := func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = 2000, 2000, 2000 }
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, hosts), Tune: short})
+	return record{n, epochs.NewStore(get(archive.Open(memdisk.New())), protocol.NetworkID(n.Network))}
+}
+
+func (r record) archive() {
+	if r.Settled != nil {
+		get(0, r.store.Write(r.Settled, func(func(*pb.Entry, error) bool) {}))
+	}
+}
+
+// reader follows a feed of its own.
+type reader struct {
+	*Feed
+	next  *pb.FeedPlace
+	items []*pb.FeedItem
+}
+
+func (r record) newReader() *reader {
+	return &reader{Feed: New(protocol.NetworkID(r.Network), r), next: &pb.FeedPlace{Epoch: 1}}
+}
+
+func (r *reader) catchUp(t *testing.T, size uint64) {
+	t.Helper()
+	for page := get(r.Read(t.Context(), r.next, size)); page.Len() > 0; page = get(r.Read(t.Context(), r.next, size)) {
+		var hashes []byte
+		for _, item := range get(page.Decode()).GetItems() {
+			r.next = proof.Item{FeedItem: item, Cursor: proof.Cursor{Epoch: r.next.GetEpoch(), Index: r.next.GetIndex()}}.Next()
+			r.items, hashes = append(r.items, item), append(hashes, proof.FeedItemHash(r.network, item)...)
+		}
+		if page.Len() > size || !bytes.Equal(hashes, page.Hashes) {
+			t.Fatalf("a page of %d items is longer than %d, or has the hashes of others", page.Len(), size)
+		}
+	}
+}
+
+func equalItems[M proto.Message](a, b []M) bool {
+	return slices.EqualFunc(a, b, func(x, y M) bool { return proto.Equal(x, y) })
+}
+
+// playBusyEpoch gives orders in every phase, several at one stamp, and at the stamps of outcomes. One host cheats.
+func playBusyEpoch(r record, random *rand.Rand) {
+	orders := func() {
+		for range random.IntN(3) {
+			transfer := func() *pb.Transfer {
+				return &pb.Transfer{Host: r.Hosts[random.IntN(len(r.Hosts))].Public(), Credit: random.Uint64N(9), Debit: 1 + random.Uint64N(9)}
+			}
+			get(0, r.Order(&pb.Order{Id: fmt.Sprint(random.Uint64()), Transfers: []*pb.Transfer{transfer(), transfer()}}).Err)
+		}
+	}
+	orders()
+	for i, h := range r.Hosts {
+		get(0, h.Claim(score, score*uint64(min(i, 1))).Err)
+	}
+	r.Seal()
+	for _, h := range r.Hosts {
+		get(0, h.Open().Err)
+		orders()
+		r.Rule()
+		orders()
+	}
+	number := r.Open().Number()
+	r.RunWhile(func() bool {
+		orders()
+		return r.Open().Number() == number
+	})
+	r.RunWhile(func() bool { return r.Open().Phase() < pb.Phase_PHASE_WORK })
+}
+
+func TestItemsKeepTheirPlacesOnceTheirEpochIsStoredAndAddUpToTheBooks(t *testing.T) {
+	r := newRecord(t, 5)
+	live, random := r.newReader(), rand.New(rand.NewPCG(1, 2))
+	r.OnEntry = func(*pb.Entry) {
+		r.archive()
+		live.catchUp(t, 3)
+	}
+	var facts []*pb.Fact
+	statements := map[protocol.Key][]*pb.Line{}
+	for range 3 {
+		playBusyEpoch(r, random)
+		facts = append(facts, r.Settled.Facts()...)
+		for _, h := range r.Hosts {
+			key := protocol.Key(h.Public())
+			statements[key] = append(statements[key], r.Settled.(*ledger.View).Lines(key)...)
+		}
+	}
+	live.catchUp(t, 3)
+	late := r.newReader()
+	late.catchUp(t, proof.MaxFeedItems)
+	if !equalItems(live.items, late.items) {
+		t.Fatalf("a reader that kept up got %d items, and a later one %d others", len(live.items), len(late.items))
+	}
+
+	totals, settled := new(pb.Totals), 0
+	for _, item := range late.items {
+		line, key := item.GetLine(), protocol.Key{}
+		copy(key[:], line.GetHost())
+		switch {
+		case settled == 3:
+		case item.GetBooks() != nil:
+			settled++
+			if !proto.Equal(item.GetBooks().GetTotals(), totals) {
+				t.Errorf("the lines come to %v, and the books are %v", totals, item)
+			}
+		case line != nil && proto.Equal(line, statements[key][0]):
+			statements[key] = statements[key][1:]
+			get(0, protocol.AddToTotals(totals, line))
+		case proto.Equal(item.GetFact(), facts[0]):
+			facts = facts[1:]
+		default:
+			t.Fatalf("%v is out of its turn", item)
+		}
+	}
+	if len(facts) > 0 || settled != 3 || totals.GetBurnt() == 0 || totals.GetRewarded() == 0 {
+		t.Errorf("%d facts are left after %d epochs, with totals of %v", len(facts), settled, totals)
+	}
+}
+
+func TestAnOrdersLinesAppearBeforeTheSettlement(t *testing.T) {
+	r := newRecord(t, 1)
+	get(0, r.Order(&pb.Order{Id: "deposit", Transfers: []*pb.Transfer{{Host: r.Hosts[0].Public(), Credit: 7}}}).Err)
+	r.Tick()
+	live := r.newReader()
+	live.catchUp(t, 1)
+	if len(live.items) != 2 || live.items[1].GetLine().GetOrder() != "deposit" {
+		t.Errorf("the feed has %v", live.items)
+	}
+}
+
+func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
+	r := newRecord(t, 1)
+	for range proof.MaxFeedEpochs + 2 {
+		r.Settle()
+		r.archive()
+	}
+	f, open := r.newReader(), r.Open().Number()
+	// An epoch with no claim has its settlement and its books.
+	if page := get(f.Read(t.Context(), &pb.FeedPlace{Epoch: 2}, proof.MaxFeedItems)); page.Len() != 2*proof.MaxFeedEpochs || page.Loaded != page.Len() {
+		t.Errorf("a page has %d items, of which %d were loaded", page.Len(), page.Loaded)
+	}
+	if page := get(f.Read(t.Context(), &pb.FeedPlace{Epoch: 2}, proof.MaxFeedItems)); page.Loaded != 0 {
+		t.Errorf("%d items were loaded again", page.Loaded)
+	}
+	for _, place := range []*pb.FeedPlace{{Epoch: 2, Index: 2}, {Epoch: open, Index: 1}, {Epoch: open + 1}, {Epoch: 1 << 63, Index: 1 << 63}} {
+		if _, err := f.Read(t.Context(), place, 1); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+			t.Errorf("%v gives %v", place, err)
+		}
+	}
+}
+
+func TestOneEpochIsKeptHoweverLarge(t *testing.T) {
+	f := New(nil, nil)
+	large := &sequence{encoded: make([]byte, 0, keptBytes+1)}
+	f.settled.Add(1, new(sequence))
+	f.settled.Add(2, large)
+	f.settled.Add(3, large)
+	f.evict()
+	if kept := f.settled.Keys(); !slices.Equal(kept, []uint64{3}) {
+		t.Errorf("epochs %v are kept", kept)
+	}
+}

@@ -1,0 +1,62 @@
+package feed
+
+import (
+	"sort"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// openEpoch is the open epoch's sequence, as far as it has been asked for.
+type openEpoch struct {
+	mu sync.Mutex
+	progress
+}
+
+type progress struct {
+	number   uint64
+	sequence sequence
+	// facts and lines count those of the ledger that the sequence has, and linesOf each account's.
+	facts, lines int
+	linesOf      map[protocol.Key]uint32
+}
+
+// read returns the items of a view's epoch whose places are sure: a later entry may have the
+// view's stamp, but none an earlier one. It reports false if that epoch is no longer the open one.
+func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bool, _ error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if view.Number() < o.number {
+		return sequence{}, false, nil
+	}
+	if view.Number() > o.number {
+		o.progress = progress{number: view.Number(), linesOf: map[protocol.Key]uint32{}}
+	}
+	if view.Upgrading() {
+		return o.sequence, true, nil // such a view has no lines
+	}
+	facts, booked := stampedBefore(view.Facts(), o.facts, view.Now()), stampedBefore(view.BookedSoFar(), o.lines, view.Now())
+	lines := make([]*pb.Line, len(booked))
+	for i, line := range booked {
+		key := protocol.Key(line.GetHost())
+		lines[i] = proto.CloneOf(line)
+		lines[i].Index = o.linesOf[key]
+		o.linesOf[key]++
+	}
+	o.facts, o.lines = o.facts+len(facts), o.lines+len(lines)
+	err := o.sequence.extend(network, facts, lines)
+	if err != nil {
+		o.progress = progress{}
+	}
+	return o.sequence, true, err
+}
+
+// stampedBefore returns the items from an index on that are older than a stamp. The list is in order of time.
+func stampedBefore[T interface{ GetStamp() int64 }](list []T, from int, stamp int64) []T {
+	end := sort.Search(len(list), func(i int) bool { return list[i].GetStamp() >= stamp })
+	return list[min(from, end):end]
+}

@@ -1,0 +1,113 @@
+package reads
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/serve"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// longestSearch ends a page early. Only epochs from before version 5 take long, since their digests are not stored.
+	longestSearch = 200 * time.Millisecond
+	// ordersPageBytes ends a page of orders early.
+	ordersPageBytes = 512 << 10
+)
+
+// digests reads one part of epochs' digests for one call.
+type digests[T any] struct {
+	*Service
+	open   func(*ledger.View) T
+	stored func(number uint64) (T, error)
+	// took is the time spent on reading, which the client is charged.
+	took time.Duration
+}
+
+// of needs a quorum unless the epoch is settled. Number 0 is the open one.
+func (d *digests[T]) of(ctx context.Context, number uint64) (none T, _ error) {
+	if number == 0 || number >= d.Latest.OpenEpoch() {
+		view, err := d.Health.ConfirmedView(ctx)
+		switch {
+		case err != nil:
+			return none, err
+		case number > view.Number():
+			return none, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", number, view.Number())
+		case number == 0 || number == view.Number():
+			return d.open(view), nil
+		}
+	}
+	if err := d.needArchived(ctx, number); err != nil {
+		return none, err
+	}
+	type timed struct {
+		digest T
+		took   time.Duration
+	}
+	read, err := readInTurn(ctx, d.Service, func() (timed, error) {
+		start := time.Now()
+		digest, err := d.stored(number)
+		return timed{digest, time.Since(start)}, err
+	})
+	d.took += read.took
+	return read.digest, err
+}
+
+// ListFigures needs a quorum only for the open epoch.
+func (s *Service) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
+	if n := len(r.GetEpochs()); n == 0 || n > protocol.MaxFigures {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d epochs, not %d", protocol.MaxFigures, n)
+	}
+	answer, read := new(pb.ListFiguresResponse), digests[*pb.Figures]{Service: s, open: (*ledger.View).Figures, stored: s.Core.Store().Figures}
+	for _, number := range r.GetEpochs() {
+		figures, err := read.of(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		answer.Figures = append(answer.Figures, figures)
+		if read.took > longestSearch {
+			break
+		}
+	}
+	return answer, serve.Spend(ctx, read.took)
+}
+
+// ListOrders uses the next order's epoch, and its place in that, as the page token.
+func (s *Service) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
+	at, err := parsePlace(r.GetPageToken())
+	if err != nil {
+		return nil, err
+	}
+	if first := max(r.GetFirstEpoch(), 1); at.Epoch < first {
+		at.Epoch, at.Index = first, 0
+	}
+	last, err := s.lastBegun(ctx, r.GetLastEpoch())
+	if err != nil {
+		return nil, err
+	}
+	read := digests[[]*pb.OrderSummary]{Service: s, open: (*ledger.View).Orders, stored: s.Core.Store().Orders}
+	answer, bytes := new(pb.ListOrdersResponse), 0
+	hasRoom := func() bool { return len(answer.Orders) < pageSize(r.GetPageSize()) && bytes < ordersPageBytes }
+	for at.Epoch <= last && hasRoom() && read.took <= longestSearch {
+		orders, err := read.of(ctx, at.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		for ; int(at.Index) < len(orders) && hasRoom(); at.Index++ {
+			answer.Orders = append(answer.Orders, orders[at.Index])
+			bytes += proto.Size(orders[at.Index])
+		}
+		if int(at.Index) >= len(orders) {
+			at.Epoch, at.Index = at.Epoch+1, 0
+		}
+	}
+	if at.Epoch <= last {
+		answer.NextPageToken = fmt.Sprintf(placeToken, at.Epoch, at.Index)
+	}
+	return answer, serve.Spend(ctx, read.took)
+}

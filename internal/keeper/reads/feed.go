@@ -1,0 +1,60 @@
+package reads
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/feed"
+	"kestrelgrid.example/assay/internal/serve"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// A client is charged for the signature of a page of the feed, for each of its items, and for each item that is read from the archive.
+const (
+	signatureWork  = 5 * time.Millisecond
+	servedItemWork = time.Microsecond
+	loadedItemWork = 2 * time.Microsecond
+)
+
+// Feed is the feed as the prover reads it.
+type Feed struct {
+	service *Service
+	items   *feed.Feed
+}
+
+// NewFeed returns the feed of the network with the given ID.
+func (s *Service) NewFeed(network []byte) Feed {
+	return Feed{s, feed.New(network, feedRecord{s.Core, s})}
+}
+
+type feedRecord struct {
+	*core.Core
+	service *Service
+}
+
+func (r feedRecord) AwaitArchived(ctx context.Context, epoch uint64) error {
+	return r.service.needArchived(ctx, epoch)
+}
+
+// Read returns up to most items from a place on, and halts the keeper if they are damaged. A quorum confirms that there are fewer than least.
+func (f Feed) Read(ctx context.Context, from *pb.FeedPlace, least, most uint64) (*feed.Page, error) {
+	page, err := f.readOwn(ctx, from, most)
+	if err == nil && page.Len() >= least || err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		return page, err
+	}
+	if err := f.service.Health.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	return f.readOwn(ctx, from, most)
+}
+
+func (f Feed) readOwn(ctx context.Context, from *pb.FeedPlace, most uint64) (*feed.Page, error) {
+	page, err := f.items.Read(ctx, from, most)
+	work := time.Duration(page.Loaded) * loadedItemWork
+	if page.Len() > 0 {
+		work += signatureWork + time.Duration(page.Len())*servedItemWork
+	}
+	return page, cmp.Or(f.service.Health.HaltIfCorrupt(err), serve.Spend(ctx, work))
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"kestrelgrid.example/assay/internal/ledger/rules4"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Nothing here is hashed or decides anything. It is what readers of the books are shown.
+
+// BookedSoFar returns the open epoch's lines in order of time, without their indexes. Some may be of later entries than the View's.
+func (v *View) BookedSoFar() []*pb.Line { return v.bank.booked.all() }
+
+// Orders returns the epoch's orders as they were carried out. Some may be of later entries than the View's.
+func (v *View) Orders() []*pb.OrderSummary { return v.bank.orders.all() }
+
+// Figures returns the epoch's figures, which while it is open are only its books after the View's entry.
+func (v *View) Figures() *pb.Figures {
+	if v.after != nil {
+		return SettledFigures(v.summary, v.after)
+	}
+	return &pb.Figures{Books: &pb.Books{Epoch: v.number(), Stamp: v.now, Totals: v.totals.message()}}
+}
+
+// SettledFigures returns the figures of an epoch of any rules, given the checkpoint that it ended in.
+func SettledFigures(epoch *pb.Epoch, after *pb.Checkpoint) *pb.Figures {
+	const ten = 10
+	f := &pb.Figures{
+		Books:    &pb.Books{Epoch: epoch.GetNumber(), Settled: true, Stamp: epoch.GetSettledAt(), Totals: totalsOf(after.GetTotals()).message()},
+		Accepted: epoch.GetCounts().GetPassed() + epoch.GetCounts().GetUpheld(), Work: epoch.GetTotalPace(), Accounts: uint64(len(after.GetAccounts())),
+	}
+	var weights []uint64
+	for _, a := range after.GetAccounts() {
+		if a.GetWeight() > 0 {
+			weights = append(weights, a.GetWeight())
+			f.Weight += a.GetWeight()
+		}
+	}
+	slices.Sort(weights)
+	var sum uint64
+	for _, weight := range slices.Backward(weights) {
+		sum += weight
+		f.Hosts++
+		f.Heaviest = max(f.Heaviest, weight)
+		if f.Hosts <= ten {
+			f.HeaviestTen = sum
+		}
+		if sum > f.Weight/2 {
+			f.HostsWithHalf = cmp.Or(f.HostsWithHalf, f.Hosts)
+		}
+	}
+	return f
+}
+
+// Summarize describes an order that was carried out at a time.
+func Summarize(o *pb.Order, past *pb.PastOrder, stamp int64) *pb.OrderSummary {
+	s := &pb.OrderSummary{Epoch: past.GetEpoch(), Stamp: stamp, Order: &pb.Order{Id: past.GetId()}, LeftOut: uint32(len(past.GetShort()))}
+	copyBriefly(s.Order, o)
+	s.Order.Signature = nil
+	for i, t := range o.GetTransfers() {
+		if _, leftOut := slices.BinarySearch(past.GetShort(), uint32(i)); !leftOut {
+			s.Transfers++
+			s.Credited += t.GetCredit()
+			s.Debited += t.GetDebit()
+		}
+	}
+	return s
+}
+
+// bulky are the fields that a summary leaves out, of an order and of the messages in it.
+var bulky = []protoreflect.Name{"transfers", "leave_out", "module", "modules", "recall"}
+
+func copyBriefly(to, from proto.Message) {
+	from.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case slices.Contains(bulky, field.Name()):
+		case field.Message() != nil && !field.IsList():
+			copyBriefly(to.ProtoReflect().Mutable(field).Message().Interface(), value.Message().Interface())
+		default:
+			to.ProtoReflect().Set(field, value)
+		}
+		return true
+	})
+}
+
+// listRestarted gives readers the accounts, lines and orders that a restarted epoch got under earlier rules.
+func (l *Ledger) listRestarted(r *rules4.Restart) {
+	for _, a := range l.bank.all {
+		if _, stored := slices.BinarySearchFunc(l.before.GetAccounts(), a.key[:], storedByKey); !stored {
+			l.bank.opened.add(a)
+		}
+	}
+	byTime := func(a, b *pb.Line) int { return cmp.Compare(a.GetStamp(), b.GetStamp()) }
+	l.bank.booked.add(slices.SortedStableFunc(slices.Values(r.Lines), byTime)...)
+	l.summarizeRestarted(r.Transfers)
+}
+
+// summarizeRestarted lists the orders that a restarted epoch carried out under earlier rules, which kept only those with transfers.
+func (l *Ledger) summarizeRestarted(withTransfers []*pb.Order) {
+	earlier, whole := map[string]bool{}, map[string]*pb.Order{}
+	for _, past := range l.before.GetOrders() {
+		earlier[past.GetId()] = true
+	}
+	for _, o := range withTransfers {
+		whole[o.GetId()] = o
+	}
+	for _, past := range l.orders {
+		if past.GetEpoch() == l.number() && !earlier[past.GetId()] {
+			l.bank.orders.add(Summarize(whole[past.GetId()], past, 0))
+		}
+	}
+}
