@@ -15,13 +15,14 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// PostOrder carries out the operator's or an owner's order. For one that can move funds it returns no one keeper's word: a credit, an owner's
-// order or a refusal takes two keepers, and a debit as many as Options.DebitKeepers says. If too few answer, the error is [Retryable].
+// PostOrder carries out the operator's or an owner's order. For one about funds, grants or a recovery key it returns no one keeper's word:
+// a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
 	transfers := r.GetOrder().GetTransfers()
 	movesFunds := len(transfers) > 0 || r.GetOwnerOrder() != nil // guard: owners-order
-	if !movesFunds || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
+	setsKeys := len(r.GetOrder().GetGrants()) > 0 || r.GetOrder().GetRecovery() != nil
+	if !movesFunds && !setsKeys || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
 		return first, firstErr
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.

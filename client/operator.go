@@ -52,6 +52,11 @@ func (c *Client) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepare
 	return callOperator(ctx, c, r, operatorService.Prepare)
 }
 
+// ConfirmTakeover returns one keeper's word that a recovery key's delay has passed. [Client.At] chooses the keeper.
+func (c *Client) ConfirmTakeover(ctx context.Context, r *pb.ConfirmTakeoverRequest) (*pb.ConfirmTakeoverResponse, error) {
+	return callOperator(ctx, c, r, operatorService.ConfirmTakeover)
+}
+
 // GetCertificate returns one keeper's TLS certificate. [Client.At] chooses the keeper.
 func (c *Client) GetCertificate(ctx context.Context, r *pb.GetCertificateRequest) (*pb.GetCertificateResponse, error) {
 	return callOperator(ctx, c, r, operatorService.GetCertificate)

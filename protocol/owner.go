@@ -74,7 +74,7 @@ func (s Signer) Approve(c *pb.Consent) *pb.Consent {
 
 // OwnerOrder signs o as its owner.
 func (s Signer) OwnerOrder(o *pb.OwnerOrder) *pb.OwnerOrder {
-	o.Owner = s.Public()
+	o.Owner, o.Signer = s.Public(), s.laterKey()
 	o.Signature = s.Sign(OwnerOrderHash(s.Network, o))
 	return o
 }

@@ -80,7 +80,7 @@ func FindGrant(grants []*pb.Grant, paymentsKey, key []byte) *pb.Grant {
 func CheckGrant(key []byte, g *pb.Grant, now int64, rights ...pb.Right) error {
 	switch {
 	case g == nil:
-		return wrongKey("key %.32x is not the operator's and has no grant; it may have been replaced or revoked", key)
+		return wrongKey("key %.32x has no grant, and is neither the operator's key nor the payments key, or has been replaced", key)
 	case GrantEnded(g, now): // guard: grant-end
 		return wrongKey("the grant of key %x ended at %s", key, time.UnixMilli(g.GetUntil()).UTC().Format(time.RFC3339))
 	case slices.Contains(rights, OperatorsRight):

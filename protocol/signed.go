@@ -202,7 +202,7 @@ func (s Signer) Goodbye(g *pb.Goodbye) *pb.Goodbye {
 	return g
 }
 
-// Order signs o as the operator, and any roster in it that HandOver has not made.
+// Order signs o as the operator, any appointment in it, and any roster that HandOver has not made.
 func (s Signer) Order(o *pb.Order) *pb.Order {
 	if roster := o.GetRoster(); roster != nil && len(roster.GetSuccessions()) <= len(s.Successions) {
 		roster.Successions = s.Successions
@@ -210,6 +210,9 @@ func (s Signer) Order(o *pb.Order) *pb.Order {
 		if len(roster.GetCommits()) > 0 {
 			roster.Signature = s.Sign(OrderedRosterHash(s.Network, roster))
 		}
+	}
+	if key := o.GetRecovery().GetAppoint(); len(key.GetKey()) > 0 {
+		key.Appointer, key.Appointment = s.SigningKey(), s.Sign(AppointmentHash(s.Network, key.GetKey()))
 	}
 	o.Signer = s.laterKey()
 	o.Signature = s.Sign(OrderHash(s.Network, o))

@@ -11,7 +11,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// MaxSuccessions is how often the operator's key can be replaced. Every roster carries them all.
+// MaxSuccessions is how often the operator's key can be replaced, unless it has been recovered. Every roster carries them all.
 const MaxSuccessions = 32
 
 // SuccessionHash returns what both keys sign when the operator's key is replaced for the n-th time, from 1.
@@ -43,15 +43,28 @@ func OperatorKey(first []byte, chain []*pb.Succession) []byte {
 
 // CheckSuccessions refuses a chain that does not lead from the network's first operator key, or that returns to a key.
 func CheckSuccessions(network *pb.Network, chain []*pb.Succession) error {
-	if len(chain) > MaxSuccessions {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key can be replaced %d times, not %d", MaxSuccessions, len(chain))
+	recoveries := Recoveries(chain)
+	if most := MaxSuccessions + recoveries*successionsARecovery; len(chain) > most {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key can be replaced %d times, not %d", most, len(chain))
+	}
+	if recoveries > MaxRecoveries {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key can be recovered %d times, not %d", MaxRecoveries, recoveries)
 	}
 	id, key := NetworkID(network), network.GetOperatorKey()
 	used := map[string]bool{string(key): true}
 	for i, next := range chain {
 		hash := SuccessionHash(id, i+1, next.GetKey())
-		err := cmp.Or(CheckSignature(key, hash, next.GetSignature()), CheckSignature(next.GetKey(), hash, next.GetAcceptance()))
-		if err != nil {
+		var err error
+		switch {
+		case !IsRecovery(next):
+			err = CheckAnySignature(key, hash, next.GetSignature())
+		case !used[string(next.GetAppointer())]:
+			err = malformed("key %.32x, which appointed a recovery key, has never been the operator's", next.GetAppointer())
+		default:
+			err = cmp.Or(CheckAnySignature(next.GetAppointer(), AppointmentHash(id, next.GetKey()), next.GetSignature()),
+				CheckGroupSignature(network, RecoveredHash(id, i+1, next.GetKey()), next.GetKeepersWord()))
+		}
+		if err := cmp.Or(err, CheckAnySignature(next.GetKey(), hash, next.GetAcceptance())); err != nil {
 			return err
 		}
 		key = next.GetKey()
@@ -69,7 +82,7 @@ func CheckOperator(network *pb.Network, chain []*pb.Succession, hash, signature 
 	if err := CheckSuccessions(network, chain); err != nil {
 		return err
 	}
-	return CheckSignature(OperatorKey(network.GetOperatorKey(), chain), hash, signature)
+	return CheckAnySignature(OperatorKey(network.GetOperatorKey(), chain), hash, signature)
 }
 
 // Extends reports whether a chain starts with all the keys of a known one.

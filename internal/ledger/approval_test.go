@@ -112,7 +112,8 @@ func TestAFormerHostsKeyBecomesNoOwnerAfterItsAccountIsEmptied(t *testing.T) {
 func TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	key := n.NewHost("other").Public()
-	for _, a := range []*pb.Account{{Signer: key}, {Allowance: 1}, {LastOrder: key}, {Nonce: 1, Signer: key}} {
+	recovery := &pb.Recovery{Key: &pb.RecoveryKey{Key: key, DelayMs: protocol.MinRecoveryDelayMs}}
+	for _, a := range []*pb.Account{{Signer: key}, {Allowance: 1}, {LastOrder: key}, {Nonce: 1, Allowance: 1}, {Recovery: recovery}, {Nonce: 1, Recovery: new(pb.Recovery)}} {
 		a.Key, a.Weight = n.Hosts[0].Public(), score
 		if _, err := ledger.Genesis(n.Genesis.GetParams(), n.Genesis.GetRoster(), []*pb.Account{a}, 0); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
 			t.Errorf("{%v} gives %v", a, err)

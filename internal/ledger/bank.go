@@ -91,7 +91,7 @@ func (a *account) message(h holding) *pb.Account {
 	return &pb.Account{
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings,
-		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(),
+		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(), Recovery: t.recovery,
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	paramsSubject   = "params"
 	operatorSubject = "operator key"
 	paymentsSubject = "payments key"
+	recoverySubject = "recovery"
 	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
 	someParamsSubject = "some params"
 )
@@ -72,6 +73,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	for _, g := range o.GetGrants() {
 		subjects = append(subjects, keySubject(g.GetKey())) // guard: grant-cutoff
 	}
+	if o.GetRecovery() != nil {
+		subjects = append(subjects, recoverySubject)
+	}
 	return subjects
 }
 
@@ -96,19 +100,31 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 
 // subjectsDisturbedBy returns the subjects that an order cuts off when it is carried out, though they cannot void it.
 func subjectsDisturbedBy(o *pb.Order) (subjects []string) {
+	// This may end a takeover, and what was refused of the frozen key must stay so.
+	if len(o.GetRecovery().GetCountersigner()) > 0 {
+		subjects = append(subjects, operatorSubject)
+	}
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, someParamsSubject)
 	}
 	return subjects
 }
 
-// needLive refuses an order that is dated too early or too late, or that a cutoff on one of the subjects has made void.
-func (s *state) needLive(o dated, subjects ...string) error {
+// needDate refuses an order that is dated too early or too late.
+func (s *state) needDate(o dated) error {
 	if err := s.needRecent("order", o.GetEpoch()); err != nil {
 		return err
 	}
 	if o.GetSeenIndex() > s.index {
 		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the order's seen_index is %d, and the log has only reached %d", o.GetSeenIndex(), s.index)
+	}
+	return nil
+}
+
+// needLive also refuses an order that a cutoff on one of the subjects has made void.
+func (s *state) needLive(o dated, subjects ...string) error {
+	if err := s.needDate(o); err != nil {
+		return err
 	}
 	for _, subject := range append(subjects, allOrders) {
 		c := s.cutoffsBySubject.get(subject)

@@ -31,10 +31,26 @@ func (s *state) operatorKey() []byte {
 // or nil for the operator's own key, which has all.
 func (s *state) authorize(key []byte, rights ...pb.Right) (*pb.Grant, error) {
 	if bytes.Equal(key, s.operatorKey()) { // guard: operator-key
-		return nil, nil
+		return nil, s.checkFrozen(s.recovery, nil)
 	}
 	grant := s.grantOf(key)
 	return grant, protocol.CheckGrant(key, grant, s.now, rights...)
+}
+
+func (s *state) signerOf(o *pb.Order) []byte {
+	return protocol.SigningKey(s.firstOperator, o.GetSigner())
+}
+
+// authorizeOrder is authorize, with the two orders that end a takeover.
+func (s *state) authorizeOrder(o *pb.Order) (*pb.Grant, error) {
+	signer := s.signerOf(o)
+	if recovery := s.addedRecovery(o); recovery != nil {
+		return nil, s.checkRecoverer(signer, recovery)
+	}
+	if o.GetRecovery() != nil && bytes.Equal(signer, s.operatorKey()) {
+		return nil, s.checkFrozen(s.recovery, o.GetRecovery())
+	}
+	return s.authorize(signer, protocol.RightsFor(o)...)
 }
 
 // checkRight refuses a key that may not sign something outside an order in the operator's name.
@@ -44,11 +60,12 @@ func (s *state) checkRight(key []byte, right pb.Right) error {
 }
 
 // checkOwnersKey refuses a message of an owner's that names another signer than the key in force. Empty names its first key.
-func (s *state) checkOwnersKey(owner *account, signer []byte) error {
-	if !bytes.Equal(signer, owner.readTies().signer) {
+func (s *state) checkOwnersKey(owner *account, signer []byte, step *pb.RecoveryStep) error {
+	t := owner.readTies()
+	if !bytes.Equal(signer, t.signer) { // guard: owner-key
 		return wrongKey("this is not the owner's key in force")
 	}
-	return nil
+	return s.checkFrozen(t.recovery, step)
 }
 
 // checkSuccession refuses a roster that names a new operator's key, unless it changes nothing else.

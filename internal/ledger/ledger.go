@@ -151,6 +151,7 @@ func (l *Ledger) apply(entry *Reading) (Applied, error) {
 		entry = l.View().ReadUnchecked(entry.Entry) // it was read before the seed
 	}
 	l.advance(entry.GetStamp())
+	l.recovery = l.withNextKey(l.recovery)
 	applied := Applied{Results: l.run(entry)}
 	l.hear(entry.GetBatch(), applied.Results)
 	l.announceCalls()

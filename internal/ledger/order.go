@@ -16,7 +16,10 @@ func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpoch
 func (v *View) PastOrder(id string) *pb.PastOrder { return v.ordersByID.get(id) }
 
 func (s *state) planOrder(o *pb.Order) (change, error) {
-	grant, err := s.authorize(protocol.SigningKey(s.firstOperator, o.GetSigner()), protocol.RightsFor(o)...)
+	if o.GetRecovery().GetTakeOver() {
+		return s.planTakeover(o)
+	}
+	grant, err := s.authorizeOrder(o)
 	if err != nil {
 		// The key may have been replaced after it gave this order, and a refusal would say that nothing has moved.
 		if past := s.ordersByID.get(o.GetId()); past != nil && checkRepeat(o, past) == nil {
@@ -28,7 +31,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
-	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkLimit(grant, o, short))
+	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkGrants(o), s.checkLimit(grant, o, short))
 	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
@@ -82,6 +85,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 		l.forgetBackup(o.GetForgetBackup())
 	}
 	l.setGrants(o)
+	if o.GetRecovery() != nil {
+		l.recovery = l.appointed(l.recovery, o.GetRecovery())
+	}
 	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)
 	}

@@ -19,6 +19,9 @@ const (
 )
 
 func checkOwnerOrderShape(o *pb.OwnerOrder) error {
+	if o.GetRecovery() != nil {
+		return checkOwnersStepShape(o)
+	}
 	if err := cmp.Or(checkKey(o.GetOwner()), checkIdentity(o.GetMachine(), o.GetName())); err != nil {
 		return err
 	}
@@ -47,20 +50,23 @@ func (v Verifier) verifyOwnerOrder(o *pb.OwnerOrder) error {
 		}
 	}
 	if c := o.GetConsent(); len(c.GetApprover()) > 0 {
-		if err := protocol.CheckSignature(c.GetApprover(), protocol.ApprovalHash(v.id, c), c.GetApproval()); err != nil {
+		if err := protocol.CheckAnySignature(c.GetApprover(), protocol.ApprovalHash(v.id, c), c.GetApproval()); err != nil {
 			return err
 		}
 	}
 	if c := o.GetConsent(); c != nil {
 		return protocol.CheckSignature(c.GetHost(), protocol.ConsentHash(v.id, c), c.GetSignature())
 	}
-	return nil
+	return verifyCountersignature(o.GetRecovery(), protocol.OwnerOrderHash(v.id, o))
 }
 
 func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
-	owner, machine, hash := s.bank.of(o.GetOwner()), s.bank.of(o.GetMachine()), protocol.OwnerOrderHash(s.network, o)
-	// This comes before the nonce: a reader that finds any effect of the order then finds its hash too.
-	refusal := cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
+	if o.GetRecovery().GetTakeOver() {
+		return s.planOwnersTakeover(o)
+	}
+	owner, hash := s.bank.of(o.GetOwner()), protocol.OwnerOrderHash(s.network, o)
+	// These come before the nonce: a reader that finds any effect of the order then finds its hash too.
+	refusal, notOwners := s.checkOwnersParts(o, owner), s.checkOwnersKey(owner, o.GetSigner(), o.GetRecovery())
 	dead := s.needLive(o, ownersSubjects(o)...)
 	switch t := owner.readTies(); {
 	case owner == nil:
@@ -68,6 +74,8 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return nil, errNoOwner(o, dead)
 	case o.GetNonce() <= t.nonce:
 		return nil, t.checkRepeat(o.GetNonce(), hash)
+	case notOwners != nil:
+		return nil, notOwners
 	case dead != nil:
 		return nil, whyRefused(dead, refusal)
 	case len(t.owner) > 0:
@@ -81,6 +89,14 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return func(l *Ledger) { l.cutOffOwner(owner) }, refusal
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+func (s *state) checkOwnersParts(o *pb.OwnerOrder, owner *account) error {
+	if o.GetRecovery() != nil {
+		return checkOwnersAppointment(o, owner)
+	}
+	machine := s.bank.of(o.GetMachine())
+	return cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
 }
 
 // errNoOwner is final only for an order that the opening of the account will void. Any other is too early.
@@ -202,6 +218,10 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
 		t.lastOrders = append(t.lastOrders, hash)
 	})
+	if o.GetRecovery() != nil {
+		l.appointForOwner(owner, o.GetRecovery())
+		return
+	}
 	machine := l.bank.open(o.GetMachine())
 	l.remember(machine)
 	if o.GetName() != "" {

@@ -76,12 +76,14 @@ func (l *Ledger) orderRoster(r *pb.Roster) {
 // replaceOperator cancels a change that the old key ordered. Its generation stays used, since keepers' IDs follow from it.
 func (l *Ledger) replaceOperator(r *pb.Roster) {
 	l.roster = r
+	l.noteOperator()
 	if l.nextRoster != nil {
 		l.nextRoster = &pb.Roster{Generation: l.nextRoster.GetGeneration()}
 	}
 }
 
 func (l *Ledger) putInForce(r *pb.Roster) {
+	l.noteKeepers(r)
 	l.roster, l.nextRoster = r, nil
 	l.readiness.keepers = listedIn(r, l.readiness.keepers)
 	// Shares of two generations do not combine, so any signing starts again.

@@ -39,6 +39,7 @@ func (l *Ledger) settle() (Record, error) {
 			next.Allowance = 0
 		}
 		l.settleAbsence(a, next, convert)
+		l.settleRecovery(next)
 		if l.keeps(next) {
 			accounts = append(accounts, next)
 		}

@@ -105,7 +105,7 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases())); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
 		return err
 	}
 	if o.GetRecall() != nil {

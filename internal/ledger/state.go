@@ -38,8 +38,9 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
-	// grants is replaced whole.
-	grants []*pb.Grant
+	// grants and recovery are replaced whole.
+	grants   []*pb.Grant
+	recovery *pb.Recovery
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
@@ -78,7 +79,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
-	l.grants = from.GetGrants()
+	l.grants, l.recovery = from.GetGrants(), from.GetRecovery()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{

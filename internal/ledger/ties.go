@@ -11,7 +11,7 @@ import (
 
 // ties is what makes an account a machine or an owner. No account is both. It is replaced whole.
 type ties struct {
-	// owner, signer and allowance are a machine's.
+	// owner, signer and allowance are a machine's. An owner has a signer once its recovery key has taken over.
 	owner, signer []byte
 	allowance     uint64
 
@@ -19,6 +19,7 @@ type ties struct {
 	nonce       uint64
 	machines    []*account
 	ordersGiven int
+	recovery    *pb.Recovery
 	// lastOrders are the hashes of the last order of earlier epochs, if any, and of each since. They are only added to.
 	lastOrders [][]byte
 	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
@@ -61,7 +62,7 @@ func (b *bank) loadTies(from []*pb.Account) {
 		}
 		b.all[i].ties.Store(&ties{
 			owner: stored.GetOwner(), signer: stored.GetSigner(), allowance: stored.GetAllowance(),
-			nonce: stored.GetNonce(), lastOrders: [][]byte{stored.GetLastOrder()},
+			nonce: stored.GetNonce(), lastOrders: [][]byte{stored.GetLastOrder()}, recovery: stored.GetRecovery(),
 		})
 		if len(stored.GetOwner()) > 0 {
 			machines = append(machines, b.all[i])
@@ -77,8 +78,11 @@ func (b *bank) loadTies(from []*pb.Account) {
 // or if one has a field of a machine or of an owner without being that.
 func checkTies(accounts []*pb.Account) error {
 	for _, a := range accounts {
-		if len(a.GetOwner()) == 0 && (len(a.GetSigner()) > 0 || a.GetAllowance() > 0) || a.GetNonce() == 0 && len(a.GetLastOrder()) > 0 {
+		if len(a.GetOwner()) == 0 && (len(a.GetSigner()) > 0 && a.GetNonce() == 0 || a.GetAllowance() > 0) || a.GetNonce() == 0 && len(a.GetLastOrder()) > 0 {
 			return malformed("key %x has a signer or an allowance but no owner, or a last order but no nonce", a.GetKey())
+		}
+		if a.GetRecovery() != nil && (a.GetNonce() == 0 || checkRecovery(a.GetRecovery()) != nil) {
+			return malformed("key %x has a recovery that is malformed, or is no owner", a.GetKey())
 		}
 		if len(a.GetOwner()) == 0 {
 			continue

@@ -75,6 +75,10 @@ func (v Verifier) verifySigned(commands []*pb.Command) ([]protocol.Signed, []err
 			continue
 		}
 		signed, has := v.signed(cmd)
+		if cmd.GetOrder() != nil && protocol.IsJointSignature(signed.Signature) {
+			errs[i] = protocol.CheckAnySignature(signed.Key, signed.Hash, signed.Signature)
+			continue
+		}
 		signatures[i] = signed
 		if has && !v.checked.take(signed) {
 			unchecked, places = append(unchecked, signed), append(places, i)
@@ -183,7 +187,7 @@ func (v Verifier) verifyContent(cmd *pb.Command) error {
 
 // verifyOrder refuses a credit that no signature could ever use, and a roster that clients would not follow.
 func (v Verifier) verifyOrder(o *pb.Order) error {
-	if err := checkCredited(o.GetTransfers()); err != nil {
+	if err := cmp.Or(checkCredited(o.GetTransfers()), v.verifyOperatorsStep(o), v.verifyPrepared(o)); err != nil {
 		return err
 	}
 	if key := o.GetPaymentsKey(); len(key) > 0 {

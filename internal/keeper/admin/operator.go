@@ -43,7 +43,7 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 		Index: view.Index(), Order: view.PastOrder(r.GetOrderId()),
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
-		Grants: view.Grants(), ReadyKeepers: view.ReadyKeepers(),
+		Grants: view.Grants(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(),
 	}, nil
 }
 
@@ -109,5 +109,23 @@ func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepar
 	if err := s.Keys.SaveHandover(r.GetHandover()); err != nil {
 		return nil, serve.CannotStore(err)
 	}
-	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share)}, nil
+	prepared := share.Sign(protocol.PreparedHash(protocol.NetworkID(s.Network), next))
+	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share), Prepared: prepared}, nil
+}
+
+// ConfirmTakeover answers anybody. Its word is of use only to the recovery key, and nothing can make it untrue.
+func (s *Service) ConfirmTakeover(ctx context.Context, _ *pb.ConfirmTakeoverRequest) (*pb.ConfirmTakeoverResponse, error) {
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !protocol.TakeoverIsDue(view.Recovery(), view.Now()) {
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "no takeover is due")
+	}
+	place := len(view.Roster().GetSuccessions()) + 1
+	partial, err := s.Shares.Sign(view.Roster(), protocol.RecoveredHash(protocol.NetworkID(s.Network), place, view.Recovery().GetKey().GetKey()))
+	if err != nil {
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this keeper has no seed share to sign with: %v", err)
+	}
+	return &pb.ConfirmTakeoverResponse{Partial: partial}, nil
 }

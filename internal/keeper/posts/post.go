@@ -215,7 +215,7 @@ func (s *Intake) signerOf(command *pb.Command) (key []byte, ok bool) {
 	case *pb.Command_Order:
 		return protocol.SigningKey(s.Network.GetOperatorKey(), kind.Order.GetSigner()), true
 	case *pb.Command_OwnerOrder:
-		return kind.OwnerOrder.GetOwner(), true
+		return protocol.SigningKey(kind.OwnerOrder.GetOwner(), kind.OwnerOrder.GetSigner()), true
 	}
 	return nil, false
 }

@@ -681,6 +681,87 @@ func (x *PrepareResponse) GetPrepared() []byte {
 	return nil
 }
 
+type ConfirmTakeoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTakeoverRequest) Reset() {
+	*x = ConfirmTakeoverRequest{}
+	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTakeoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTakeoverRequest) ProtoMessage() {}
+
+func (x *ConfirmTakeoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTakeoverRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTakeoverRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{9}
+}
+
+type ConfirmTakeoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Signed with its share of the roster in force.
+	Partial       []byte `protobuf:"bytes,1,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTakeoverResponse) Reset() {
+	*x = ConfirmTakeoverResponse{}
+	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTakeoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTakeoverResponse) ProtoMessage() {}
+
+func (x *ConfirmTakeoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTakeoverResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmTakeoverResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ConfirmTakeoverResponse) GetPartial() []byte {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
 type GetCertificateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -689,7 +770,7 @@ type GetCertificateRequest struct {
 
 func (x *GetCertificateRequest) Reset() {
 	*x = GetCertificateRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	mi := &file_assay_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +782,7 @@ func (x *GetCertificateRequest) String() string {
 func (*GetCertificateRequest) ProtoMessage() {}
 
 func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[9]
+	mi := &file_assay_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +795,7 @@ func (x *GetCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 type GetCertificateResponse struct {
@@ -726,7 +807,7 @@ type GetCertificateResponse struct {
 
 func (x *GetCertificateResponse) Reset() {
 	*x = GetCertificateResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	mi := &file_assay_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +819,7 @@ func (x *GetCertificateResponse) String() string {
 func (*GetCertificateResponse) ProtoMessage() {}
 
 func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[10]
+	mi := &file_assay_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +832,7 @@ func (x *GetCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateResponse.ProtoReflect.Descriptor instead.
 func (*GetCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetCertificateResponse) GetCertificatePem() string {
@@ -773,7 +854,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[11]
+	mi := &file_assay_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +866,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[11]
+	mi := &file_assay_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +879,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewRequest) GetCertificatePem() string {
@@ -830,7 +911,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[12]
+	mi := &file_assay_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +923,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[12]
+	mi := &file_assay_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +936,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 type IntroduceRequest struct {
@@ -866,7 +947,7 @@ type IntroduceRequest struct {
 
 func (x *IntroduceRequest) Reset() {
 	*x = IntroduceRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[13]
+	mi := &file_assay_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +959,7 @@ func (x *IntroduceRequest) String() string {
 func (*IntroduceRequest) ProtoMessage() {}
 
 func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[13]
+	mi := &file_assay_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +972,7 @@ func (x *IntroduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceRequest.ProtoReflect.Descriptor instead.
 func (*IntroduceRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 type IntroduceResponse struct {
@@ -905,7 +986,7 @@ type IntroduceResponse struct {
 
 func (x *IntroduceResponse) Reset() {
 	*x = IntroduceResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[14]
+	mi := &file_assay_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +998,7 @@ func (x *IntroduceResponse) String() string {
 func (*IntroduceResponse) ProtoMessage() {}
 
 func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[14]
+	mi := &file_assay_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1011,7 @@ func (x *IntroduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntroduceResponse.ProtoReflect.Descriptor instead.
 func (*IntroduceResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IntroduceResponse) GetKeeper() *Keeper {
@@ -957,7 +1038,7 @@ type GenerateRequest struct {
 
 func (x *GenerateRequest) Reset() {
 	*x = GenerateRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[15]
+	mi := &file_assay_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1050,7 @@ func (x *GenerateRequest) String() string {
 func (*GenerateRequest) ProtoMessage() {}
 
 func (x *GenerateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[15]
+	mi := &file_assay_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1063,7 @@ func (x *GenerateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerateRequest.ProtoReflect.Descriptor instead.
 func (*GenerateRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GenerateRequest) GetRoster() *Roster {
@@ -1001,7 +1082,7 @@ type GenerateResponse struct {
 
 func (x *GenerateResponse) Reset() {
 	*x = GenerateResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[16]
+	mi := &file_assay_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1094,7 @@ func (x *GenerateResponse) String() string {
 func (*GenerateResponse) ProtoMessage() {}
 
 func (x *GenerateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[16]
+	mi := &file_assay_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1107,7 @@ func (x *GenerateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerateResponse.ProtoReflect.Descriptor instead.
 func (*GenerateResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GenerateResponse) GetDeal() []byte {
@@ -1049,7 +1130,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_assay_v1_operator_proto_msgTypes[17]
+	mi := &file_assay_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1142,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[17]
+	mi := &file_assay_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1155,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InstallRequest) GetNetwork() *Network {
@@ -1113,7 +1194,7 @@ type InstallResponse struct {
 
 func (x *InstallResponse) Reset() {
 	*x = InstallResponse{}
-	mi := &file_assay_v1_operator_proto_msgTypes[18]
+	mi := &file_assay_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1206,7 @@ func (x *InstallResponse) String() string {
 func (*InstallResponse) ProtoMessage() {}
 
 func (x *InstallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_operator_proto_msgTypes[18]
+	mi := &file_assay_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1219,440 @@ func (x *InstallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallResponse.ProtoReflect.Descriptor instead.
 func (*InstallResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{20}
+}
+
+// Several keys that stand for one. The record knows only its hash.
+type JointKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many members must sign.
+	Threshold uint32 `protobuf:"varint,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// In ascending order.
+	Members       [][]byte `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JointKey) Reset() {
+	*x = JointKey{}
+	mi := &file_assay_v1_operator_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JointKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JointKey) ProtoMessage() {}
+
+func (x *JointKey) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JointKey.ProtoReflect.Descriptor instead.
+func (*JointKey) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *JointKey) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *JointKey) GetMembers() [][]byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// A file that is carried to keys which are kept offline. It holds no secret, and no keeper sees it.
+type Draft struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The network's ID.
+	Network []byte   `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Papers  []*Paper `protobuf:"bytes,2,rep,name=papers,proto3" json:"papers,omitempty"`
+	// Those that the papers name.
+	JointKeys     []*JointKey       `protobuf:"bytes,3,rep,name=joint_keys,json=jointKeys,proto3" json:"joint_keys,omitempty"`
+	Signatures    []*DraftSignature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Draft) Reset() {
+	*x = Draft{}
+	mi := &file_assay_v1_operator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Draft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Draft) ProtoMessage() {}
+
+func (x *Draft) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Draft.ProtoReflect.Descriptor instead.
+func (*Draft) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Draft) GetNetwork() []byte {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
+func (x *Draft) GetPapers() []*Paper {
+	if x != nil {
+		return x.Papers
+	}
+	return nil
+}
+
+func (x *Draft) GetJointKeys() []*JointKey {
+	if x != nil {
+		return x.JointKeys
+	}
+	return nil
+}
+
+func (x *Draft) GetSignatures() []*DraftSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// Something to be signed in the operator's name.
+type Paper struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key that is to sign it.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Paper_Order
+	//	*Paper_Proposal
+	//	*Paper_Relays
+	//	*Paper_Reservation
+	//	*Paper_Vouch
+	//	*Paper_Renewal
+	//	*Paper_Approval
+	Kind isPaper_Kind `protobuf_oneof:"kind"`
+	// The settings whose hash is an order's replaces_params, so that a signer sees what changes.
+	Replaced *Params `protobuf:"bytes,9,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// For a kind that has no place for it. It is empty in a file.
+	Signature     []byte `protobuf:"bytes,10,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Paper) Reset() {
+	*x = Paper{}
+	mi := &file_assay_v1_operator_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Paper) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Paper) ProtoMessage() {}
+
+func (x *Paper) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Paper.ProtoReflect.Descriptor instead.
+func (*Paper) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Paper) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Paper) GetKind() isPaper_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Paper) GetOrder() *Order {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *Paper) GetProposal() *Roster {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Proposal); ok {
+			return x.Proposal
+		}
+	}
+	return nil
+}
+
+func (x *Paper) GetRelays() *RelayList {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Relays); ok {
+			return x.Relays
+		}
+	}
+	return nil
+}
+
+func (x *Paper) GetReservation() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Reservation); ok {
+			return x.Reservation
+		}
+	}
+	return 0
+}
+
+func (x *Paper) GetVouch() *KeeperStart {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Vouch); ok {
+			return x.Vouch
+		}
+	}
+	return nil
+}
+
+func (x *Paper) GetRenewal() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Renewal); ok {
+			return x.Renewal
+		}
+	}
+	return ""
+}
+
+func (x *Paper) GetApproval() *Consent {
+	if x != nil {
+		if x, ok := x.Kind.(*Paper_Approval); ok {
+			return x.Approval
+		}
+	}
+	return nil
+}
+
+func (x *Paper) GetReplaced() *Params {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Paper) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type isPaper_Kind interface {
+	isPaper_Kind()
+}
+
+type Paper_Order struct {
+	Order *Order `protobuf:"bytes,2,opt,name=order,proto3,oneof"`
+}
+
+type Paper_Proposal struct {
+	// For Reshare or Prepare.
+	Proposal *Roster `protobuf:"bytes,3,opt,name=proposal,proto3,oneof"`
+}
+
+type Paper_Relays struct {
+	Relays *RelayList `protobuf:"bytes,4,opt,name=relays,proto3,oneof"`
+}
+
+type Paper_Reservation struct {
+	// The last generation of the relays' list to reserve.
+	Reservation uint64 `protobuf:"varint,5,opt,name=reservation,proto3,oneof"`
+}
+
+type Paper_Vouch struct {
+	Vouch *KeeperStart `protobuf:"bytes,6,opt,name=vouch,proto3,oneof"`
+}
+
+type Paper_Renewal struct {
+	// A certificate, in PEM.
+	Renewal string `protobuf:"bytes,7,opt,name=renewal,proto3,oneof"`
+}
+
+type Paper_Approval struct {
+	Approval *Consent `protobuf:"bytes,8,opt,name=approval,proto3,oneof"`
+}
+
+func (*Paper_Order) isPaper_Kind() {}
+
+func (*Paper_Proposal) isPaper_Kind() {}
+
+func (*Paper_Relays) isPaper_Kind() {}
+
+func (*Paper_Reservation) isPaper_Kind() {}
+
+func (*Paper_Vouch) isPaper_Kind() {}
+
+func (*Paper_Renewal) isPaper_Kind() {}
+
+func (*Paper_Approval) isPaper_Kind() {}
+
+// One start of one keeper.
+type KeeperStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	StartId       []byte                 `protobuf:"bytes,2,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeeperStart) Reset() {
+	*x = KeeperStart{}
+	mi := &file_assay_v1_operator_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeeperStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeeperStart) ProtoMessage() {}
+
+func (x *KeeperStart) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeeperStart.ProtoReflect.Descriptor instead.
+func (*KeeperStart) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeeperStart) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *KeeperStart) GetStartId() []byte {
+	if x != nil {
+		return x.StartId
+	}
+	return nil
+}
+
+// One key's signature of one hash.
+type DraftSignature struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DraftSignature) Reset() {
+	*x = DraftSignature{}
+	mi := &file_assay_v1_operator_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DraftSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DraftSignature) ProtoMessage() {}
+
+func (x *DraftSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_operator_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DraftSignature.ProtoReflect.Descriptor instead.
+func (*DraftSignature) Descriptor() ([]byte, []int) {
+	return file_assay_v1_operator_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DraftSignature) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DraftSignature) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *DraftSignature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 var File_assay_v1_operator_proto protoreflect.FileDescriptor
@@ -1196,7 +1710,10 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"R\n" +
 	"\x0fPrepareResponse\x12\"\n" +
 	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\x12\x1b\n" +
-	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\"\x17\n" +
+	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\"\x18\n" +
+	"\x16ConfirmTakeoverRequest\"3\n" +
+	"\x17ConfirmTakeoverResponse\x12\x18\n" +
+	"\apartial\x18\x01 \x01(\fR\apartial\"\x17\n" +
 	"\x15GetCertificateRequest\"A\n" +
 	"\x16GetCertificateResponse\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\"\x8d\x01\n" +
@@ -1218,12 +1735,44 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\agenesis\x18\x02 \x01(\v2\x14.assay.v1.CheckpointR\agenesis\x12'\n" +
 	"\x0fcertificate_pem\x18\x03 \x01(\tR\x0ecertificatePem\x12.\n" +
 	"\bhandover\x18\x04 \x01(\v2\x12.assay.v1.HandoverR\bhandover\"\x11\n" +
-	"\x0fInstallResponse2\xca\x03\n" +
+	"\x0fInstallResponse\"B\n" +
+	"\bJointKey\x12\x1c\n" +
+	"\tthreshold\x18\x01 \x01(\rR\tthreshold\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\fR\amembers\"\xb7\x01\n" +
+	"\x05Draft\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\fR\anetwork\x12'\n" +
+	"\x06papers\x18\x02 \x03(\v2\x0f.assay.v1.PaperR\x06papers\x121\n" +
+	"\n" +
+	"joint_keys\x18\x03 \x03(\v2\x12.assay.v1.JointKeyR\tjointKeys\x128\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2\x18.assay.v1.DraftSignatureR\n" +
+	"signatures\"\x95\x03\n" +
+	"\x05Paper\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
+	"\x05order\x18\x02 \x01(\v2\x0f.assay.v1.OrderH\x00R\x05order\x12.\n" +
+	"\bproposal\x18\x03 \x01(\v2\x10.assay.v1.RosterH\x00R\bproposal\x12-\n" +
+	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListH\x00R\x06relays\x12\"\n" +
+	"\vreservation\x18\x05 \x01(\x04H\x00R\vreservation\x12-\n" +
+	"\x05vouch\x18\x06 \x01(\v2\x15.assay.v1.KeeperStartH\x00R\x05vouch\x12\x1a\n" +
+	"\arenewal\x18\a \x01(\tH\x00R\arenewal\x12/\n" +
+	"\bapproval\x18\b \x01(\v2\x11.assay.v1.ConsentH\x00R\bapproval\x12,\n" +
+	"\breplaced\x18\t \x01(\v2\x10.assay.v1.ParamsR\breplaced\x12\x1c\n" +
+	"\tsignature\x18\n" +
+	" \x01(\fR\tsignatureB\x06\n" +
+	"\x04kind\"@\n" +
+	"\vKeeperStart\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x19\n" +
+	"\bstart_id\x18\x02 \x01(\fR\astartId\"T\n" +
+	"\x0eDraftSignature\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature2\xa7\x04\n" +
 	"\x0fOperatorService\x12O\n" +
 	"\vGetSettings\x12\x1c.assay.v1.GetSettingsRequest\x1a\x1d.assay.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\fListAccounts\x12\x1d.assay.v1.ListAccountsRequest\x1a\x1e.assay.v1.ListAccountsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aReshare\x12\x18.assay.v1.ReshareRequest\x1a\x19.assay.v1.ReshareResponse\x12>\n" +
-	"\aPrepare\x12\x18.assay.v1.PrepareRequest\x1a\x19.assay.v1.PrepareResponse\x12X\n" +
+	"\aPrepare\x12\x18.assay.v1.PrepareRequest\x1a\x19.assay.v1.PrepareResponse\x12[\n" +
+	"\x0fConfirmTakeover\x12 .assay.v1.ConfirmTakeoverRequest\x1a!.assay.v1.ConfirmTakeoverResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\x0eGetCertificate\x12\x1f.assay.v1.GetCertificateRequest\x1a .assay.v1.GetCertificateResponse\"\x03\x90\x02\x01\x128\n" +
 	"\x05Renew\x12\x16.assay.v1.RenewRequest\x1a\x17.assay.v1.RenewResponse2\xd7\x01\n" +
 	"\fEnrolService\x12D\n" +
@@ -1243,91 +1792,111 @@ func file_assay_v1_operator_proto_rawDescGZIP() []byte {
 	return file_assay_v1_operator_proto_rawDescData
 }
 
-var file_assay_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_assay_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_assay_v1_operator_proto_goTypes = []any{
-	(*Handover)(nil),               // 0: assay.v1.Handover
-	(*GetSettingsRequest)(nil),     // 1: assay.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),    // 2: assay.v1.GetSettingsResponse
-	(*ListAccountsRequest)(nil),    // 3: assay.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 4: assay.v1.ListAccountsResponse
-	(*ReshareRequest)(nil),         // 5: assay.v1.ReshareRequest
-	(*ReshareResponse)(nil),        // 6: assay.v1.ReshareResponse
-	(*PrepareRequest)(nil),         // 7: assay.v1.PrepareRequest
-	(*PrepareResponse)(nil),        // 8: assay.v1.PrepareResponse
-	(*GetCertificateRequest)(nil),  // 9: assay.v1.GetCertificateRequest
-	(*GetCertificateResponse)(nil), // 10: assay.v1.GetCertificateResponse
-	(*RenewRequest)(nil),           // 11: assay.v1.RenewRequest
-	(*RenewResponse)(nil),          // 12: assay.v1.RenewResponse
-	(*IntroduceRequest)(nil),       // 13: assay.v1.IntroduceRequest
-	(*IntroduceResponse)(nil),      // 14: assay.v1.IntroduceResponse
-	(*GenerateRequest)(nil),        // 15: assay.v1.GenerateRequest
-	(*GenerateResponse)(nil),       // 16: assay.v1.GenerateResponse
-	(*InstallRequest)(nil),         // 17: assay.v1.InstallRequest
-	(*InstallResponse)(nil),        // 18: assay.v1.InstallResponse
-	(*Roster)(nil),                 // 19: assay.v1.Roster
-	(*Epoch)(nil),                  // 20: assay.v1.Epoch
-	(*Params)(nil),                 // 21: assay.v1.Params
-	(*TableOrigin)(nil),            // 22: assay.v1.TableOrigin
-	(*PastOrder)(nil),              // 23: assay.v1.PastOrder
-	(*Backup)(nil),                 // 24: assay.v1.Backup
-	(*Grant)(nil),                  // 25: assay.v1.Grant
-	(*Recovery)(nil),               // 26: assay.v1.Recovery
-	(*Class)(nil),                  // 27: assay.v1.Class
-	(*Account)(nil),                // 28: assay.v1.Account
-	(*Books)(nil),                  // 29: assay.v1.Books
-	(*Order)(nil),                  // 30: assay.v1.Order
-	(*Succession)(nil),             // 31: assay.v1.Succession
-	(*Keeper)(nil),                 // 32: assay.v1.Keeper
-	(*Network)(nil),                // 33: assay.v1.Network
-	(*Checkpoint)(nil),             // 34: assay.v1.Checkpoint
+	(*Handover)(nil),                // 0: assay.v1.Handover
+	(*GetSettingsRequest)(nil),      // 1: assay.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),     // 2: assay.v1.GetSettingsResponse
+	(*ListAccountsRequest)(nil),     // 3: assay.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),    // 4: assay.v1.ListAccountsResponse
+	(*ReshareRequest)(nil),          // 5: assay.v1.ReshareRequest
+	(*ReshareResponse)(nil),         // 6: assay.v1.ReshareResponse
+	(*PrepareRequest)(nil),          // 7: assay.v1.PrepareRequest
+	(*PrepareResponse)(nil),         // 8: assay.v1.PrepareResponse
+	(*ConfirmTakeoverRequest)(nil),  // 9: assay.v1.ConfirmTakeoverRequest
+	(*ConfirmTakeoverResponse)(nil), // 10: assay.v1.ConfirmTakeoverResponse
+	(*GetCertificateRequest)(nil),   // 11: assay.v1.GetCertificateRequest
+	(*GetCertificateResponse)(nil),  // 12: assay.v1.GetCertificateResponse
+	(*RenewRequest)(nil),            // 13: assay.v1.RenewRequest
+	(*RenewResponse)(nil),           // 14: assay.v1.RenewResponse
+	(*IntroduceRequest)(nil),        // 15: assay.v1.IntroduceRequest
+	(*IntroduceResponse)(nil),       // 16: assay.v1.IntroduceResponse
+	(*GenerateRequest)(nil),         // 17: assay.v1.GenerateRequest
+	(*GenerateResponse)(nil),        // 18: assay.v1.GenerateResponse
+	(*InstallRequest)(nil),          // 19: assay.v1.InstallRequest
+	(*InstallResponse)(nil),         // 20: assay.v1.InstallResponse
+	(*JointKey)(nil),                // 21: assay.v1.JointKey
+	(*Draft)(nil),                   // 22: assay.v1.Draft
+	(*Paper)(nil),                   // 23: assay.v1.Paper
+	(*KeeperStart)(nil),             // 24: assay.v1.KeeperStart
+	(*DraftSignature)(nil),          // 25: assay.v1.DraftSignature
+	(*Roster)(nil),                  // 26: assay.v1.Roster
+	(*Epoch)(nil),                   // 27: assay.v1.Epoch
+	(*Params)(nil),                  // 28: assay.v1.Params
+	(*TableOrigin)(nil),             // 29: assay.v1.TableOrigin
+	(*PastOrder)(nil),               // 30: assay.v1.PastOrder
+	(*Backup)(nil),                  // 31: assay.v1.Backup
+	(*Grant)(nil),                   // 32: assay.v1.Grant
+	(*Recovery)(nil),                // 33: assay.v1.Recovery
+	(*Class)(nil),                   // 34: assay.v1.Class
+	(*Account)(nil),                 // 35: assay.v1.Account
+	(*Books)(nil),                   // 36: assay.v1.Books
+	(*Order)(nil),                   // 37: assay.v1.Order
+	(*Succession)(nil),              // 38: assay.v1.Succession
+	(*Keeper)(nil),                  // 39: assay.v1.Keeper
+	(*Network)(nil),                 // 40: assay.v1.Network
+	(*Checkpoint)(nil),              // 41: assay.v1.Checkpoint
+	(*RelayList)(nil),               // 42: assay.v1.RelayList
+	(*Consent)(nil),                 // 43: assay.v1.Consent
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
-	19, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
-	19, // 1: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
-	20, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
-	21, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
-	22, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
-	19, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
-	23, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
-	24, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
-	25, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
-	26, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
-	27, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
-	28, // 11: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	28, // 12: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	29, // 13: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	19, // 14: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	30, // 15: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	26, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
+	26, // 1: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
+	27, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
+	28, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
+	29, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
+	26, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
+	30, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
+	31, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
+	32, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
+	33, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
+	34, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
+	35, // 11: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	35, // 12: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	36, // 13: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	26, // 14: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	37, // 15: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
 	0,  // 16: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	31, // 17: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	32, // 18: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	19, // 19: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	33, // 20: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	34, // 21: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	38, // 17: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	39, // 18: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 19: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	40, // 20: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	41, // 21: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
 	0,  // 22: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	1,  // 23: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 24: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 25: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 26: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 27: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	11, // 28: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	13, // 29: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	15, // 30: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	17, // 31: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 32: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 33: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 34: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 35: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 36: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	12, // 37: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	14, // 38: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	16, // 39: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	18, // 40: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 23: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 24: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 25: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	37, // 26: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 27: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	42, // 28: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 29: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	43, // 30: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	28, // 31: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 32: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 33: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 34: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 35: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 36: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 37: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 38: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 39: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 40: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 41: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 42: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 43: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 44: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 45: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 46: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 47: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 48: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 49: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 50: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 51: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	42, // [42:52] is the sub-list for method output_type
+	32, // [32:42] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }
@@ -1337,13 +1906,22 @@ func file_assay_v1_operator_proto_init() {
 	}
 	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
+	file_assay_v1_operator_proto_msgTypes[23].OneofWrappers = []any{
+		(*Paper_Order)(nil),
+		(*Paper_Proposal)(nil),
+		(*Paper_Relays)(nil),
+		(*Paper_Reservation)(nil),
+		(*Paper_Vouch)(nil),
+		(*Paper_Renewal)(nil),
+		(*Paper_Approval)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_operator_proto_rawDesc), len(file_assay_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -47,6 +47,9 @@ const (
 	OperatorServiceReshareProcedure = "/assay.v1.OperatorService/Reshare"
 	// OperatorServicePrepareProcedure is the fully-qualified name of the OperatorService's Prepare RPC.
 	OperatorServicePrepareProcedure = "/assay.v1.OperatorService/Prepare"
+	// OperatorServiceConfirmTakeoverProcedure is the fully-qualified name of the OperatorService's
+	// ConfirmTakeover RPC.
+	OperatorServiceConfirmTakeoverProcedure = "/assay.v1.OperatorService/ConfirmTakeover"
 	// OperatorServiceGetCertificateProcedure is the fully-qualified name of the OperatorService's
 	// GetCertificate RPC.
 	OperatorServiceGetCertificateProcedure = "/assay.v1.OperatorService/GetCertificate"
@@ -70,6 +73,8 @@ type OperatorServiceClient interface {
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
+	// Returns this keeper's part of Succession.keepers_word, once a recovery key's takeover is due.
+	ConfirmTakeover(context.Context, *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error)
 	GetCertificate(context.Context, *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error)
 	// Replaces this keeper's TLS certificate, without a restart. Relays serve it too, and GetCertificate, for their own.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
@@ -112,6 +117,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("Prepare")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmTakeover: connect.NewClient[v1.ConfirmTakeoverRequest, v1.ConfirmTakeoverResponse](
+			httpClient,
+			baseURL+OperatorServiceConfirmTakeoverProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ConfirmTakeover")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getCertificate: connect.NewClient[v1.GetCertificateRequest, v1.GetCertificateResponse](
 			httpClient,
 			baseURL+OperatorServiceGetCertificateProcedure,
@@ -130,12 +142,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getSettings    *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
-	listAccounts   *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	reshare        *connect.Client[v1.ReshareRequest, v1.ReshareResponse]
-	prepare        *connect.Client[v1.PrepareRequest, v1.PrepareResponse]
-	getCertificate *connect.Client[v1.GetCertificateRequest, v1.GetCertificateResponse]
-	renew          *connect.Client[v1.RenewRequest, v1.RenewResponse]
+	getSettings     *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
+	listAccounts    *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	reshare         *connect.Client[v1.ReshareRequest, v1.ReshareResponse]
+	prepare         *connect.Client[v1.PrepareRequest, v1.PrepareResponse]
+	confirmTakeover *connect.Client[v1.ConfirmTakeoverRequest, v1.ConfirmTakeoverResponse]
+	getCertificate  *connect.Client[v1.GetCertificateRequest, v1.GetCertificateResponse]
+	renew           *connect.Client[v1.RenewRequest, v1.RenewResponse]
 }
 
 // GetSettings calls assay.v1.OperatorService.GetSettings.
@@ -174,6 +187,15 @@ func (c *operatorServiceClient) Prepare(ctx context.Context, req *v1.PrepareRequ
 	return nil, err
 }
 
+// ConfirmTakeover calls assay.v1.OperatorService.ConfirmTakeover.
+func (c *operatorServiceClient) ConfirmTakeover(ctx context.Context, req *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error) {
+	response, err := c.confirmTakeover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetCertificate calls assay.v1.OperatorService.GetCertificate.
 func (c *operatorServiceClient) GetCertificate(ctx context.Context, req *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error) {
 	response, err := c.getCertificate.CallUnary(ctx, connect.NewRequest(req))
@@ -202,6 +224,8 @@ type OperatorServiceHandler interface {
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
 	// Stores the deals from which this keeper gets its share if that roster is ordered.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
+	// Returns this keeper's part of Succession.keepers_word, once a recovery key's takeover is due.
+	ConfirmTakeover(context.Context, *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error)
 	GetCertificate(context.Context, *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error)
 	// Replaces this keeper's TLS certificate, without a restart. Relays serve it too, and GetCertificate, for their own.
 	Renew(context.Context, *v1.RenewRequest) (*v1.RenewResponse, error)
@@ -240,6 +264,13 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("Prepare")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceConfirmTakeoverHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceConfirmTakeoverProcedure,
+		svc.ConfirmTakeover,
+		connect.WithSchema(operatorServiceMethods.ByName("ConfirmTakeover")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceGetCertificateHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceGetCertificateProcedure,
 		svc.GetCertificate,
@@ -263,6 +294,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceReshareHandler.ServeHTTP(w, r)
 		case OperatorServicePrepareProcedure:
 			operatorServicePrepareHandler.ServeHTTP(w, r)
+		case OperatorServiceConfirmTakeoverProcedure:
+			operatorServiceConfirmTakeoverHandler.ServeHTTP(w, r)
 		case OperatorServiceGetCertificateProcedure:
 			operatorServiceGetCertificateHandler.ServeHTTP(w, r)
 		case OperatorServiceRenewProcedure:
@@ -290,6 +323,10 @@ func (UnimplementedOperatorServiceHandler) Reshare(context.Context, *v1.ReshareR
 
 func (UnimplementedOperatorServiceHandler) Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.OperatorService.Prepare is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ConfirmTakeover(context.Context, *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.OperatorService.ConfirmTakeover is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) GetCertificate(context.Context, *v1.GetCertificateRequest) (*v1.GetCertificateResponse, error) {

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func checkOwnersStepShape(o *pb.OwnerOrder) error {
+	step := o.GetRecovery()
+	alone := &pb.OwnerOrder{
+		Owner: o.GetOwner(), Nonce: o.GetNonce(), Epoch: o.GetEpoch(), SeenIndex: o.GetSeenIndex(),
+		Signer: o.GetSigner(), Signature: o.GetSignature(), Recovery: step,
+	}
+	switch key := step.GetAppoint(); {
+	case !proto.Equal(o, alone):
+		return malformed("an order with a step of recovery has no other part")
+	case step.GetKeepGrants() || len(key.GetAppointer())+len(key.GetAppointment()) > 0:
+		return malformed("only the operator's step has keep_grants, an appointer or an appointment")
+	case step.GetTakeOver() && o.GetNonce() != 0:
+		return malformed("a takeover has no nonce")
+	}
+	return cmp.Or(checkKey(o.GetOwner()), checkStepShape(step))
+}
+
+func (s *state) planOwnersTakeover(o *pb.OwnerOrder) (change, error) {
+	owner := s.bank.of(o.GetOwner())
+	r := owner.readTies().recovery
+	err := s.checkTakeover(r, protocol.SigningKey(o.GetOwner(), o.GetSigner()), o)
+	if err != nil || r.GetTakeoverAt() != 0 {
+		return nil, err
+	}
+	return func(l *Ledger) { l.freezeOwner(owner) }, nil
+}
+
+func (l *Ledger) freezeOwner(owner *account) {
+	l.bank.transferring.Lock()
+	defer l.bank.transferring.Unlock()
+	l.remember(owner)
+	owner.changeTies(func(t *ties) { t.recovery = l.takenOver(t.recovery) })
+}
+
+func checkOwnersAppointment(o *pb.OwnerOrder, owner *account) error {
+	t, key := owner.readTies(), o.GetRecovery().GetAppoint().GetKey()
+	switch {
+	case t.nonce == 0:
+		return wrongKey("key %x is no owner's yet; adopt a machine first", o.GetOwner())
+	case bytes.Equal(key, o.GetOwner()) || len(key) > 0 && bytes.Equal(key, t.signer):
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is the owner's first or present key, and so cannot be its recovery key", key)
+	}
+	return checkCountersigner(t.recovery, o.GetRecovery())
+}
+
+func (l *Ledger) appointForOwner(owner *account, step *pb.RecoveryStep) {
+	if owner.readTies().recovery.GetTakeoverAt() != 0 {
+		l.cutOff(ownerSubject(owner.key[:])) // what was refused of the frozen key stays so
+	}
+	owner.changeTies(func(t *ties) { t.recovery = l.appointed(t.recovery, step) })
+}
+
+// settleRecovery carries out, in the next checkpoint's account, what has waited for its delay.
+func (l *Ledger) settleRecovery(next *pb.Account) {
+	r := next.GetRecovery()
+	if !protocol.TakeoverIsDue(r, l.now) {
+		next.Recovery = l.withNextKey(r)
+		return
+	}
+	next.Signer, next.Recovery = r.GetKey().GetKey(), nil
+	l.cutOff(ownerSubject(next.GetKey()))
+}

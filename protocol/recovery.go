@@ -1,0 +1,81 @@
+package protocol
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/support/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// MinRecoveryDelayMs and MaxRecoveryDelayMs bound the delay of a recovery key.
+	MinRecoveryDelayMs, MaxRecoveryDelayMs = 1000, 366 * hoursADay * hourMs
+	// MaxRecoveries is how often a recovery key can take the operator's place.
+	MaxRecoveries = 4
+	// successionsARecovery is how many successions each recovery adds to MaxSuccessions, which a thief may have used up.
+	successionsARecovery = 8
+)
+
+// AppointmentHash returns what the operator signs to show clients its recovery key.
+func AppointmentHash(network, key []byte) []byte {
+	return canon.New("appointment").Bytes(network).Bytes(key).Sum()
+}
+
+// CountersignatureHash returns what a recovery key signs to agree to an order.
+func CountersignatureHash(orderHash []byte) []byte {
+	return canon.New("countersignature").Bytes(orderHash).Sum()
+}
+
+// RecoveredHash returns what the group key signs once a recovery key may make the n-th succession.
+func RecoveredHash(network []byte, n int, key []byte) []byte {
+	return canon.New("recovered").Bytes(SuccessionHash(network, n, key)).Sum()
+}
+
+// PreparedHash returns what the group key signs, with a roster's own shares, to show that keepers hold those.
+func PreparedHash(network []byte, r *pb.Roster) []byte {
+	return canon.New("prepared").Bytes(network).Bytes(RosterHash(r)).Sum()
+}
+
+// CheckGroupSignature refuses a signature that is not the group key's.
+func CheckGroupSignature(network *pb.Network, hash, signature []byte) error {
+	if beacon.Verify(network.GetGroupKey(), hash, signature) != nil {
+		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the keepers have not signed this with the group key")
+	}
+	return nil
+}
+
+// IsRecovery reports whether a succession is a recovery key's takeover, which the key before it does not sign.
+func IsRecovery(s *pb.Succession) bool { return len(s.GetAppointer())+len(s.GetKeepersWord()) > 0 }
+
+// Recoveries counts those among successions.
+func Recoveries(chain []*pb.Succession) (count int) {
+	for _, s := range chain {
+		if IsRecovery(s) {
+			count++
+		}
+	}
+	return count
+}
+
+// TakeoverIsDue reports whether a takeover's delay has passed. Nothing stops it then.
+func TakeoverIsDue(r *pb.Recovery, now int64) bool {
+	return r.GetTakeoverAt() != 0 && now >= r.GetTakeoverAt() // guard: takeover-delay
+}
+
+// RefoundedRecovery returns an owner's recovery as a network founded at a time has it. Each delay begins again,
+// since nobody could answer while no network ran.
+func RefoundedRecovery(old *pb.Recovery, now int64) *pb.Recovery {
+	if old.GetKey() == nil {
+		return nil
+	}
+	r := proto.CloneOf(old)
+	r.Key.Index = 0
+	if r.GetNextAt() != 0 {
+		r.NextAt = now + r.GetKey().GetDelayMs()
+	}
+	if r.GetTakeoverAt() != 0 {
+		r.TakeoverAt = now + r.GetKey().GetDelayMs()
+	}
+	return r
+}
