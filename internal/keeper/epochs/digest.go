@@ -80,7 +80,7 @@ func (e stored) summarize(orders []*pb.PastOrder) ([]*pb.OrderSummary, error) {
 	for i, past := range orders {
 		summaries[i], places[past.GetId()] = ledger.Summarize(nil, past, 0), i
 	}
-	for entry, err := range e.entries() {
+	for entry, err := range e.skim() {
 		if err != nil {
 			return nil, err
 		}

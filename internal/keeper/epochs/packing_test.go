@@ -85,6 +85,7 @@ func TestAPackedEpochHasTheRowsOfAPlainOne(t *testing.T) {
 		t.Helper()
 		packed, d := p.storeAs(p.Record)
 		plain, _ := p.storeAs(unpacked{p.Record.(ledger.Details)})
+		get(0, plain.archive.WriteTable(keptParts[0], indexRows(p.Record)))
 		for _, f := range keptParts {
 			get(0, packed.archive.Verify(f))
 			if !bytes.Equal(get(packed.FingerprintOfOwn(f)), get(plain.FingerprintOfOwn(f))) {
@@ -151,7 +152,7 @@ func TestStoredFilesUnpackAsWhenTheyWereWritten(t *testing.T) {
 			return nil
 		}))
 	}
-	if got := hex.EncodeToString(sum.Sum(nil)); got != "fa6ab18763b920d7e88c4c94aff9793c190e43218a049cf0c0a18e1d2896d0a3" {
+	if got := hex.EncodeToString(sum.Sum(nil)); got != "a668fe1d88a283878b4b4a52e05b94d35ab1ab1ca2beab66983e9a49fd9d9ea5" {
 		t.Errorf("their rows now have the hash %s: the draw, a tag, a hash or the packing has changed", got)
 	}
 }

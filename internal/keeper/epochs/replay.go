@@ -70,7 +70,16 @@ func (r Replay) WriteIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.Store.archive.WritePacked(e.file(archive.Index), packings[archive.Index], func(yield func(archive.Row, error) bool) {
+	err = r.Store.archive.WritePacked(e.file(archive.Index), packings[archive.Index], indexRows(settled))
+	if err != nil {
+		return fmt.Errorf("%w: %w", archive.ErrCannotStore, err)
+	}
+	return nil
+}
+
+// indexRows yields an epoch's index. An error ends it.
+func indexRows(settled ledger.Record) iter.Seq2[archive.Row, error] {
+	return func(yield func(archive.Row, error) bool) {
 		wanted := true
 		w := &writer{putRow: func(key, value []byte) error {
 			wanted = wanted && yield(archive.Row{Key: key, Value: value}, nil)
@@ -80,11 +89,7 @@ func (r Replay) WriteIndex(ctx context.Context) error {
 		if wanted && w.err != nil {
 			yield(archive.Row{}, w.err)
 		}
-	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", archive.ErrCannotStore, err)
 	}
-	return nil
 }
 
 func (r Replay) stored() stored { return stored{store: r.Store, number: r.Epoch} }

@@ -218,7 +218,7 @@ func (a *Archive) open(f File, known directories) (*Table, error) {
 type Check func(*Table) error
 
 // Verify reads and checks every byte of a file.
-func (a *Archive) Verify(f File) error { return a.Check(f, (*Table).verify) }
+func (a *Archive) Verify(f File) error { return a.Check(f, (*Table).Verify) }
 
 // Check reads a file afresh, and returns what a check makes of it.
 func (a *Archive) Check(f File, check Check) error {

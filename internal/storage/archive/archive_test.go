@@ -303,7 +303,7 @@ func FuzzTable(f *testing.F) {
 		for _, data := range [][]byte{raw, asBlock, asDirectory} {
 			table, err := readTable(bytes.NewReader(data), int64(len(data)), file, "fuzz", directories{})
 			if err == nil {
-				err = table.verify()
+				err = table.Verify()
 			}
 			if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
 				continue

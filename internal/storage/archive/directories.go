@@ -19,7 +19,7 @@ const (
 type contents struct {
 	// blocks are those with rows.
 	blocks   []block
-	keyPages []extent
+	keyPages []block
 	basis    extent
 	// keys has all pages, once a read has needed many.
 	keys atomic.Pointer[columns.Keys]
@@ -45,7 +45,7 @@ func decodeBlock(row Row, packed bool) (b block, ok bool) {
 func (c *contents) add(b block) bool {
 	switch b.kind {
 	case kindKeys:
-		c.keyPages = append(c.keyPages, b.extent)
+		c.keyPages = append(c.keyPages, b)
 		before := uint64(len(c.keyPages) - 1)
 		return b.size <= keyPageBytes && before < maxKeyPages && b.offset == c.keyPages[0].offset+before*keyPageBytes
 	case kindBasis:

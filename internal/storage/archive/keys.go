@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"sync"
 
 	"kestrelgrid.example/assay/internal/storage/columns"
@@ -22,28 +23,29 @@ type readPages struct {
 	byNumber map[uint64]columns.Keys
 }
 
-func keyIn(keys columns.Keys, place uint64) ([]byte, error) {
-	if place >= uint64(keys.Len()) {
-		return nil, columns.ErrMalformed
-	}
-	return keys.At(int(place)), nil
+// pagedKeys is a file's columns.KeyReader.
+type pagedKeys struct{ *Table }
+
+func (t pagedKeys) Precedes(place uint64, other []byte) bool {
+	number := place / keysAPage
+	return number < uint64(len(t.keyPages)) && bytes.Compare(t.keyPages[number].lastKey, other) < 0
 }
 
-func (t *Table) keyAt(place uint64) ([]byte, error) {
+func (t pagedKeys) Read(place uint64) ([]byte, error) {
 	if t.keys.Load() == nil {
 		page, err := t.page(place / keysAPage)
 		if err != nil {
 			return nil, err
 		}
 		if page != nil {
-			return keyIn(page, place%keysAPage)
+			return page.Read(place % keysAPage)
 		}
 	}
 	keys, err := t.allKeys()
 	if err != nil {
 		return nil, err
 	}
-	return keyIn(keys, place)
+	return keys.Read(place)
 }
 
 // page returns nil if it would be one page too many.
@@ -53,7 +55,7 @@ func (t *Table) page(number uint64) (columns.Keys, error) {
 	if page := t.pages.byNumber[number]; page != nil || len(t.pages.byNumber) == fewPages || number >= uint64(len(t.keyPages)) {
 		return page, nil
 	}
-	page, err := t.readBlock(t.keyPages[number])
+	page, err := t.readBlock(t.keyPages[number].extent)
 	if err == nil {
 		t.pages.byNumber[number] = page
 	}
@@ -73,10 +75,20 @@ func (t *Table) allKeys() (columns.Keys, error) {
 		return nil, err
 	}
 	for _, page := range t.keyPages {
-		if err := t.checkBlock(page, keys[page.offset-start:][:page.size]); err != nil {
+		if err := t.checkPage(page, keys[page.offset-start:][:page.size]); err != nil {
 			return nil, err
 		}
 	}
 	t.keys.Store(new(columns.Keys(keys)))
 	return keys, nil
+}
+
+// checkPage also makes sure that a search may pass over the page by its last key.
+func (t *Table) checkPage(page block, keys columns.Keys) error {
+	for place := range keys.Len() {
+		if bytes.Compare(keys.At(place), page.lastKey) > 0 {
+			return t.malformed(page)
+		}
+	}
+	return t.checkBlock(page.extent, keys)
 }

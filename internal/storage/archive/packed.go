@@ -74,7 +74,7 @@ func (p *packer) givesBack(rows []Row, k kind, data []byte) bool {
 }
 
 func unpackAll(data []byte, keys columns.Keys) (rows []Row, _ error) {
-	for row, err := range columns.Unpack(data, nil, func(place uint64) ([]byte, error) { return keyIn(keys, place) }) {
+	for row, err := range columns.Unpack(data, nil, keys) {
 		if err != nil {
 			return nil, err
 		}
@@ -93,7 +93,7 @@ func (t *Table) Skim() *Table {
 
 func (t *Table) unpack(b block, data, from []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		for row, err := range columns.Unpack(data, from, t.keyAt) {
+		for row, err := range columns.Unpack(data, from, pagedKeys{t}) {
 			if !yield(row, t.blame(b, err)) {
 				return
 			}

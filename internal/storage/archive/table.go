@@ -29,6 +29,11 @@ type Table struct {
 	parsedBasis   func() (*basis.Basis, error)
 }
 
+// ReadTable opens a file that is in no archive. The path is for errors. The table needs no closing.
+func ReadTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) {
+	return readTable(in, size, f, path, directories{})
+}
+
 // readTable checks all but the blocks. The header makes sure that a file under
 // the wrong name is not taken for another epoch.
 func readTable(in io.ReaderAt, size int64, f File, path string, known directories) (*Table, error) {
@@ -121,7 +126,8 @@ func (t *Table) Scan(from []byte) iter.Seq2[Row, error] {
 	}
 }
 
-func (t *Table) verify() error {
+// Verify reads and checks every byte.
+func (t *Table) Verify() error {
 	if _, err := t.allKeys(); err != nil {
 		return err
 	}

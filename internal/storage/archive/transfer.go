@@ -59,7 +59,7 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Che
 	}
 	table, err := readTable(untilDone{ctx, draft}, size, f, f.Name(), directories{})
 	if err == nil {
-		err = table.verify()
+		err = table.Verify()
 	}
 	for i := 0; i < len(checks) && err == nil; i++ {
 		err = checks[i](table)

@@ -155,11 +155,11 @@ func (t *tableWriter) begin(f File, packing *Packing) error {
 		return err
 	}
 	for page := range slices.Chunk(packing.Keys, keyPageBytes) {
-		if err := t.writeBlock(kindKeys, page); err != nil {
+		if err := t.writeBlock(kindKeys, page.At(page.Len()-1), page); err != nil {
 			return err
 		}
 	}
-	return t.writeBlock(kindBasis, packing.Basis)
+	return t.writeBlock(kindBasis, nil, packing.Basis)
 }
 
 // hasRoomFor reports whether a row goes in the open block.
@@ -192,21 +192,21 @@ func (t *tableWriter) closeBlock() error {
 	if len(t.block) == 0 {
 		return nil
 	}
-	full := t.block
-	t.block = t.block[:0]
-	if t.packer == nil {
-		return t.writeBlock(kindPlain, full)
+	k, data := kindPlain, t.block
+	if t.packer != nil {
+		k, data = t.packer.pack(data)
 	}
-	return t.writeBlock(t.packer.pack(full))
+	t.block = t.block[:0]
+	return t.writeBlock(k, t.lastKey, data)
 }
 
-func (t *tableWriter) writeBlock(k kind, data []byte) error {
+func (t *tableWriter) writeBlock(k kind, lastKey, data []byte) error {
 	written, err := t.write(data)
 	listing := written.encode()
 	if t.packer != nil {
 		listing = append(listing, byte(k))
 	}
-	t.directory = appendRow(t.directory, t.lastKey, listing)
+	t.directory = appendRow(t.directory, lastKey, listing)
 	return err
 }
 

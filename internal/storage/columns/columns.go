@@ -42,6 +42,20 @@ func (k Keys) Len() int { return len(k) / KeySize }
 // At returns the key in a place.
 func (k Keys) At(place int) []byte { return k[place*KeySize:][:KeySize:KeySize] }
 
+// Read is part of KeyReader.
+func (k Keys) Read(place uint64) ([]byte, error) {
+	if place >= uint64(k.Len()) {
+		return nil, ErrMalformed
+	}
+	return k.At(int(place)), nil
+}
+
+// Precedes is part of KeyReader.
+func (k Keys) Precedes(place uint64, other []byte) bool {
+	key, err := k.Read(place)
+	return err == nil && bytes.Compare(key, other) < 0
+}
+
 // Find returns the place of a key.
 func (k Keys) Find(key []byte) (place int, found bool) {
 	if len(key) != KeySize {

@@ -21,13 +21,6 @@ var someKeys = func() Keys {
 	return slices.Concat(keys...)
 }()
 
-func keyAt(place uint64) ([]byte, error) {
-	if place >= uint64(someKeys.Len()) {
-		return nil, ErrMalformed
-	}
-	return someKeys.At(int(place)), nil
-}
-
 // drawValue returns a message of fields that no schema has, a host's key, a long value that recurs, or noise.
 func drawValue(t *rapid.T, depth int) (value []byte) {
 	switch kind := rapid.IntRange(0, 5).Draw(t, "kind"); {
@@ -57,7 +50,7 @@ func drawValue(t *rapid.T, depth int) (value []byte) {
 
 func wantRows(t rapid.TB, block, from []byte, want []Row) {
 	var got []Row
-	for row, err := range Unpack(block, from, keyAt) {
+	for row, err := range Unpack(block, from, someKeys) {
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -79,22 +72,29 @@ func TestAnyRowsComeBackByteForByte(t *testing.T) {
 	})
 }
 
-func TestOnlyTheKeysOfWantedValuesAreLookedUp(t *testing.T) {
+type watchedKeys struct {
+	Keys
+	read []uint64
+}
+
+func (w *watchedKeys) Read(place uint64) ([]byte, error) {
+	w.read = append(w.read, place)
+	return w.Keys.Read(place)
+}
+
+func TestOnlyTheKeysOfWantedRowsAreRead(t *testing.T) {
 	rows := make([]Row, someKeys.Len())
 	for i := range rows {
-		rows[i] = Row{Key: []byte{byte(i)}, Value: someKeys.At(i)}
+		rows[i] = Row{Key: append([]byte{'h'}, someKeys.At(i)...), Value: someKeys.At(len(rows) - 1 - i)}
 	}
-	var asked []uint64
-	for _, err := range Unpack(Pack(rows, someKeys), []byte{18}, func(place uint64) ([]byte, error) {
-		asked = append(asked, place)
-		return keyAt(place)
-	}) {
-		if err != nil {
-			t.Fatal(err)
+	keys, last := &watchedKeys{Keys: someKeys}, rows[len(rows)-1]
+	for row, err := range Unpack(Pack(rows, someKeys), last.Key, keys) {
+		if err != nil || !bytes.Equal(row.Key, last.Key) || !bytes.Equal(row.Value, last.Value) {
+			t.Fatalf("got %x, %v", row, err)
 		}
 	}
-	if !slices.Equal(asked, []uint64{18, 19}) {
-		t.Errorf("it asked for the keys %v", asked)
+	if !slices.Equal(keys.read, []uint64{19, 0}) {
+		t.Errorf("it read the keys %v", keys.read)
 	}
 }
 
@@ -102,7 +102,7 @@ func FuzzUnpack(f *testing.F) {
 	f.Add(Pack([]Row{{Key: someKeys[:40], Value: []byte("\x0a\x02\x08\x01\x0a\x20" + string(someKeys.At(3)))}}, someKeys))
 	f.Add([]byte("\x08\x80\x00")) // a varint that is longer than it need be
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, err := range Unpack(data, nil, keyAt) {
+		for _, err := range Unpack(data, nil, someKeys) {
 			if err != nil && !errors.Is(err, ErrMalformed) {
 				t.Fatal(err)
 			}

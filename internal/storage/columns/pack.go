@@ -48,17 +48,16 @@ func Pack(rows []Row, keys Keys) []byte {
 
 func (p *packer) rowKey(key, lastRest []byte) (rest []byte) {
 	section, rest := key[:min(1, len(key))], key[min(1, len(key)):]
-	host := rest[:min(KeySize, len(rest))]
-	if _, found := p.keys.Find(host); !found {
-		host = nil
+	p.literal(&p.section, section)
+	if p.hostKey(&p.host, rest[:min(KeySize, len(rest))]) {
+		rest = rest[KeySize:]
+	} else {
+		p.number(&p.host, roleForms, formLiteral)
 	}
-	rest = rest[len(host):]
 	shared := 0
 	for shared < min(len(rest), len(lastRest)) && rest[shared] == lastRest[shared] {
 		shared++
 	}
-	p.literal(&p.section, section)
-	p.bytes(&p.host, host, maxDepth)
 	p.number(&p.shared, roleNumbers, uint64(shared))
 	p.literal(&p.rest, rest[shared:])
 	return rest
@@ -83,10 +82,18 @@ func (p *packer) literal(f *field[column], data []byte) {
 	c.data = append(c.data, data...)
 }
 
-func (p *packer) bytes(f *field[column], value []byte, depth int) {
-	if place, found := p.keys.Find(value); found {
+// hostKey stores a value if it is a host's key, and reports whether it is.
+func (p *packer) hostKey(f *field[column], value []byte) bool {
+	place, found := p.keys.Find(value)
+	if found {
 		p.number(f, roleForms, formKey)
 		p.number(f, rolePlaces, uint64(place))
+	}
+	return found
+}
+
+func (p *packer) bytes(f *field[column], value []byte, depth int) {
+	if p.hostKey(f, value) {
 		return
 	}
 	if depth < maxDepth && isMessage(value) {

@@ -15,6 +15,14 @@ import (
 
 var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
+// KeyReader reads a list of Keys that may be costly to fetch.
+type KeyReader interface {
+	// Read fails with ErrMalformed for a place that the list lacks.
+	Read(place uint64) ([]byte, error)
+	// Precedes reports whether the key in a place is known, with no read, to come before another.
+	Precedes(place uint64, other []byte) bool
+}
+
 // cursor is what is left to read of a column.
 type cursor struct {
 	rest    []byte
@@ -25,23 +33,23 @@ type cursor struct {
 // unpacker appends rows to out. After an error it reads only zeros, which end every message.
 type unpacker struct {
 	rowFields[cursor]
-	keyAt func(place uint64) ([]byte, error)
+	keys KeyReader
 	// unread has the columns that no row has used yet.
 	unread   []byte
 	literals [][]byte
 	lastRest []byte
-	// passing is set for a value that is not wanted, so that its keys need not be looked up.
+	// passing is set for a row that is not wanted, so that its keys need not be looked up.
 	passing bool
 	out     []byte
 	size    int
 	err     error
 }
 
-// Unpack yields a block's rows from the first key at or after from. It asks keyAt only for the hosts' keys in rows'
-// keys, and in the values that it yields. An error, which is keyAt's or ErrMalformed, ends it.
-func Unpack(block, from []byte, keyAt func(place uint64) ([]byte, error)) iter.Seq2[Row, error] {
+// Unpack yields a block's rows from the first key at or after from. It reads no host's key that it can do without.
+// An error, which is the reader's or ErrMalformed, ends it.
+func Unpack(block, from []byte, keys KeyReader) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		u := &unpacker{keyAt: keyAt}
+		u := &unpacker{keys: keys}
 		for left := u.decompress(block); left > 0; left-- {
 			row := u.row(from)
 			if u.err != nil {
@@ -86,8 +94,14 @@ func (u *unpacker) decompress(block []byte) (rows uint64) {
 func (u *unpacker) row(from []byte) Row {
 	start := len(u.out)
 	u.passing = false
-	u.write(u.literal(&u.section))
-	u.bytes(&u.host, maxDepth)
+	section := u.literal(&u.section)
+	u.write(section)
+	if u.number(&u.host, roleForms) == formKey {
+		place := u.number(&u.host, rolePlaces)
+		sought, inSection := bytes.CutPrefix(from, section)
+		u.passing = inSection && len(sought) >= KeySize && u.keys.Precedes(place, sought[:KeySize])
+		u.hostKey(place)
+	}
 	restStart, shared := len(u.out), u.number(&u.shared, roleNumbers)
 	if u.require(shared <= uint64(len(u.lastRest))) {
 		u.write(u.lastRest[:shared])
@@ -95,7 +109,7 @@ func (u *unpacker) row(from []byte) Row {
 	u.write(u.literal(&u.rest))
 	u.lastRest = u.out[restStart:]
 	key := slices.Clip(u.out[start:])
-	u.passing = bytes.Compare(key, from) < 0
+	u.passing = u.passing || bytes.Compare(key, from) < 0
 	u.bytes(&u.value, 0)
 	return Row{Key: key, Value: slices.Clip(u.out[start+len(key):])}
 }
@@ -178,7 +192,7 @@ func (u *unpacker) hostKey(place uint64) {
 		return
 	}
 	var key []byte
-	key, u.err = u.keyAt(place)
+	key, u.err = u.keys.Read(place)
 	u.write(key)
 }
 
