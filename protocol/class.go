@@ -59,7 +59,7 @@ func FindClass[T any, P interface {
 func WithTimetable(own, main *pb.Params) *pb.Params {
 	p := proto.CloneOf(own)
 	p.WorkMs, p.ValidationMs, p.EscalationMs = main.GetWorkMs(), main.GetValidationMs(), main.GetEscalationMs()
-	p.PeriodMs, p.EscalationSlots = main.GetPeriodMs(), main.GetEscalationSlots()
+	p.PeriodMs, p.Surprise, p.EscalationSlots = main.GetPeriodMs(), main.GetSurprise(), main.GetEscalationSlots()
 	return p
 }
 
@@ -80,6 +80,18 @@ func ClassParams(e *pb.Epoch, class string) *pb.Params {
 	return FindClass(e.GetClasses(), class).GetParams()
 }
 
+// Validators returns how many keys have weight in one of an epoch's classes.
+func Validators(e *pb.Epoch, class string) uint32 {
+	if class != MainClass {
+		return FindClass(e.GetClasses(), class).GetValidators()
+	}
+	main := e.GetCounts().GetValidators()
+	for _, c := range e.GetClasses() {
+		main -= c.GetValidators()
+	}
+	return main
+}
+
 // InClass returns an epoch as one class has it: with that class's settings and results in place of the main one's.
 // So whatever reads an epoch for one claim or host need not know of classes. It returns nil if there is no such class.
 func InClass(e *pb.Epoch, class string) *pb.Epoch {
@@ -92,17 +104,14 @@ func InClass(e *pb.Epoch, class string) *pb.Epoch {
 	}
 	in := shallow.Copy(e)
 	in.Params, in.TableRule, in.PacesCapped, in.CarriedEpochs = c.GetParams(), c.GetTableRule(), c.GetPacesCapped(), 0
-	in.StayingWeight, in.BackedWeight, in.TotalPace = c.GetStayingWeight(), c.GetBackedWeight(), c.GetTotalPace()
+	in.StayingWeight, in.BackedWeight, in.TotalPace, in.PeakPace = c.GetStayingWeight(), c.GetBackedWeight(), c.GetTotalPace(), c.GetPeakPace()
 	return in
 }
 
-// CheckpointModules returns the modules of all a checkpoint's classes, by name. Those of built-in puzzles are empty.
-func CheckpointModules(c *pb.Checkpoint) map[string][]byte {
-	modules := map[string][]byte{c.GetParams().GetPuzzle(): c.GetModule()}
-	for _, class := range c.GetClasses() {
-		modules[class.GetParams().GetPuzzle()] = class.GetModule()
-	}
-	return modules
+// SetClassResults takes back what a settlement has written in the result of InClass.
+func SetClassResults(c *pb.ClassEpoch, in *pb.Epoch) {
+	c.TableRule, c.PacesCapped = in.GetTableRule(), in.GetPacesCapped()
+	c.StayingWeight, c.BackedWeight, c.TotalPace, c.PeakPace = in.GetStayingWeight(), in.GetBackedWeight(), in.GetTotalPace(), in.GetPeakPace()
 }
 
 // CheckModules refuses a checkpoint in which a class lacks the module that it names, or has another.

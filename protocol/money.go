@@ -56,6 +56,12 @@ func CountedPace(e *pb.Epoch, pace, weight uint64) uint64 {
 	return pace
 }
 
+// LeastWeight returns the weight under which a key with no pace leaves the table.
+func LeastWeight(p *pb.Params) uint64 {
+	const divisor = 16
+	return max(p.GetMinScore()/divisor, 1)
+}
+
 // NextWeight returns (4 * weight + pace) / 5, for numbers up to puzzle.MaxScore.
 func NextWeight(weight, pace uint64) uint64 { return ((parts-1)*weight + pace) / parts } // guard: next-weight
 

@@ -91,6 +91,17 @@ func SealedWeight(s *pb.Seal) (weight uint64) {
 	return weight
 }
 
+// Escalated returns at least how many claims committees have left undecided. In a small class, every claim is so.
+func Escalated(e *pb.Epoch) uint32 {
+	undecided := e.GetCounts().GetUndecided()
+	for p := range Parts(e.GetSeal()) {
+		if p.Small {
+			undecided -= min(undecided, p.Claims)
+		}
+	}
+	return undecided
+}
+
 // hasParts reports whether a seal says more than one of a network without classes does.
 func hasParts(s *pb.Seal) bool { return len(s.GetClasses()) > 0 || s.GetSmall() }
 

@@ -57,7 +57,7 @@ func CarriedPeak(p *pb.Params, origin *pb.TableOrigin) uint64 {
 
 // NextPeak returns the peak by which an epoch with some total pace is paid.
 func NextPeak(p *pb.Params, carried, totalPace uint64) uint64 {
-	if p.GetRewardPool() == 0 {
+	if p.GetRewardPool() == 0 || p.GetTrial() {
 		return 0
 	}
 	return max(carried, totalPace)

@@ -70,6 +70,8 @@ func NeededRules(p *pb.Params) (rules uint32, setting string) {
 		return Version5, "surprise"
 	case p.GetRewardPool()|p.GetPoolResets() != 0:
 		return Version5, "reward pool"
+	case p.GetSmallBelow() != 0:
+		return Version5, "setting small-below"
 	case puzzle.IsModule(p.GetPuzzle()):
 		return ModuleRules, "module"
 	}

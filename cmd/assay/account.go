@@ -41,6 +41,9 @@ func accountCommand() *cobra.Command {
 			return printJSON(cmd, a)
 		}
 		text := fmt.Sprintf(accountFormat, a.GetName(), a.GetKey(), a.GetWeight(), a.GetBalance(), a.GetBond(), a.GetStaked())
+		if a.GetClass() != protocol.MainClass {
+			text += fmt.Sprintf("class    %s\n", a.GetClass())
+		}
 		if len(a.GetOwner()) > 0 {
 			text += fmt.Sprintf(machineFormat, a.GetOwner(), a.GetAllowance(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
 		} else {

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/audit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(auditCommand()) }
@@ -41,6 +42,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 	cmd.Flags().StringArrayVar(&flags.receipts, "receipt", nil, "a `file` of vote receipts that the exports must bear out (repeatable)")
 	cmd.Flags().StringArrayVar(&flags.proofs, "proof", nil, "a `file` from 'assay verdict --json' or 'assay statement --proof' that the exports must bear out (repeatable)")
 	cmd.Flags().BoolVar(&flags.withoutOpenings, "without-openings", false, "recount exports whose openings are pruned; their proofs cannot be checked, nor rulings of rules 1 and 2")
+	flags.runner.addClassFlag(cmd.Flags())
 	flags.runner.addFlags(cmd.Flags(), "take this `program`'s word for a module's samples on which no bond rests")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -71,6 +73,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 // read also returns a sentence on each file of which a part cannot be checked.
 func (f auditFlags) read() (options audit.Options, gaps []string, err error) {
 	options.WithoutOpenings = f.withoutOpenings
+	options.RunnerClass = f.runner.class.or(protocol.MainClass)
 	if options.Runner, err = f.runner.config(); err != nil {
 		return options, nil, err
 	}

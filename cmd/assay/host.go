@@ -36,6 +36,7 @@ type hostFlags struct {
 	cores   int
 	runner  runnerFlags
 	limits  host.Limits
+	class   classFlag
 }
 
 func init() { root.AddCommand(hostCommand()) }
@@ -53,6 +54,7 @@ func hostCommand() *cobra.Command {
 	f := &hostFlags{network: networkFlag(cmd)}
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
 	configFlag(cmd)
+	cmd.PersistentFlags().Var(&f.class, "class", "the class of machine to work in; a key that changes class loses its weight (default: its last, or main)")
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", puzzle.MaxScore,
 		"stop working at this score; the default is the highest that the rules allow")
@@ -167,7 +169,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 	h := host.New(host.Config{
 		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.client, log),
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
-		Dir: m.dir, Pool: m.pool, Runner: m.runner, Log: log,
+		Dir: m.dir, Pool: m.pool, Runner: m.runner, Class: m.flags.class.class, Log: log,
 	})
 	watcher := monitor.New(h)
 	defer m.noteNetwork(log)()

@@ -8,6 +8,9 @@ import (
 	"io"
 	"time"
 
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/protocol"
+
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
@@ -21,7 +24,7 @@ func hostTestCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "test",
 		Short: "Say what score to expect, what funds it needs, and whether this machine keeps up",
-		Long: `Times the network's puzzle on this machine, under the next epoch's settings. Exits with 1 if it
+		Long: `Times its class's puzzle on this machine, under the next epoch's settings. Exits with 1 if it
 cannot reach the minimum score, would lose more than --max-loss, or cannot keep up.`,
 		Args: cobra.NoArgs,
 	}
@@ -78,7 +81,9 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		seal = last.GetEpoch().GetSeal()
 	}
 	// The forecast is for every epoch to come, so an ordered change counts.
-	settings, err := m.client.GetSettings(ctx, new(pb.GetSettingsRequest))
+	account := now.GetStanding().GetAccount()
+	class := f.class.or(account.GetClass())
+	settings, err := operator.Operator{Client: m.client, Class: class}.ClassSettings(ctx)
 	if err != nil {
 		return host.Forecast{}, nil, err
 	}
@@ -87,12 +92,16 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 	if err != nil {
 		return host.Forecast{}, nil, err
 	}
-	account := now.GetStanding().GetAccount()
+	if account != nil && account.GetClass() != class {
+		account.Weight = 0
+	}
 	if account != nil {
-		account.Weight, err = m.weightUnder(ctx, params, epoch.GetNumber(), account.GetWeight())
+		account.Weight, err = m.weightUnder(ctx, class, params, epoch.GetNumber(), account.GetWeight())
 	}
 	if seal != nil && err == nil {
-		seal.TotalWeight, err = m.weightUnder(ctx, params, seal.GetEpoch(), seal.GetTotalWeight())
+		part := protocol.PartOf(seal, class)
+		seal.Claims = part.Claims
+		seal.TotalWeight, err = m.weightUnder(ctx, class, params, seal.GetEpoch(), part.Stretch.Weight)
 	}
 	if err != nil {
 		return host.Forecast{}, nil, err
@@ -102,9 +111,9 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 
 // weightUnder converts a weight of an epoch's table, which the epoch before measured, to other settings.
 // What it comes to under another puzzle is not known ahead.
-func (m *machine) weightUnder(ctx context.Context, params *pb.Params, epoch, weight uint64) (uint64, error) {
+func (m *machine) weightUnder(ctx context.Context, class string, params *pb.Params, epoch, weight uint64) (uint64, error) {
 	before, err := m.client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: max(epoch-1, 1)})
-	if was := before.GetEpoch().GetParams(); err == nil && was.GetPuzzle() == params.GetPuzzle() {
+	if was := protocol.ClassParams(before.GetEpoch(), class); err == nil && was.GetPuzzle() == params.GetPuzzle() {
 		return ledger.InUnitsOf(params, was, weight), nil
 	}
 	return weight, err
@@ -121,6 +130,9 @@ func printForecast(w io.Writer, f host.Forecast, account *pb.Account) {
 	}
 	fmt.Fprintf(w, "Stake    a bond of %d and a fee of %d a claim\n", f.Bond, f.Fee)
 	fmt.Fprintf(w, "Reward   %d an epoch at full weight, and %d at its weight now\n", f.Reward, f.FirstReward)
+	if f.Trial {
+		fmt.Fprintln(w, "Trial    the class is a trial, so for now it pays no reward and takes no fee")
+	}
 	fmt.Fprintf(w, "Funds    %d held, %d needed to claim that in every epoch\n", f.Held, f.Needed)
 	verdict := "keeps up"
 	if !f.KeepsUp {

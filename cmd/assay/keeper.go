@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 type keeperFlags struct {
@@ -65,6 +66,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags.Uint64Var(&f.keepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs, for a full audit")
 	flags.StringVar(&f.memory, "memory", "", "the keeper's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
+	f.runner.addClassFlag(flags)
 	f.runner.addFlags(flags, "run a module's samples with this `program`, with any arguments after spaces")
 	f.faults.addFlags(cmd)
 	f.upgrade.addFlags(cmd)
@@ -134,6 +136,7 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 	if config.Memory, err = limitMemory(f.memory); err != nil {
 		return config, err
 	}
+	config.RunnerClass = f.runner.class.or(protocol.MainClass)
 	if config.Runner, err = f.runner.config(); err != nil {
 		return config, err
 	}

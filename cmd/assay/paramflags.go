@@ -62,6 +62,7 @@ func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 	flags.Uint64Var(&p.BondPerUnit, "bond-per-unit", p.BondPerUnit, "the part of a bond for each unit of score")
 	flags.Uint64Var(&p.RewardPerUnit, "reward-per-unit", p.RewardPerUnit, "the reward for each unit of score")
 	flags.Uint64Var(&p.RewardPool, "reward-pool", p.RewardPool, "the most that an epoch pays, or 0 for no limit; the rate falls to fit, and stays there")
+	flags.Uint32Var(&p.SmallBelow, "small-below", p.SmallBelow, "with fewer established hosts than this, keepers run every sample in place of committees")
 	return flags
 }
 
@@ -69,10 +70,16 @@ func paramsAsFlags(p *pb.Params) *pflag.FlagSet {
 type paramChanges struct {
 	flags  *pflag.FlagSet
 	stderr func() io.Writer
+	// asFlags returns the flags that read and write some settings.
+	asFlags func(*pb.Params) *pflag.FlagSet
 }
 
 func paramFlags(cmd *cobra.Command, shown *pb.Params) *paramChanges {
-	c := &paramChanges{paramsAsFlags(shown), cmd.ErrOrStderr}
+	return settingFlags(cmd, shown, paramsAsFlags)
+}
+
+func settingFlags(cmd *cobra.Command, shown *pb.Params, asFlags func(*pb.Params) *pflag.FlagSet) *paramChanges {
+	c := &paramChanges{asFlags(shown), cmd.ErrOrStderr, asFlags}
 	cmd.Flags().AddFlagSet(c.flags)
 	return c
 }
@@ -95,7 +102,7 @@ func (c *paramChanges) named() (named []protoreflect.FieldDescriptor) {
 // apply changes p, and checks the result. If that changes the puzzle or the cost, it returns the module, if there is one.
 // The source has the module that p names beforehand.
 func (c *paramChanges) apply(ctx context.Context, p *pb.Params, source load.Source) (module []byte, err error) {
-	was, fields := proto.CloneOf(p), paramsAsFlags(p)
+	was, fields := proto.CloneOf(p), c.asFlags(p)
 	for _, f := range c.given() {
 		if err := fields.Set(f.Name, f.Value.String()); err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // shownLockouts is how many of the hosts that a change locks out are listed.
@@ -23,6 +24,7 @@ type paramsFlags struct {
 	changes               *paramChanges
 	asJSON                *bool
 	force, atOnce, dryRun bool
+	class                 string
 }
 
 func init() { root.AddCommand(paramsCommand()) }
@@ -47,16 +49,22 @@ If the open epoch already has those settings, nothing changes, so it is safe to 
 		Args: cobra.NoArgs,
 	}
 	f := &paramsFlags{operating: operatorFlags(cmd), changes: paramFlags(cmd, new(pb.Params)), asJSON: jsonFlag(cmd)}
-	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, does not pay, or looks like a typo")
+	f.addReviewFlags(cmd)
 	cmd.Flags().BoolVar(&f.atOnce, "at-once", false, "apply the settings to the open epoch too")
-	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show what the change would do, and order nothing")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if (len(f.changes.given()) > 0 || f.atOnce) && !f.dryRun {
-			return f.run(f.change)(cmd, args)
-		}
-		return f.show(cmd)
-	}
+	cmd.RunE = f.showOrChange
 	return cmd
+}
+
+func (f *paramsFlags) addReviewFlags(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, does not pay, or looks like a typo")
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show what the change would do, and order nothing")
+}
+
+func (f *paramsFlags) showOrChange(cmd *cobra.Command, args []string) error {
+	if (len(f.changes.given()) > 0 || f.atOnce) && !f.dryRun {
+		return f.run(f.change)(cmd, args)
+	}
+	return f.show(cmd)
 }
 
 // show prints the settings, with any changes applied to those of the next epoch. It needs no key.
@@ -66,12 +74,13 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	settings, err := c.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
+	reader := operator.Operator{Client: c, Class: f.class}
+	settings, err := reader.ClassSettings(cmd.Context())
 	if err != nil {
 		return err
 	}
 	if f.dryRun {
-		if _, err := f.edit(cmd, operator.Operator{Client: c}, settings.GetNextParams()); err != nil {
+		if _, err := f.edit(cmd, reader, settings.GetNextParams()); err != nil {
 			return err
 		}
 		cmd.PrintErrln("This is a dry run: nothing was ordered.")
@@ -80,6 +89,7 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 }
 
 func (f *paramsFlags) change(cmd *cobra.Command, o operator.Operator, _ []string) error {
+	o.Class = f.class
 	order := o.ChangeParams
 	if f.atOnce {
 		order = o.ChangeParamsAtOnce
@@ -97,7 +107,26 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 	if err != nil {
 		return nil, err
 	}
-	return module, f.review(cmd, o, p, module)
+	if err := f.review(cmd, o, p, module); err != nil || o.Class != protocol.MainClass {
+		return module, err
+	}
+	return module, f.reviewClasses(cmd, o, p)
+}
+
+// reviewClasses does for each other class what review does, if the main class's settings change the timetable that all share.
+func (f *paramsFlags) reviewClasses(cmd *cobra.Command, o operator.Operator, main *pb.Params) error {
+	now, err := o.ClassSettings(cmd.Context())
+	for _, class := range now.GetNextClasses() {
+		p := protocol.WithTimetable(class.GetParams(), main)
+		if proto.Equal(p, class.GetParams()) {
+			continue
+		}
+		o.Class = class.GetName()
+		if err := f.review(cmd, o, p, nil); err != nil {
+			return fmt.Errorf("in class %s: %w", o.Class, err)
+		}
+	}
+	return err
 }
 
 func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params, module []byte) error {
@@ -143,8 +172,8 @@ func (f *paramsFlags) print(cmd *cobra.Command, settings *pb.GetSettingsResponse
 	proto.Merge(now, open.GetParams())
 	proto.Merge(next, settings.GetNextParams())
 	fmt.Fprintf(table, "SETTING\tEPOCH %d\tFROM EPOCH %d\n", open.GetNumber(), open.GetNumber()+1)
-	later := paramsAsFlags(next)
-	paramsAsFlags(now).VisitAll(func(setting *pflag.Flag) {
+	later := f.changes.asFlags(next)
+	f.changes.asFlags(now).VisitAll(func(setting *pflag.Flag) {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", setting.Name, setting.Value, later.Lookup(setting.Name).Value)
 	})
 	return table.Flush()

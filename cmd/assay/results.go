@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -48,12 +50,26 @@ func resultsCommand() *cobra.Command {
 		if *asJSON {
 			write = results.WriteLines
 		} else if *asCSV {
-			write = results.WriteCSV
+			write = csvWriter(cmd.Context(), c, *epoch)
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		return errors.Join(write(out, hosts), out.Flush())
 	}
 	return cmd
+}
+
+// csvWriter returns the writer that has a column for the class if an epoch has classes.
+func csvWriter(ctx context.Context, c *client.Client, epoch uint64) func(io.Writer, results.Hosts) error {
+	return func(w io.Writer, hosts results.Hosts) error {
+		found, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
+		switch {
+		case err != nil:
+			return err
+		case len(found.GetEpoch().GetClasses()) > 0:
+			return results.WriteClassCSV(w, hosts)
+		}
+		return results.WriteCSV(w, hosts)
+	}
 }
 
 func printResults(w io.Writer, hosts results.Hosts) error {
@@ -89,6 +105,9 @@ func printResults(w io.Writer, hosts results.Hosts) error {
 // notesOn gives the parts of a row that few rows have.
 func notesOn(r results.Row) string {
 	var notes []string
+	if r.Class != "" {
+		notes = append(notes, "class "+r.Class)
+	}
 	if r.Unpaid > 0 {
 		notes = append(notes, fmt.Sprint(r.Unpaid, " unpaid"))
 	}

@@ -12,11 +12,17 @@ import (
 type runnerFlags struct {
 	program string
 	copies  int
+	class   classFlag
 }
 
 func (f *runnerFlags) addFlags(flags *pflag.FlagSet, usage string) {
 	flags.StringVar(&f.program, "runner", "", usage)
 	flags.IntVar(&f.copies, "runner-copies", 0, "run this many copies of it, such as 1 for a GPU (default one a core)")
+}
+
+// addClassFlag is for a program that runs the samples of all classes.
+func (f *runnerFlags) addClassFlag(flags *pflag.FlagSet) {
+	flags.Var(&f.class, "runner-class", "the class whose module the runner is for (default main)")
 }
 
 func (f *runnerFlags) config() (runner.Config, error) {

@@ -40,6 +40,8 @@ type Config struct {
 	API API
 	// Plan says what to do in an epoch. It is asked once an attempt, and for its Target alone before the challenge.
 	Plan func(epoch uint64) Plan
+	// Class is the one to work in. Nil stands for the one that the key was last in, or else the main one.
+	Class *string
 	// MaxLoss is the most by which a claim's fee may exceed its reward. Nil is 0.
 	MaxLoss *uint64
 	// Restake lets claims stake earnings, so that a host which is short of funds grows by itself. It is off because

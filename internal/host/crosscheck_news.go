@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,7 +112,11 @@ func sameAttempt(a, b *pb.Epoch) bool {
 
 // sameWork reports whether a host computes the same outputs under both.
 func sameWork(a, b *pb.Epoch) bool {
-	return sameAttempt(a, b) && bytes.Equal(a.GetChallenge(), b.GetChallenge()) && proto.Equal(a.GetParams(), b.GetParams())
+	sameClass := func(x, y *pb.ClassEpoch) bool {
+		return x.GetName() == y.GetName() && proto.Equal(x.GetParams(), y.GetParams())
+	}
+	return sameAttempt(a, b) && bytes.Equal(a.GetChallenge(), b.GetChallenge()) && proto.Equal(a.GetParams(), b.GetParams()) &&
+		slices.EqualFunc(a.GetClasses(), b.GetClasses(), sameClass)
 }
 
 // sameTerms reports whether it also follows the same rules and timetable, up to the seal.
@@ -150,10 +155,19 @@ func falseStanding(said, later *pb.WatchResponse) bool {
 		return false
 	case !sameSigner(said, later):
 		return len(b.GetAccount().GetOwner()) == 0 // only an owner replaces a key, which drops the claim
+	case falseClass(a, b, len(later.GetEpoch().GetClasses()) > 0):
+		return true
 	case said.GetEpoch().GetSeal() != nil:
 		return a.GetScore() != b.GetScore() || !bytes.Equal(a.GetRoot(), b.GetRoot()) || !proto.Equal(a.GetSeat(), b.GetSeat()) || a.GetOpened() && !b.GetOpened()
 	}
 	return later.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK && (a.GetScore() > b.GetScore() || a.GetPace() > a.GetScore())
+}
+
+// falseClass reports whether a standing could put the host in another class than a later one of the same attempt allows.
+func falseClass(said, later *pb.Standing, hasClasses bool) bool {
+	a, b := said.GetAccount(), later.GetAccount()
+	otherClass := a.GetClass() != b.GetClass() && (said.GetScore() > 0) == (later.GetScore() > 0)
+	return hasClasses && (otherClass || a.GetWeight() != b.GetWeight())
 }
 
 func falseTime(said news, other *second) bool {

@@ -86,6 +86,8 @@ type Forecast struct {
 	// with it. FirstReward is what it earns at the weight that the key has now.
 	Reward      uint64 `json:"reward"`
 	FirstReward uint64 `json:"first_reward"`
+	// Trial is set if the class is one, so that neither reward nor fee is paid yet.
+	Trial bool `json:"trial,omitempty"`
 	// Declines is set if Reward falls so far short of the fee that the host would make no claim.
 	Declines bool `json:"declines"`
 	// Needed lets the host claim Score in every epoch: the last claim's bond
@@ -124,7 +126,7 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		samples = float64(seal.GetClaims()) * puzzle.Samples * (1 - math.Pow(1-share, vote.Window))
 	}
 	f := Forecast{
-		Pace: pace, Reach: reach, Score: score, MinScore: params.GetMinScore(),
+		Pace: pace, Reach: reach, Score: score, MinScore: params.GetMinScore(), Trial: params.GetTrial(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
 		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
 		Needed: fundsNeeded(params, account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),

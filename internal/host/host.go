@@ -9,6 +9,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -146,14 +147,14 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err := CheckSigner(h.signer, response.GetStanding().GetAccount()); err != nil {
 		return err
 	}
-	if err := h.config.Seals.check(h.config.Network, response.GetEpoch()); err != nil {
+	if err := cmp.Or(h.config.Seals.check(h.config.Network, response.GetEpoch()), matchClass(response.GetEpoch(), response.GetStanding())); err != nil {
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
 	if err := h.config.Seals.checkChallenge(h.config.Network, response); err != nil { // guard: verify-challenge
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
 	madeAfter := earliestMaking(request, response, askedAt)
-	h.update(func(old *view) *view { return old.next(response, madeAfter) })
+	h.update(func(old *view) *view { return old.next(response, madeAfter, h.config.Class) })
 	h.fetchAhead(response.GetNextPuzzle())
 	return ctx.Err()
 }
@@ -239,7 +240,7 @@ func (h *Host) update(change func(old *view) *view) {
 		h.resumed.Store(false) // the saved outputs are right
 	}
 	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.
-	if t == nil || old.misled || !t.covers(v.epoch) || v.epoch.GetPhase() < old.epoch.GetPhase() {
+	if t == nil || old.misled || !t.covers(v) || v.epoch.GetPhase() < old.epoch.GetPhase() {
 		t = newTerm(h, v, t)
 		h.term.Store(t)
 	}

@@ -82,7 +82,7 @@ func (t *term) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.G
 
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
-	return (v.leaving || v.standing.GetLeaving()) && !t.hasClaim(v)
+	return (v.leaving || v.lacksClass || v.standing.GetLeaving()) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.
@@ -100,15 +100,17 @@ func (t *term) reserveClaim() bool {
 func (t *term) leaveIfDue(v *view) {
 	scoreMayRise := t.hasClaim(v) && v.epoch.GetSeal() == nil
 	onRecord := v.standing.GetScore() > 0 || !holdsNothing(v.standing.GetAccount())
-	if !v.leaving || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
+	// A key that moves works to the end in its old class.
+	moves := v.moving && !v.leaving && v.epoch.GetSeal() != nil
+	if !v.leaving && !moves || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
 		return
 	}
 	t.saidGoodbye = true
-	t.host.running.Go(t.sayGoodbye)
+	t.host.running.Go(func() { t.sayGoodbye(moves) })
 }
 
-func (t *term) sayGoodbye() {
-	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(&pb.Goodbye{Epoch: t.epoch.GetNumber()})}
+func (t *term) sayGoodbye(moves bool) {
+	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(&pb.Goodbye{Epoch: t.epoch.GetNumber(), Moves: moves})}
 	send := func() error {
 		_, err := t.host.config.API.PostGoodbye(t.ctx, request)
 		return err

@@ -178,7 +178,7 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 
 func (c *claimant) send(ctx context.Context, score uint64, root []byte) error {
 	claim := &pb.Claim{
-		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: score, Root: root,
+		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: score, Root: root, Class: c.class,
 		KnowsNextRules: protocol.KnowsNextRules(c.epoch),
 	}
 	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim)}

@@ -46,7 +46,7 @@ func (c *claimant) awaitRestoring(stop <-chan struct{}) {
 func (c *claimant) restore() *outputs {
 	c.host.readLeaving()
 	saved := c.newOutputs()
-	err := saved.load(c.host.config.Dir, c.work.job)
+	err := saved.load(c.host.config.Dir, c.savedAs())
 	if err != nil {
 		c.log.Error("cannot read the saved outputs", "why", err,
 			"advice", "The host computes them again. Check the disk.")
@@ -70,7 +70,7 @@ func (c *claimant) adopt(saved *outputs) {
 // save writes the outputs to disk in the background, so that a restart need not compute them again.
 // A file that is still being read may hold more, so it is left as it is.
 func (c *claimant) save() {
-	dir, job := c.host.config.Dir, c.work.job
+	dir, job := c.host.config.Dir, c.savedAs()
 	if dir == nil || c.restoring != nil || c.outputs.units() <= c.saved {
 		return
 	}

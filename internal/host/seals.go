@@ -62,8 +62,13 @@ func (s *Seals) checkChallenge(network []byte, answer *pb.WatchResponse) error {
 
 // check refuses an epoch whose settings are out of range, or that the keepers have not sealed as it stands.
 func (s *Seals) check(network []byte, e *pb.Epoch) error {
-	if err := protocol.CheckParams(e.GetParams()); err != nil || e.GetSeal() == nil {
-		return err
+	for _, class := range protocol.Classes(e) {
+		if err := protocol.CheckParams(protocol.ClassParams(e, class)); err != nil {
+			return err
+		}
+	}
+	if e.GetSeal() == nil {
+		return nil
 	}
 	if err := matchSeal(network, e); err != nil {
 		return err

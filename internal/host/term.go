@@ -13,11 +13,13 @@ import (
 // term is a host's part in one attempt at one epoch. When an outage or an order
 // restarts the work phase, a new term begins.
 type term struct {
-	host     *Host
-	log      *slog.Logger
-	epoch    *pb.Epoch // as first seen: only its number, challenge and params hold for the term
-	plan     Plan
-	counters *Counters
+	host       *Host
+	log        *slog.Logger
+	epoch      *pb.Epoch // as first seen: only its number, challenge and params hold for the term
+	class      string
+	lacksClass bool
+	plan       Plan
+	counters   *Counters
 	// target is the score that the host wants in the epoch. Unlike the plan, it is known before the challenge.
 	target uint64
 
@@ -45,11 +47,12 @@ func newTerm(h *Host, v *view, previous *term) *term {
 	if previous != nil {
 		previous.end()
 	}
-	t := &term{host: h, log: h.log, epoch: v.epoch, counters: &h.counters}
+	t := &term{host: h, log: h.log, epoch: v.epoch, class: v.class, lacksClass: v.lacksClass, counters: &h.counters}
 	t.ctx, t.end = context.WithCancel(h.life)
 	t.working, t.endWork = context.WithCancel(t.ctx)
 	if len(v.epoch.GetChallenge()) > 0 {
 		t.log = h.log.With("epoch", v.epoch.GetNumber())
+		t.explainClass(v)
 		t.plan = h.config.Plan(v.epoch.GetNumber())
 	}
 	t.target = t.plan.Target
@@ -67,13 +70,14 @@ func newTerm(h *Host, v *view, previous *term) *term {
 
 func (t *term) params() *pb.Params { return t.epoch.GetParams() }
 
-func (t *term) covers(e *pb.Epoch) bool {
-	return e.GetNumber() == t.epoch.GetNumber() && bytes.Equal(e.GetChallenge(), t.epoch.GetChallenge())
+func (t *term) covers(v *view) bool {
+	return v.epoch.GetNumber() == t.epoch.GetNumber() && bytes.Equal(v.epoch.GetChallenge(), t.epoch.GetChallenge()) &&
+		v.class == t.class && v.lacksClass == t.lacksClass
 }
 
 // view returns the newest view, or nil once the term is over.
 func (t *term) view() *view {
-	if v := t.host.view.Load(); t.ctx.Err() == nil && t.covers(v.epoch) {
+	if v := t.host.view.Load(); t.ctx.Err() == nil && t.covers(v) {
 		return v
 	}
 	return nil

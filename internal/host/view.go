@@ -17,7 +17,12 @@ const (
 
 // view is what a host last learnt from the record and its owner. It is immutable.
 type view struct {
+	// epoch is as the host's class has it, unless lacksClass says that there is no such class.
 	epoch      *pb.Epoch
+	class      string
+	lacksClass bool
+	// moving is set while the key is to say goodbye, so as to join another class.
+	moving     bool
 	standing   *pb.Standing
 	generation uint64
 	clock      clock
@@ -38,7 +43,7 @@ type view struct {
 }
 
 // next returns the view that follows from an answer, or nil if that changes nothing.
-func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
+func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *string) *view {
 	stale := !v.misled && r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
 	if stale && v.disputed {
 		return nil
@@ -49,6 +54,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time) *view {
 		return next
 	}
 	next.epoch, next.standing, next.rulesDiffer, next.misled = r.GetEpoch(), r.GetStanding(), false, false
+	next.enterClass(wantedClass)
 	next.generation = max(v.generation, r.GetRoster().GetGeneration())
 	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
 	moved := next.clock.now() - v.clock.now()

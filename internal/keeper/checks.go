@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -23,28 +22,29 @@ func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 func (k *Keeper) runChecks(ctx context.Context) error {
 	var workers errgroup.Group
 	// A job is chosen only once a worker is free, so that it holds no samples that votes have covered meanwhile.
-	const allWorkers = 1 << 30
-	busy := semaphore.NewWeighted(allWorkers)
+	var crew checks.Crew
+	freed := make(wake.Nudge, 1)
 	for ctx.Err() == nil {
-		oneWorker := allWorkers / int64(k.workersUnder(k.core.View().Summary().GetParams()))
-		if err := busy.Acquire(ctx, oneWorker); err != nil {
-			break
-		}
 		applied := k.latest.OnEntry.Wait()
-		job, wait := k.core.NextJob(k.health.Moment())
+		job, wait := k.core.NextJob(k.health.Moment(), &crew)
 		if job != nil {
 			workers.Go(func() error {
 				k.runJob(ctx, job)
-				busy.Release(oneWorker)
+				crew.Release(job)
+				freed.Send()
 				return nil
 			})
 			continue
 		}
-		busy.Release(oneWorker)
 		if wait > 0 {
 			applied = nil
 		}
-		wake.Sleep(ctx, cmp.Or(wait, time.Second), applied)
+		select {
+		case <-freed:
+		case <-applied:
+		case <-time.After(cmp.Or(wait, time.Second)):
+		case <-ctx.Done():
+		}
 	}
 	return workers.Wait()
 }

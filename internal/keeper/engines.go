@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/misses"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
@@ -22,14 +23,21 @@ func (k *Keeper) tryEngines(ctx context.Context) error {
 	missed := &misses.File{Dir: k.config.Data}
 	for ctx.Err() == nil {
 		view := k.core.View()
-		epoch, end := context.WithCancel(ctx)
-		var running sync.WaitGroup
-		running.Go(func() { k.runEngines(epoch, view, missed) })
-		k.awaitOtherEpoch(ctx, view.Summary())
-		end()
-		running.Wait()
+		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) { k.runEngines(ctx, view, class, missed) })
 	}
 	return nil
+}
+
+// inEachClass runs a task for each class of the open epoch. It stops them and returns once another epoch is open.
+func (k *Keeper) inEachClass(ctx context.Context, open *pb.Epoch, task func(ctx context.Context, class string)) {
+	epoch, end := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, class := range protocol.Classes(open) {
+		running.Go(func() { task(epoch, class) })
+	}
+	k.awaitOtherEpoch(ctx, open)
+	end()
+	running.Wait()
 }
 
 // awaitOtherEpoch returns once the open epoch has another number or other settings, or ctx has ended.
@@ -43,9 +51,9 @@ func (k *Keeper) awaitOtherEpoch(ctx context.Context, than *pb.Epoch) {
 	}
 }
 
-// runEngines holds the trials for an epoch's module, and then keeps any runner going until ctx ends.
-func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, missed trust.Store) {
-	params := view.Summary().GetParams()
+// runEngines holds the trials for a class's module, and then keeps any runner going until ctx ends.
+func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, class string, missed trust.Store) {
+	params := protocol.ClassParams(view.Summary(), class)
 	p, _ := load.Puzzle(ctx, params, load.From(view.Module(params.GetPuzzle()))) // watchModule reports a failure
 	module, isModule := p.(trust.Module)
 	if !isModule {
@@ -62,7 +70,7 @@ func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, missed trust
 		k.log.Warn("the fastest engine is not trusted alone, so samples take several times as long without a --runner", "reason", err)
 	}
 	config := k.config.Runner
-	if len(config.Command) == 0 {
+	if len(config.Command) == 0 || class != k.config.RunnerClass {
 		return
 	}
 	config.Copies = cmp.Or(config.Copies, k.workersUnder(params))

@@ -85,6 +85,8 @@ type Config struct {
 	Memory int64
 	// Runner, if it has a command, runs a module's samples on which no bond rests. By default it has a copy for each worker.
 	Runner runner.Config
+	// RunnerClass is the class whose module that is.
+	RunnerClass string
 	// Dial gives, by keeper ID, addresses to dial in place of the roster's.
 	Dial map[uint64]string
 	// Connect opens the TCP connections to other keepers; a net.Dialer does if it is nil.

@@ -2,36 +2,45 @@ package keeper
 
 import (
 	"context"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 )
 
-// watchModule tries each epoch's module as soon as the epoch opens, and reports one that fails.
+// watchModule tries each epoch's modules as soon as the epoch opens, and reports one that fails.
 // Nothing else would show a keeper that, since honest hosts open no claim on which it fails.
 func (k *Keeper) watchModule(ctx context.Context) error {
 	for ctx.Err() == nil {
 		view := k.core.View()
-		k.reportModule(ctx, view)
-		k.awaitOtherEpoch(ctx, view.Summary())
+		k.reportModules(ctx, view)
 	}
 	return nil
 }
 
-func (k *Keeper) reportModule(ctx context.Context, view *ledger.View) {
-	err := k.tryModule(ctx, view)
-	if err == nil || ctx.Err() != nil {
-		k.metrics.ModuleFails.Set(0)
-		return
-	}
-	k.metrics.ModuleFails.Set(1)
-	k.log.Error("the module fails, so hosts lose claims; order another puzzle or cost with `assay params`", "epoch", view.Number(), "reason", err)
+// reportModules returns once the epoch is over. Its classes are tried side by side, so that a slow module hides no broken one.
+func (k *Keeper) reportModules(ctx context.Context, view *ledger.View) {
+	var unproven atomic.Int32
+	unproven.Store(int32(len(protocol.Classes(view.Summary()))))
+	k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) {
+		err := k.tryModule(ctx, view, class)
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			k.metrics.ModuleFails.Set(1)
+			k.log.Error("the module fails, so hosts lose claims; order another puzzle or cost with `assay params` or `assay class set`",
+				"epoch", view.Number(), "class", protocol.ClassName(class), "reason", err)
+		case unproven.Add(-1) == 0:
+			k.metrics.ModuleFails.Set(0)
+		}
+	})
 }
 
 // tryModule runs as many units as a claim has samples, picked from those of a host of average weight.
-func (k *Keeper) tryModule(ctx context.Context, view *ledger.View) error {
-	params, table := view.Summary().GetParams(), view.Table()
+func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string) error {
+	params := protocol.ClassParams(view.Summary(), class)
 	kind := params.GetPuzzle()
 	if !puzzle.IsModule(kind) {
 		return nil
@@ -44,7 +53,8 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View) error {
 		k.log.Warn("the module runs in interpreters, which give the same outputs far more slowly", "reason", why)
 	}
 	job := puzzle.NewJob(k.signer.Network, view.Number(), nil, k.signer.Public())
-	score := min(max(table.Total()/uint64(table.Len()), params.GetMinScore()), puzzle.MaxScore)
+	_, rows, weight := view.Table().Class(class)
+	score := min(max(weight/uint64(max(rows, 1)), params.GetMinScore()), puzzle.MaxScore)
 	for _, unit := range puzzle.Pick(job[:], k.signer.Public(), score) {
 		if _, err := module.TryConfirmed(ctx, job, unit, params.GetCost()); err != nil {
 			return err

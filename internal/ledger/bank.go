@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -22,6 +23,8 @@ const absent = -1
 type account struct {
 	key                         protocol.Key
 	weight, weightedEpoch, bond uint64
+	// class is that of its weight, or else of its last accepted claim.
+	class string
 	// row is its place in the weight table.
 	row int32
 	// ties is nil unless it is a machine or an owner.
@@ -40,12 +43,14 @@ type holding struct {
 	name            string
 	balance, staked uint64
 	earnings        uint64
-	leaving         bool
+	// A key that is moving is leaving too, but only its class.
+	leaving, moving bool
 	absence         *pb.Absence
 	// knowsNextRules is as in its claim.
 	knowsNextRules bool
 	// score is 0 if it has no claim.
 	score  uint64
+	class  string
 	root   [32]byte
 	raised *raisedClaim
 	// claimedAt is when the score was logged.
@@ -76,11 +81,19 @@ func (h *holding) stake(amount uint64) { h.balance, h.staked = h.balance+h.stake
 // refund takes the claim off the record, and frees its stake.
 func (h *holding) refund() {
 	h.stake(0)
-	h.score, h.root, h.raised, h.posts = 0, [32]byte{}, nil, 0
+	h.score, h.class, h.root, h.raised, h.posts = 0, protocol.MainClass, [32]byte{}, nil, 0
 }
 
 func (h *holding) claims(score uint64, root []byte) bool {
 	return h.score == score && bytes.Equal(h.root[:], root)
+}
+
+// classWith returns the one class that a key is in during the open epoch, given its holding.
+func (a *account) classWith(h *holding) string {
+	if h.score > 0 {
+		return h.class
+	}
+	return a.class
 }
 
 func (a *account) message(h holding) *pb.Account {
@@ -90,7 +103,7 @@ func (a *account) message(h holding) *pb.Account {
 	t := a.readTies()
 	return &pb.Account{
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
-		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings,
+		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings, Class: a.classWith(&h),
 		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(), Recovery: t.recovery,
 	}
 }
@@ -116,16 +129,13 @@ type bank struct {
 // newBank takes accounts in order of key.
 func newBank(from []*pb.Account) *bank {
 	b := &bank{byKey: newLookup[protocol.Key, *account](len(from)), byName: newLookup[string, *account](len(from))}
-	accounts, holdings, rows := make([]account, len(from)), make([]holding, len(from)), int32(0)
+	accounts, holdings := make([]account, len(from)), make([]holding, len(from))
 	b.all = make([]*account, len(from))
 	for i, stored := range from {
 		a := &accounts[i]
 		a.key, a.weight, a.weightedEpoch, a.bond = protocol.Key(stored.GetKey()), stored.GetWeight(), stored.GetWeightedEpoch(), stored.GetBond()
 		a.row, a.claim, a.position = absent, absent, absent
-		if a.weight > 0 {
-			a.row = rows
-			rows++
-		}
+		a.class = stored.GetClass()
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
 		holdings[i].absence = stored.GetAbsence()
 		a.holding.Store(&holdings[i])
@@ -136,6 +146,18 @@ func newBank(from []*pb.Account) *bank {
 	}
 	b.loadTies(from)
 	return b
+}
+
+// seat gives each account that has weight its row of the table.
+func (b *bank) seat(table *committee.Table) {
+	seated := map[string]int{}
+	for _, a := range b.all {
+		if a.weight > 0 {
+			first, _, _ := table.Class(a.class)
+			a.row = int32(first + seated[a.class])
+			seated[a.class]++
+		}
+	}
 }
 
 // of returns the account of a key of the right length, or nil.

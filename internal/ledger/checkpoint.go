@@ -17,8 +17,9 @@ import (
 // all but the stake and the weighted epoch, which is 1 for a weight or a marked host. If one with weight has no bond yet,
 // it locks that as far as the balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 // If the params name a module, the caller adds it to the checkpoint.
-func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64) (*pb.Checkpoint, error) {
+func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64, classes ...*pb.Class) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
+	c.Classes = withTimetable(classes, params)
 	for _, from := range accounts {
 		room := maxSupply - c.Totals.Credited
 		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() || from.GetBond() > room-from.GetBalance()-from.GetUnpaid() {
@@ -39,22 +40,27 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 	if err := checkCheckpoint(c); err != nil {
 		return nil, err
 	}
-	if _, err := weightTable(c); err != nil {
+	table, err := weightTable(c)
+	if err != nil {
 		return nil, err
+	}
+	if table.Len() == 0 && params.GetSmallBelow() == 0 {
+		return nil, malformed("no host has weight, so small_below cannot be 0: the first to come would hold every committee")
 	}
 	return c, nil
 }
 
 // checkpoint returns the state that the epoch after the open one starts from.
-func (l *Ledger) checkpoint(accounts []*pb.Account, origin *pb.TableOrigin) *pb.Checkpoint {
+func (l *Ledger) checkpoint(accounts []*pb.Account, classes map[string]*classSettlement) *pb.Checkpoint {
+	origin := func(class string) *pb.TableOrigin { return classes[class].nextOrigin() }
 	next := l.number() + 1
 	return &pb.Checkpoint{
 		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
-		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin, Module: l.nextModule, PaymentsKey: l.paymentsKey,
+		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
-		Grants: l.grants, Recovery: l.recovery,
+		Grants: l.grants, Recovery: l.recovery, Classes: withOrigins(l.nextClasses, origin),
 	}
 }
 
@@ -74,7 +80,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkGrantList(c.GetGrants()), checkRecovery(c.GetRecovery())); err != nil {
+	if err := cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkClasses(c), checkGrantList(c.GetGrants()), checkRecovery(c.GetRecovery())); err != nil {
 		return err
 	}
 	if err := checkAccounts(c.GetAccounts()); err != nil {
@@ -107,10 +113,10 @@ func weightTable(c *pb.Checkpoint) (*committee.Table, error) {
 	rows := make([]committee.Row, 0, len(c.GetAccounts()))
 	for _, a := range c.GetAccounts() {
 		if a.GetWeight() > 0 {
-			rows = append(rows, committee.Row{ID: a.GetKey(), Weight: a.GetWeight()})
+			rows = append(rows, committee.Row{ID: a.GetKey(), Weight: a.GetWeight(), Class: a.GetClass()})
 		}
 	}
-	table, err := committee.NewTable(rows)
+	table, err := committee.NewTableOrEmpty(rows)
 	if err != nil {
 		return nil, fmt.Errorf("weight table: %w", err)
 	}

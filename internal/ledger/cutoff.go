@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Anyone who has seen a signed order can send it again, at any time. So an order says how far its signer had read
@@ -54,11 +55,14 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.PaymentsKey != nil {
 		subjects = append(subjects, paymentsSubject)
 	}
-	if o.GetParams() != nil && o.GetSetsParams() == 0 {
+	if mainParams(o) != nil && o.GetSetsParams() == 0 {
 		subjects = append(subjects, paramsSubject)
 	}
 	for left := o.GetSetsParams(); left != 0; left &= left - 1 {
 		subjects = append(subjects, fmt.Sprint("param ", bits.TrailingZeros64(left)))
+	}
+	if o.GetClass() != protocol.MainClass {
+		subjects = append(subjects, "class "+o.GetClass())
 	}
 	if o.HoldEpoch != nil {
 		subjects = append(subjects, holdSubject)
@@ -92,7 +96,7 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, paramsSubject)
 	}
 	// With at_once, an order sets all of the open epoch's settings.
-	if o.GetParams() != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
+	if mainParams(o) != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
 		subjects = append(subjects, someParamsSubject)
 	}
 	return subjects

@@ -84,7 +84,7 @@ func New(network *pb.Network, from *pb.Checkpoint, combine Combine) (*Ledger, er
 
 // start opens the first epoch of today's rules that this ledger runs.
 func (l *Ledger) start(from *pb.Checkpoint) error {
-	if err := cmp.Or(checkCheckpoint(from), protocol.CheckModule(from.GetParams().GetPuzzle(), from.GetModule())); err != nil {
+	if err := cmp.Or(checkCheckpoint(from), protocol.CheckModules(from)); err != nil {
 		return err
 	}
 	return l.openEpoch(from)

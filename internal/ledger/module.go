@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -10,13 +12,18 @@ import (
 // handed from an order to the checkpoints after it, so that whatever stores, copies or exports
 // the record does so for the module too. journal/module-storage.md has the reasons.
 
-// Module returns the module with the given name if it is the open or the next epoch's puzzle, and otherwise nil.
+// Module returns the module with the given name if it is a puzzle of the open or the next epoch, and otherwise nil.
 func (v *View) Module(kind string) []byte {
 	switch kind {
 	case v.params().GetPuzzle():
 		return v.module
 	case v.nextParams.GetPuzzle():
 		return v.nextModule
+	}
+	for _, c := range slices.Concat(v.before.GetClasses(), v.nextClasses) {
+		if c.GetParams().GetPuzzle() == kind {
+			return c.GetModule()
+		}
 	}
 	return nil
 }
@@ -32,13 +39,17 @@ func checkOrderedModule(o *pb.Order) error {
 // lacksModule reports whether an order changes the next epoch's puzzle to a module that it does not bring.
 func (s *state) lacksModule(o *pb.Order) bool {
 	kind := o.GetParams().GetPuzzle()
-	return puzzle.IsModule(kind) && kind != s.nextParams.GetPuzzle() && len(o.GetModule()) == 0
+	return puzzle.IsModule(kind) && kind != s.nextParamsOf(o.GetClass()).GetPuzzle() && len(o.GetModule()) == 0
 }
 
 // setNextParams takes over an order's settings, and its module if they change the puzzle.
 func (l *Ledger) setNextParams(o *pb.Order) {
+	if o.GetClass() != protocol.MainClass {
+		l.setClass(o)
+		return
+	}
 	if o.GetParams().GetPuzzle() != l.nextParams.GetPuzzle() {
 		l.nextModule = o.GetModule()
 	}
-	l.nextParams = o.GetParams()
+	l.nextParams, l.nextClasses = o.GetParams(), withTimetable(l.nextClasses, o.GetParams())
 }

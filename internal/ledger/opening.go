@@ -20,7 +20,7 @@ func (s *state) openerOf(o *pb.Opening) (*account, error) {
 	if h := a.read(); !h.claims(o.GetScore(), o.GetRoot()) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the sealed claim has score %d and root %x; open that one", h.score, h.root)
 	}
-	if err := protocol.CheckSamples(s.summary, o.GetOutputs()); err != nil {
+	if err := protocol.CheckSamples(s.court.ClassOf(uint32(a.claim)), o.GetOutputs()); err != nil {
 		return nil, err
 	}
 	return a, nil

@@ -66,13 +66,16 @@ func checkRepeat(o *pb.Order, past *pb.PastOrder) error {
 
 // checkParams refuses settings that were made from others than the next epoch's, or that lack their module.
 func (s *state) checkParams(o *pb.Order) error {
+	if err := s.checkClassExists(o); err != nil {
+		return err
+	}
 	switch {
-	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParams)):
+	case len(o.GetReplacesParams()) > 0 && !bytes.Equal(o.GetReplacesParams(), protocol.ParamsHash(s.nextParamsOf(o.GetClass()))):
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the settings have changed since this order was made from them; make it again")
 	case s.lacksModule(o):
 		return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the order changes the puzzle to %s, so it must bring that module", o.GetParams().GetPuzzle())
 	}
-	return nil
+	return s.checkPlaces(o)
 }
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
@@ -93,6 +96,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	}
 	if o.GetUpgrade() != nil {
 		l.orderUpgrade(o.GetUpgrade())
+	}
+	if o.GetRetireClass() {
+		l.nextClasses = withoutClass(l.nextClasses, o.GetClass())
 	}
 	if o.HoldEpoch != nil {
 		l.hold(o.GetHoldEpoch())

@@ -7,10 +7,11 @@ import (
 )
 
 // pay carries out a member's settlement on the account that it takes into the next epoch, and fills in its payout.
-func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
-	l.settleBonds(a, next, p)
-	if p.GetPace() > 0 {
-		rate := protocol.RateOf(l.params(), l.summary.GetPeakPace())
+// e is the epoch as the member's class has it.
+func (l *Ledger) pay(e *pb.Epoch, a *account, next *pb.Account, p *pb.Payout) {
+	l.settleBonds(e.GetParams(), a, next, p)
+	if p.GetPace() > 0 && !e.GetParams().GetTrial() { // guard: trial-pays-nothing
+		rate := protocol.RateOf(e.GetParams(), e.GetPeakPace())
 		p.Earned = rate.Earned(p.GetPace())
 		p.Reward = l.totals.reward(rate.Reward(p.GetPace(), protocol.PaidWeight(p), p.GetSlotsDone(), p.GetSlotsOwed()))
 		next.Balance += p.GetReward()
@@ -19,20 +20,23 @@ func (l *Ledger) pay(a *account, next *pb.Account, p *pb.Payout) {
 	if p.GetNextWeight() > 0 && l.endOf(a) == court.Spoilt {
 		next.WeightedEpoch = l.number() + 1
 	}
+	if next.GetWeightedEpoch() <= l.number() {
+		next.Class = a.class
+	}
 	next.Weight = p.GetNextWeight()
 	l.settleEarnings(a, next, p)
-	if !stays(p) {
+	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.read().moving {
 		next.Allowance = 0
 	}
 	p.Balance, p.Bond = next.GetBalance(), next.GetBond() // guard: payout
 }
 
 // settleBonds takes the fee, burns what an offence costs, and frees all that the next weight does not need.
-func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
+func (l *Ledger) settleBonds(params *pb.Params, a *account, next *pb.Account, p *pb.Payout) {
 	var claimBond uint64
 	if a.claim != absent {
 		claimBond = l.claimBond(a.holding.Load())
-		p.Fee = l.feeOf(l.endOf(a), next.GetStaked()-claimBond) // guard: fee
+		p.Fee = feeOf(params, l.endOf(a), next.GetStaked()-claimBond) // guard: fee
 	}
 	weightBond := a.bond
 	switch p.GetOffence() {
@@ -47,7 +51,7 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 		if p.GetPace() > 0 {
 			weightBond = max(weightBond, claimBond) // the next weight lies between the two that these cover
 		}
-		locked = min(weightBond, protocol.Bond(l.params(), p.GetNextWeight()))
+		locked = min(weightBond, protocol.Bond(params, p.GetNextWeight()))
 	}
 	next.Balance += next.GetStaked() + a.bond - p.GetFee() - p.GetBurnt() - locked
 	next.Bond, next.Staked = locked, 0
@@ -56,13 +60,13 @@ func (l *Ledger) settleBonds(a *account, next *pb.Account, p *pb.Payout) {
 }
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.
-func (s *state) feeOf(end court.End, staked uint64) uint64 {
-	switch end {
-	case court.Spoilt:
+func feeOf(params *pb.Params, end court.End, staked uint64) uint64 {
+	switch {
+	case end == court.Spoilt, params.GetTrial():
 		return 0
-	case court.Withheld, court.Mistaken:
+	case end == court.Withheld, end == court.Mistaken:
 		return staked
 	default:
-		return s.params().GetFee()
+		return params.GetFee()
 	}
 }

@@ -137,6 +137,7 @@ func (v *View) Name(key []byte) string {
 func (v *View) Host(position int) *pb.HostRecord {
 	m := v.snapshot.members[position]
 	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Earnings: m.earnings, Seat: v.seatOf(m.account)}
+	record.Class = m.classWith(m.holding.Load())
 	if v.payouts != nil {
 		record.Payout = v.payouts[position]
 	}

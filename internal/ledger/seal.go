@@ -37,10 +37,14 @@ type member struct {
 
 func (s *state) known(a *account) bool { return protocol.Known(a.weightedEpoch, s.number()) }
 
+func (s *state) knownIn(class string, a *account) bool { return a.class == class && s.known(a) }
+
 // seal freezes the snapshot. Only after this does any keeper sign for the seed.
 func (l *Ledger) seal() {
-	if places := int(l.params().GetMaxClaims()); int(l.counts().GetClaims()) > places {
-		l.displace(places)
+	for _, class := range protocol.Classes(l.summary) {
+		if places := l.paramsOf(class).GetMaxClaims(); l.counts().GetClaims() > places {
+			l.displace(class, int(places))
+		}
 	}
 	l.freeze()
 	l.summary.ReadyWeight = l.readyWeight()
@@ -48,40 +52,73 @@ func (l *Ledger) seal() {
 	l.summary.Phase, l.summary.SealedAt, l.signing = pb.Phase_PHASE_SEALED, l.now, signing{}
 }
 
-// freeze lists the members and their claims: those of known hosts first, and otherwise in order of key.
+// entrants are one class's claimants, in order of key.
+type entrants struct{ known, newcomers []*account }
+
+// freeze lists the members, and each class's claims in turn: those of known hosts first, and otherwise in order of key.
 func (l *Ledger) freeze() {
-	s := new(snapshot)
-	var known, newcomers []*account
+	s, classes := new(snapshot), protocol.Classes(l.summary)
+	byClass := make([]entrants, len(classes))
 	for _, a := range l.bank.sorted() {
 		h := a.holding.Load()
-		switch {
+		switch class := &byClass[slices.Index(classes, h.class)]; {
 		case h.score == 0 && a.weight == 0:
 			continue
 		case h.score == 0:
-		case l.known(a):
-			known = append(known, a)
+		case l.knownIn(h.class, a):
+			class.known = append(class.known, a)
 		default:
-			newcomers = append(newcomers, a)
+			class.newcomers = append(class.newcomers, a)
 		}
 		a.position = int32(len(s.members))
 		s.members = append(s.members, member{a, h.name, h.earnings})
 	}
-	count := len(known) + len(newcomers)
-	list, items := make([]*pb.Claim, count), make([]pb.Claim, count)
-	s.claims, s.claimants = make([]court.Claim, count), make([]int32, count)
-	for i, a := range slices.Concat(known, newcomers) {
-		h := a.holding.Load()
-		a.claim, s.claimants[i] = int32(i), a.position
-		s.claims[i] = court.Claim{Host: a.key, Score: h.score, Expected: a.weightedEpoch == l.number()}
-		list[i] = &items[i]
-		list[i].Host, list[i].Score, list[i].Root = a.key[:], h.score, h.root[:]
+	var claimants []*account
+	parts := make([]*pb.SealedClass, len(classes))
+	for i, class := range byClass {
+		claimants = append(append(claimants, class.known...), class.newcomers...)
+		parts[i] = l.sealClass(classes[i], class)
 	}
+	main := parts[0]
 	s.seal = &pb.Seal{
 		Epoch: l.number(), Attempt: l.summary.GetAttempt(), CheckpointHash: l.beforeHash, Challenge: l.summary.GetChallenge(),
-		ParamsHash: protocol.ParamsHash(l.params()), TableHash: l.table.Hash(), TotalWeight: l.table.Total(),
-		ClaimsHash: protocol.ClaimsHash(list), Claims: uint32(count), KnownClaims: uint32(len(known)),
+		ParamsHash: main.GetParamsHash(), TableHash: l.table.Hash(), TotalWeight: main.GetTotalWeight(),
+		Claims: main.GetClaims(), KnownClaims: main.GetKnownClaims(), Small: main.GetSmall(), Classes: parts[1:],
 	}
-	l.snapshot, l.counts().Claims = s, uint32(count)
+	protocol.SealList(s.seal, l.listClaims(s, claimants))
+	l.snapshot, l.counts().Claims = s, uint32(len(claimants))
+}
+
+// listClaims gives a snapshot its claims, and returns their hash.
+func (l *Ledger) listClaims(s *snapshot, claimants []*account) []byte {
+	count := len(claimants)
+	list, items := make([]*pb.Claim, count), make([]pb.Claim, count)
+	s.claims, s.claimants = make([]court.Claim, count), make([]int32, count)
+	for i, a := range claimants {
+		h := a.holding.Load()
+		a.claim, s.claimants[i] = int32(i), a.position
+		s.claims[i] = court.Claim{Host: a.key, Score: h.score, Expected: a.weightedEpoch == l.number() && a.class == h.class}
+		list[i] = &items[i]
+		list[i].Host, list[i].Score, list[i].Root, list[i].Class = a.key[:], h.score, h.root[:], h.class
+	}
+	return protocol.ClaimsHash(list)
+}
+
+func (s *state) sealClass(name string, class entrants) *pb.SealedClass {
+	params := s.paramsOf(name)
+	first, rows, total := s.table.Class(name)
+	// A key that works at the minimum score takes four epochs to count, so keys that come and go make no class large.
+	var established uint32
+	for row := first; row < first+rows && established < params.GetSmallBelow(); row++ {
+		if s.table.Row(row).Weight >= params.GetMinScore()/2 {
+			established++
+		}
+	}
+	return &pb.SealedClass{
+		Name: name, ParamsHash: protocol.ParamsHash(params), TotalWeight: total,
+		Claims: uint32(len(class.known) + len(class.newcomers)), KnownClaims: uint32(len(class.known)),
+		Small: rows == 0 || established < params.GetSmallBelow(),
+	}
 }
 
 // bidder is a claim in the contest for places.
@@ -96,17 +133,19 @@ func byScore(a, b bidder) int {
 	return cmp.Or(cmp.Compare(b.score, a.score), bytes.Compare(a.lot[:], b.lot[:]))
 }
 
-// displace refunds the claims that get no place. Known hosts are ranked by
+// displace refunds a class's claims that get no place. Known hosts are ranked by
 // weight: a score is still unproven, so fakes could push weight out of the table.
-func (l *Ledger) displace(places int) {
+func (l *Ledger) displace(class string, places int) {
 	var known, rest []bidder
 	for _, a := range l.bank.all {
-		b := bidder{a, a.read().score, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.key[:])}
-		switch {
-		case b.score == 0:
-		case l.known(a):
+		h := a.holding.Load()
+		if h.score == 0 || h.class != class {
+			continue
+		}
+		b := bidder{a, h.score, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.key[:])}
+		if l.knownIn(class, a) {
 			known = append(known, b)
-		default:
+		} else {
 			rest = append(rest, b)
 		}
 	}
@@ -114,7 +153,7 @@ func (l *Ledger) displace(places int) {
 	kept := min(len(known), places-places/openPlaceDivisor)
 	rest = append(rest, known[kept:]...)
 	slices.SortFunc(rest, byScore)
-	for _, b := range rest[places-kept:] {
+	for _, b := range rest[min(places-kept, len(rest)):] {
 		b.change((*holding).refund)
 		l.counts().Displaced++
 	}

@@ -26,20 +26,23 @@ func (l *Ledger) settle() (Record, error) {
 			l.payouts[i] = l.assess(members[i].account)
 		}
 	})
-	origin, convert := l.weigh()
+	classes := l.weighClasses()
 	var digest []byte
 	accounts := make([]*pb.Account, 0, len(l.bank.all))
 	for _, a := range l.bank.sorted() {
 		next := a.message(a.read())
+		class := classes[next.GetClass()]
+		convert := class.conversionOf(a)
 		if a.position != absent {
 			l.excuse(l.payouts[a.position], a, convert)
-			l.pay(a, next, l.payouts[a.position])
+			l.pay(class.summary, a, next, l.payouts[a.position])
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
-		} else if a.read().leaving {
+		} else if h := a.read(); h.leaving && !h.moving {
 			next.Allowance = 0
 		}
 		l.settleAbsence(a, next, convert)
 		l.settleRecovery(next)
+		l.leaveRetiredClass(next)
 		if l.keeps(next) {
 			accounts = append(accounts, next)
 		}
@@ -48,7 +51,7 @@ func (l *Ledger) settle() (Record, error) {
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)
-	l.after = l.checkpoint(accounts, origin)
+	l.after = l.checkpoint(accounts, classes)
 	l.chooseRules(l.after)
 	settled := &View{l.state}
 	if err := l.openEpoch(settled.after); err != nil {
@@ -84,6 +87,7 @@ func (s *state) assess(a *account) *pb.Payout {
 	case conduct.Backed:
 		p.Offence, p.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, conduct.BackedClaim
 	case a.claim == absent:
+	case isFalse && s.paramsOf(h.class).GetTrial():
 	case isFalse: // guard: bad-claim
 		p.Offence = pb.Offence_OFFENCE_BAD_CLAIM
 	case isAccepted: // guard: accepted-claim

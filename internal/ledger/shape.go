@@ -21,7 +21,7 @@ func checkShape(cmd *pb.Command) error {
 	case *pb.Command_Ballot:
 		return checkBallotShape(kind.Ballot)
 	case *pb.Command_Goodbye:
-		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye))
+		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye), checkMove(kind.Goodbye))
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
 	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Readiness, *pb.Command_Closing:
@@ -105,7 +105,7 @@ func checkOrderShape(o *pb.Order) error {
 			return err
 		}
 	}
-	if err := cmp.Or(checkLeaveOut(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkOrderedClass(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
 		return err
 	}
 	if o.GetRecall() != nil {

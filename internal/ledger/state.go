@@ -29,9 +29,11 @@ type state struct {
 	// signers is set as the state is published.
 	signers    *signers
 	nextParams *pb.Params
-	totals     totals
-	bank       *bank
-	ordersByID *lookup[string, *pb.PastOrder]
+	// nextClasses are the next epoch's, but for the origins of their tables. It is replaced whole.
+	nextClasses []*pb.Class
+	totals      totals
+	bank        *bank
+	ordersByID  *lookup[string, *pb.PastOrder]
 	// cutoffsBySubject has only added keys, since a cutoff can be replaced.
 	cutoffsBySubject *lookup[string, *pb.Cutoff]
 	// module and nextModule are those that the open and the next epoch's params name, if any.
@@ -81,6 +83,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
 	l.grants, l.recovery = from.GetGrants(), from.GetRecovery()
 	l.readiness.keepers = from.GetReadyKeepers()
+	l.nextClasses = from.GetClasses()
 	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
@@ -106,6 +109,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 		network: l.network, firstOperator: l.firstOperator, verifier: l.verifier, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
 		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
+	l.bank.seat(table)
 	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)
 	for _, c := range before.GetCutoffs() {
 		l.addCutoff(c)
@@ -120,6 +124,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 func (l *Ledger) setParams(p *pb.Params) {
 	l.summary.Params, l.windows = p, windowsOf(p)
 	l.summary.PeakPace = protocol.CarriedPeak(p, l.before.GetTableOrigin())
+	l.openClasses()
 }
 
 // enter moves the open epoch to a phase.

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// A key with no pace leaves the table once its weight is under the minimum score divided by this.
-	floorDivisor = 16
 	// When weights in unknown units are scaled, the keys that have a pace stand for at least this part of them.
 	leastShareDivisor = 128
 	// The keys that put a floor under that scale hold at least this part of the table.
@@ -25,26 +23,26 @@ func stays(p *pb.Payout) bool {
 	return p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && !p.GetLeft()
 }
 
-// weigh gives each member its weight in this epoch's units and its next weight. It returns the next table's origin, and the conversion.
-func (l *Ledger) weigh() (*pb.TableOrigin, func(weight uint64) uint64) {
-	e, was := l.summary, l.tableUnits
-	for _, p := range l.payouts {
+// weigh gives each member its weight in this epoch's units and its next weight.
+func (s *classSettlement) weigh() {
+	e, was := s.summary, s.tableUnits
+	for _, p := range s.payouts {
 		e.TotalPace += p.GetPace()
 	}
-	e.PacesCapped = was.GetPuzzle() != l.params().GetPuzzle() && l.tableCarriesOn()
-	e.PeakPace = protocol.NextPeak(l.params(), e.GetPeakPace(), e.GetTotalPace())
-	origin := &pb.TableOrigin{Params: l.params(), PeakPace: e.GetPeakPace()}
-	convert, rule := l.conversion(was)
+	e.PacesCapped = was.GetPuzzle() != s.params().GetPuzzle() && s.tableCarriesOn()
+	e.PeakPace = protocol.NextPeak(s.params(), e.GetPeakPace(), e.GetTotalPace())
+	origin := &pb.TableOrigin{Params: s.params(), PeakPace: e.GetPeakPace()}
+	convert, rule := s.conversion(was)
 	if rule == pb.TableRule_TABLE_RULE_STANDS {
 		origin.Params = was
 	}
 	onlyStood, empty := e.GetCarriedEpochs() > 0, true
-	floor := max(l.params().GetMinScore()/floorDivisor, 1)
+	floor := protocol.LeastWeight(s.params())
 	if rule == pb.TableRule_TABLE_RULE_BLEND_SHARES {
 		floor = 1 // those who have a pace chose the scale, so it must not decide who else stays
 	}
-	for i, p := range l.payouts {
-		p.Weight = convert(l.snapshot.members[i].weight)
+	for i, p := range s.payouts {
+		p.Weight = convert(s.members[i].weight)
 		if !stays(p) {
 			continue
 		}
@@ -55,10 +53,11 @@ func (l *Ledger) weigh() (*pb.TableOrigin, func(weight uint64) uint64) {
 			carried = 0
 		}
 		pace := p.GetPace()
-		if a := l.snapshot.members[i].account; l.endOf(a) == court.Spoilt {
-			pace = protocol.SpoiltPace(l.paceOf(a.holding.Load()), p.GetWeight())
+		if a := s.members[i].account; s.epoch.endOf(a) == court.Spoilt {
+			pace = protocol.SpoiltPace(s.epoch.paceOf(a.holding.Load()), p.GetWeight())
 		}
 		switch next := protocol.NextWeight(carried, protocol.CountedPace(e, pace, p.GetWeight())); {
+		case !s.leavesWeight:
 		case rule == pb.TableRule_TABLE_RULE_STANDS:
 			p.NextWeight = carried
 		case pace > 0 || next >= floor:
@@ -67,50 +66,57 @@ func (l *Ledger) weigh() (*pb.TableOrigin, func(weight uint64) uint64) {
 		empty = empty && p.GetNextWeight() == 0
 	}
 	e.TableRule = rule
-	if empty {
+	if empty && s.needsTable() {
 		e.TableRule, origin.CarriedEpochs = pb.TableRule_TABLE_RULE_STANDS, e.GetCarriedEpochs()+1
-		for _, p := range l.payouts {
+		for _, p := range s.payouts {
 			p.NextWeight = p.GetWeight()
 		}
 	}
-	return origin, convert
+	s.origin, s.convert = origin, convert
+}
+
+// needsTable reports whether the weights stand if none would be left. Among classes, that would keep hosts from moving to another.
+func (s *classSettlement) needsTable() bool {
+	return s.rows > 0 && s.params().GetSmallBelow() == 0 && len(s.summary.GetClasses()) == 0
 }
 
 // tableCarriesOn reports whether the keys that have weight can make up the next table and give it a scale, with no newcomer.
-func (s *state) tableCarriesOn() bool {
+func (s *classSettlement) tableCarriesOn() bool {
 	var staying uint64
 	scored := false
 	for i, p := range s.payouts {
-		if weight := s.snapshot.members[i].weight; weight > 0 && stays(p) {
+		if weight := s.members[i].weight; weight > 0 && stays(p) {
 			staying, scored = staying+weight, scored || p.GetPace() > 0
 		}
 	}
-	return scored && staying > s.table.Total()/2 && s.summary.GetCarriedEpochs() == 0
+	return scored && staying > s.totalWeight/2 && s.summary.GetCarriedEpochs() == 0
 }
 
 // conversion returns the function that turns a weight into this epoch's units, given the settings that it is in.
 // If there is no way to tell yet, weights stay as they are, and the rule says that they stand.
-func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, rule pb.TableRule) {
+func (s *classSettlement) conversion(was *pb.Params) (convert func(weight uint64) uint64, rule pb.TableRule) {
 	now := s.params()
 	// With this bound, no weight's reward and no table's total overflows.
-	most := min(puzzle.MaxScore, committee.MaxTotal/2/uint64(len(s.payouts)))
+	most := min(puzzle.MaxScore, committee.MaxTotal/2/uint64(max(len(s.epoch.payouts), 1)))
 	bounded := func(weight, converted uint64) uint64 { return max(min(converted, most), min(weight, 1)) }
 	switch {
 	case was.GetPuzzle() == now.GetPuzzle():
 		return func(weight uint64) uint64 { return bounded(weight, InUnitsOf(now, was, weight)) }, pb.TableRule_TABLE_RULE_BLEND
+	case s.summary.GetTotalPace() == 0 && len(s.summary.GetClasses()) > 0:
+		return func(weight uint64) uint64 { return bounded(weight, weight) }, pb.TableRule_TABLE_RULE_STANDS
 	case s.summary.GetTotalPace() == 0:
 		return func(weight uint64) uint64 { return weight }, pb.TableRule_TABLE_RULE_STANDS
 	}
 	var pace, paced uint64
 	for i, p := range s.payouts {
 		// A newcomer whose pace counts in full must raise the scale, or a cartel would move its work to new keys.
-		if weight := s.snapshot.members[i].weight; p.GetPace() > 0 && (weight > 0 || !s.summary.GetPacesCapped()) {
+		if weight := s.members[i].weight; p.GetPace() > 0 && (weight > 0 || !s.summary.GetPacesCapped()) {
 			pace, paced = pace+p.GetPace(), paced+weight
 		}
 	}
-	paced = max(paced, s.table.Total()/leastShareDivisor, 1)
+	paced = max(paced, s.totalWeight/leastShareDivisor, 1)
 	// A cartel that alone gets through could otherwise claim so little that rounding takes the others' weights.
-	leastTotal := now.GetMinScore() * uint64(s.table.Len())
+	leastTotal := now.GetMinScore() * uint64(s.rows)
 	floor, limit := s.scaleBounds()
 	return func(weight uint64) uint64 {
 		byPace := protocol.MulDiv(weight, pace, paced)
@@ -120,7 +126,7 @@ func (s *state) conversion(was *pb.Params) (convert func(weight uint64) uint64, 
 		if floor.weight > 0 {
 			byPace = max(byPace, fourFifthsOf(weight, floor))
 		}
-		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.table.Total())))
+		return bounded(weight, max(byPace, protocol.MulDiv(weight, leastTotal, s.totalWeight)))
 	}, pb.TableRule_TABLE_RULE_BLEND_SHARES
 }
 
@@ -139,11 +145,11 @@ type showing struct{ pace, weight uint64 }
 // A cartel's token claims would shrink the table, and the next epoch's paces would then make most of it. So the floor is
 // a third of the way up what is left once half of the table is taken from below, which no cartel can lower.
 // If too little is left there is none, as a small key could raise it at will.
-func (s *state) scaleBounds() (floor, limit showing) {
+func (s *classSettlement) scaleBounds() (floor, limit showing) {
 	var all []showing
 	var total uint64
 	for i, p := range s.payouts {
-		if weight := s.snapshot.members[i].weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
+		if weight := s.members[i].weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
 			all, total = append(all, showing{p.GetPace(), weight}), total+weight
 		}
 	}
@@ -161,7 +167,7 @@ func (s *state) scaleBounds() (floor, limit showing) {
 		}
 		return showing{}
 	}
-	if half, least := s.table.Total()/2, s.table.Total()/floorShareDivisor; total >= half+least {
+	if half, least := s.totalWeight/2, s.totalWeight/floorShareDivisor; total >= half+least {
 		floor = firstOver(min(half+(total-half)/3, total-least))
 	}
 	return floor, firstOver(protocol.MulDiv(total, 2, 3))

@@ -41,8 +41,11 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		return nil, err
 	}
 	h, claimedAt := a.read(), s.claimTime()
+	if err := a.checkClass(&h, posted.GetClass()); err != nil {
+		return nil, err
+	}
 	pace := s.paceOf(&holding{score: posted.GetScore(), claimedAt: claimedAt})
-	stake := protocol.Stake(s.params(), pace)
+	stake := protocol.Stake(s.paramsOf(posted.GetClass()), pace)
 	// Each quarter of the work phase has its own limit on posts, so earlier ones cannot use up the last.
 	if quarter := s.quarter(); quarter > h.postsQuarter || h.posts == 0 {
 		h.posts, h.postsQuarter = 0, quarter
@@ -71,6 +74,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			}
 			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), claimedAt
 			to.knowsNextRules = posted.GetKnowsNextRules()
+			to.class = posted.GetClass()
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
@@ -89,7 +93,7 @@ func (s *state) claimTime() int64 {
 }
 
 // claimBond returns the bond of a claim. Like its reward, that follows the pace, so funds bind a host no more in overtime.
-func (s *state) claimBond(h *holding) uint64 { return protocol.Bond(s.params(), s.paceOf(h)) }
+func (s *state) claimBond(h *holding) uint64 { return protocol.Bond(s.paramsOf(h.class), s.paceOf(h)) }
 
 // unusedOvertime returns how much of the time that outages added to the work phase was left when a sealed claim was logged.
 func (s *state) unusedOvertime(h *holding) int64 {
@@ -116,15 +120,17 @@ func (s *state) needWork(posted *pb.Claim) error {
 	if err := s.needEpoch(posted.GetEpoch()); err != nil {
 		return err
 	}
-	switch {
+	switch params := s.paramsOf(posted.GetClass()); {
 	case s.phase() < pb.Phase_PHASE_WORK:
 		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has no challenge yet", s.number())
 	case s.phase() > pb.Phase_PHASE_WORK:
 		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is sealed, so its claims cannot change", s.number())
 	case !bytes.Equal(posted.GetChallenge(), s.summary.GetChallenge()):
 		return pb.Refuse(pb.Reason_REASON_DRIFTED, "the claim is not for the current challenge; fetch that and work on it")
-	case posted.GetScore() < s.params().GetMinScore():
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "the minimum score is %d, and the claim is for %d", s.params().GetMinScore(), posted.GetScore())
+	case params == nil:
+		return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no class %.40q", s.number(), posted.GetClass())
+	case posted.GetScore() < params.GetMinScore():
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "the minimum score is %d, and the claim is for %d", params.GetMinScore(), posted.GetScore())
 	}
 	return nil
 }
@@ -145,5 +151,5 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving {
 		return nil, nil
 	}
-	return func(*Ledger) { a.change(func(h *holding) { h.leaving = true }) }, nil
+	return func(*Ledger) { a.change(func(h *holding) { h.leaving, h.moving = true, g.GetMoves() }) }, nil
 }

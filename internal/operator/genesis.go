@@ -35,7 +35,8 @@ type Start struct {
 	// rules is the version to begin under, or 0 for the newest.
 	rules uint32
 	// origin has the units of the weights, if they are known.
-	origin *pb.TableOrigin
+	origin  *pb.TableOrigin
+	classes []*pb.Class
 	// MadeKeys counts the hosts that had no key, Funded those that had no
 	// balance, and Short those whose balance does not cover a claim.
 	MadeKeys, Funded, Short int
@@ -65,6 +66,7 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	s.rules = max(last.GetVersion(), protocol.Version5)
+	s.classes = last.GetClasses()
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
@@ -109,7 +111,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	if err := writers.Wait(); err != nil {
 		return nil, err
 	}
-	genesis, err := ledger.Genesis(s.Params, roster, s.Accounts, 1)
+	genesis, err := ledger.Genesis(s.Params, roster, s.Accounts, 1, s.classes...)
 	if err != nil {
 		return nil, err
 	}

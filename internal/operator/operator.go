@@ -19,6 +19,8 @@ type Operator struct {
 	Signer protocol.Signer
 	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
+	// Class is the one whose settings it changes and reviews.
+	Class string
 }
 
 func (o Operator) sign(hash []byte) []byte { return ed25519.Sign(o.Signer.Key, hash) }

@@ -24,6 +24,9 @@ type Edit = func(*pb.Params) (module []byte, _ error)
 // changes them meanwhile, edit is called again on the new ones. The change is refused if that order has set a setting
 // that edit changes, or that is named: one that edit sets, perhaps to the value that it has. It returns the settings after the order.
 func (o Operator) ChangeParams(ctx context.Context, edit Edit, named ...protoreflect.FieldDescriptor) (*pb.GetSettingsResponse, error) {
+	if o.Class != protocol.MainClass {
+		return o.changeClass(ctx, edit)
+	}
 	return o.changeParams(ctx, edit, named, false)
 }
 

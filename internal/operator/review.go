@@ -44,7 +44,7 @@ func (r *Review) Objection() error {
 
 // Review foresees what new settings would do to the hosts that hold weight. It needs no key. module is theirs, if they name a new one.
 func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte) (*Review, error) {
-	now, err := o.settings(ctx)
+	now, err := o.ClassSettings(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +52,7 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 	if err != nil {
 		return nil, err
 	}
+	accounts = slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetClass() != o.Class })
 	speeds, err := o.measure(ctx, now.GetEpoch(), accounts)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (o Operator) measure(ctx context.Context, open *pb.Epoch, accounts []*pb.Ac
 		if err != nil {
 			return m, err
 		}
-		e := summary.GetEpoch()
+		e := protocol.InClass(summary.GetEpoch(), o.Class)
 		if e.GetSeal() == nil {
 			continue
 		}
@@ -46,7 +46,7 @@ func (o Operator) measure(ctx context.Context, open *pb.Epoch, accounts []*pb.Ac
 				return m, err
 			}
 			key, claim := string(host.GetKey()), host.GetClaim()
-			if !unscored[key] || !protocol.ClaimAccepted(claim) {
+			if !unscored[key] || host.GetClass() != o.Class || !protocol.ClaimAccepted(claim) {
 				continue
 			}
 			delete(unscored, key)

@@ -14,10 +14,14 @@ import (
 // moduleTimeout bounds the fetch of a module from the keepers. The next one goes on from where that stopped.
 const moduleTimeout = 20 * time.Second
 
-// modules keeps the two modules that were fetched last, since hosts ask for the open epoch's and the next one's.
+// keptModules lets hosts of every class ask for the open epoch's module and the next one's.
+const keptModules = 2 * (1 + protocol.MaxClasses)
+
+// modules keeps those that were fetched last.
 type modules struct {
-	fetching     singleflight.Group
-	newer, older atomic.Pointer[namedModule]
+	fetching singleflight.Group
+	kept     [keptModules]atomic.Pointer[namedModule]
+	fetched  atomic.Uint64
 }
 
 type namedModule struct {
@@ -29,8 +33,8 @@ type namedModule struct {
 func (p plainService) GetModule(ctx context.Context, request *pb.GetModuleRequest) (*pb.GetModuleResponse, error) {
 	m, kind := &p.relay.modules, request.GetPuzzle()
 	module, err, _ := m.fetching.Do(kind, func() (any, error) {
-		for _, kept := range []*namedModule{m.newer.Load(), m.older.Load()} {
-			if kept != nil && kept.kind == kind {
+		for i := range m.kept {
+			if kept := m.kept[i].Load(); kept != nil && kept.kind == kind {
 				return kept.module, nil
 			}
 		}
@@ -41,7 +45,7 @@ func (p plainService) GetModule(ctx context.Context, request *pb.GetModuleReques
 		if err != nil {
 			return nil, err
 		}
-		m.older.Store(m.newer.Swap(&namedModule{kind, module}))
+		m.kept[m.fetched.Add(1)%keptModules].Store(&namedModule{kind, module})
 		return module, nil
 	})
 	if err != nil {

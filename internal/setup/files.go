@@ -139,7 +139,7 @@ func parseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
 
 // IsGenesisOf reports whether a checkpoint is the one that a network starts from, with the module that it names.
 func IsGenesisOf(network *pb.Network, genesis *pb.Checkpoint) bool {
-	hasModule := protocol.CheckModule(genesis.GetParams().GetPuzzle(), genesis.GetModule()) == nil
+	hasModule := protocol.CheckModules(genesis) == nil
 	return hasModule && bytes.Equal(protocol.CheckpointHash(genesis), network.GetGenesisHash())
 }
 

@@ -15,8 +15,8 @@ import (
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
-// keptModules is how many compiled modules a process keeps. It needs the open epoch's and the next one's.
-const keptModules = 4
+// keptModules is how many compiled modules a process keeps. It needs the open epoch's and the next one's, in every class.
+const keptModules = 2 * (1 + protocol.MaxClasses)
 
 // A Source returns the module of a kind of puzzle. It need not be trusted.
 type Source func(ctx context.Context, kind string) ([]byte, error)

@@ -60,7 +60,7 @@ func TestAnOutputThatWasComputedAheadFindsNoSampleWrongByItself(t *testing.T) {
 	w := newDustWorld(t, hosts)
 	w.runTo(lastMoment - ms)
 	for _, k := range w.keepers {
-		k.epoch.claims[hosts/4].ahead.right = ahead{}.right
+		k.classes[0].epoch.claims[hosts/4].ahead.right = ahead{}.right
 	}
 	w.edit = func(c *pb.Command) bool {
 		if r := c.GetRuling(); r.GetWrong() && r.GetClaim() != w.Open().Standing(w.Hosts[hosts-1].Public()).GetClaimIndex() {

@@ -46,7 +46,7 @@ func (e *epoch) usualSampleTime() time.Duration { return min(e.sampleTime, e.tim
 // callSecondCommittees hands the costliest claims to second committees, so that those
 // and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
 // so it does that only if the keeper alone would take longer than the first round did.
-func (p *Planner) callSecondCommittees(view *ledger.View, now Moment) {
+func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	e := p.epoch
 	if e.calling || e.voted == 0 {
 		return

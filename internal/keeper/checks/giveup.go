@@ -38,7 +38,7 @@ func (c *claim) lacksResult(cover court.Cover) bool {
 
 // giveUpIfStuck ends a claim that would keep the epoch open for good: this keeper has
 // no result for one of its samples, or it is among a majority that can do no more. It takes two keepers.
-func (p *Planner) giveUpIfStuck(view *ledger.View, index uint32, cover court.Cover) {
+func (p *classPlanner) giveUpIfStuck(view *ledger.View, index uint32, cover court.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	if !c.stuck {
 		c.stuckSince = e.listened

@@ -45,7 +45,7 @@ func (w *world) spoil(host *ledgertest.Host, keepers []*keeper, fault func(conte
 	}
 	for _, k := range keepers {
 		w.next(k)
-		k.epoch.checker = vote.CheckerOf(faulty{work, onJob}, host.Network, e)
+		k.classes[0].epoch.checker = vote.CheckerOf(faulty{work, onJob}, host.Network, e)
 	}
 }
 

@@ -19,8 +19,8 @@ func TestGlancesChangeNoJob(t *testing.T) {
 		for w.now < 3000*ms {
 			w.step()
 			for _, k := range w.keepers {
-				for i := 0; !glances && i < len(k.epoch.claims); i++ {
-					k.epoch.claims[i].nothingDue = false
+				for i := 0; !glances && i < len(k.classes[0].epoch.claims); i++ {
+					k.classes[0].epoch.claims[i].nothingDue = false
 				}
 			}
 		}

@@ -20,7 +20,7 @@ const (
 
 // Job is samples of one or more claims that this keeper has taken on.
 type Job struct {
-	planner *Planner
+	planner *classPlanner
 	epoch   *epoch
 	view    *ledger.View
 	tasks   []task
@@ -38,7 +38,7 @@ func (e *epoch) jobSamples() int {
 }
 
 // takeJob takes a whole number of lanes' worth of samples from the head of the queue, if there are that many.
-func (p *Planner) takeJob(view *ledger.View, now time.Duration) *Job {
+func (p *classPlanner) takeJob(view *ledger.View, now time.Duration) *Job {
 	e := p.epoch
 	if e.worthWaiting(e.checker.Width(), now) {
 		return nil

@@ -5,29 +5,15 @@ package checks
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/trust"
-	"kestrelgrid.example/assay/vote"
 )
-
-const (
-	// The claims that are not final are looked at again after leastSurveyGap, and a little more for each of them.
-	// A look misses the processor's caches. These keep it to a tenth of one core, or a hundredth if there is slack.
-	leastSurveyGap                = 2 * time.Millisecond
-	leastGapAClaim, mostGapAClaim = 2 * time.Microsecond, 20 * time.Microsecond
-	// One part in slackParts of the time since the seed is a delay that no verdict notices.
-	slackParts = 128
-)
-
-// Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
-func Slack(sinceSeed time.Duration) time.Duration { return sinceSeed / slackParts }
 
 // Config is what a Planner needs.
 type Config struct {
@@ -49,135 +35,69 @@ type Moment struct {
 	Live []uint64
 	// Behind is set while it is not applying entries as they come. A lack of votes then means nothing.
 	Behind bool
+	// Crew runs the jobs. With none, a worker is taken to be free.
+	Crew *Crew
 }
 
 // Planner hands out one keeper's jobs. It is safe for concurrent use.
 type Planner struct {
 	config Config
 
-	mu    sync.Mutex
-	epoch *epoch
+	mu     sync.Mutex
+	sealID []byte
+	// classes has those of that seal which have claims.
+	classes []*classPlanner
+	// turn is the class that is asked first.
+	turn int
 }
 
 // New returns a planner.
 func New(config Config) *Planner { return &Planner{config: config} }
 
-// epoch is what a planner remembers of one sealed epoch.
-type epoch struct {
-	sealID  []byte
-	checker *vote.Checker
-	// window is the length of the validation window.
-	window time.Duration
-	// workers is how many jobs run at once.
-	workers int
-	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
-	seedSeen, lastAsked time.Duration
-	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
-	listened, busyUntil time.Duration
-	// counted is the epoch's counts when the planner was last asked.
-	counted *pb.Counts
-	// lastProgress is what that clock showed when some claim's cover last changed.
-	lastProgress time.Duration
-	claims       []claim
-	// pending lists the claims that were not final at the last survey.
-	pending []uint32
-	// queue holds what that survey found to do, most urgent first.
-	queue []task
-
-	nextSurvey time.Duration
-	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
-	idleAt uint64
-	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
-	sampleTime time.Duration
-	timed      timedJobs
-	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
-	voted, votes int
-	lastVotes    time.Duration
-	// allowance is how many samples keepers may still run early for each open claim.
-	allowance int
-	// underWay counts the rulings that are being worked out or logged.
-	underWay int
-	calling  bool
-	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
-	nextAhead  uint32
-	unprepared int
-}
-
-// claim is what a planner has seen of one claim.
-type claim struct {
-	waiting
-	// due holds the samples that it needs of keepers, and dueSince is when one was last added.
-	due      vote.Samples
-	dueSince time.Duration
-	// running holds the samples whose ruling is under way.
-	running vote.Samples
-	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
-	called bool
-	reach  vote.Samples
-	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
-	failed, noResult vote.Samples
-	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.
-	// givingUp is set while the ruling that does so is under way.
-	stuck, givingUp bool
-	stuckSince      time.Duration
-	// reran holds the contested samples that it has run lately. They are due again at rerunAt.
-	reran   vote.Samples
-	rerunAt time.Duration
-	// ahead is nil unless some samples were begun before its opening.
-	ahead *ahead
-}
-
-// Next returns the most urgent job that is this keeper's to do now. If there is none, it says
-// how long to wait before asking again. A wait of 0 means until the next entry is applied.
+// Next returns the most urgent job of some class that is this keeper's to do now. If there is none, it says how
+// long to wait before asking again, unless a job ends. A wait of 0 means until the next entry is applied.
 func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), p.config.Keeper) != nil
 	if !inRoster || view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
-		p.epoch = nil
+		p.sealID, p.classes = nil, nil
 		return nil, 0
 	}
-	if p.epoch == nil || !bytes.Equal(p.epoch.sealID, view.Summary().GetSeal().GetId()) {
-		p.epoch = p.newEpoch(view, now.Now)
+	if !bytes.Equal(p.sealID, view.Summary().GetSeal().GetId()) {
+		p.begin(view, now.Now)
 	}
-	e := p.epoch
-	p.listen(view, now)
-	if e.idleAt == view.Index() {
-		return nil, 0
+	awaitsEntry := false
+	for range p.classes {
+		class := p.classes[p.turn%len(p.classes)]
+		p.turn++
+		if !now.Crew.hasRoomFor(class.epoch) {
+			continue
+		}
+		job, own := class.next(view, now)
+		switch {
+		case job != nil:
+			now.Crew.take(job)
+			return job, own
+		case own > 0:
+			wait = min(cmp.Or(wait, own), own)
+		case len(class.epoch.pending) > 0:
+			awaitsEntry = true
+		}
 	}
-	if now.Now >= e.nextSurvey {
-		p.survey(view, now)
-		p.callSecondCommittees(view, now)
-		claims := time.Duration(len(e.pending))
-		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
+	if awaitsEntry {
+		wait = min(wait, leastSurveyGap)
 	}
-	job = p.takeJob(view, now.Now)
-	if job == nil {
-		job = p.takeAhead(view, now)
-	}
-	return job, e.nextSurvey - now.Now
+	return nil, wait
 }
 
-// seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.
-func seedTime(view *ledger.View, now time.Duration) time.Duration {
-	return now - time.Duration(view.Now()-view.Summary().GetSeedAt())*time.Millisecond
-}
-
-func (p *Planner) newEpoch(view *ledger.View, now time.Duration) *epoch {
-	params := view.Summary().GetParams()
-	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
-	if err != nil {
-		work = unloadable{why: err}
-	}
-	checker := vote.CheckerOf(work, p.config.Network, view.Summary()).With(p.config.Runner)
+func (p *Planner) begin(view *ledger.View, now time.Duration) {
 	seal := view.Summary().GetSeal()
-	e := &epoch{sealID: seal.GetId(), checker: checker, workers: 1, seedSeen: seedTime(view, now), lastAsked: now, claims: make([]claim, seal.GetClaims())}
-	e.window = millis(params.GetValidationMs())
-	if p.config.Workers != nil {
-		e.workers = p.config.Workers(params)
+	claims := make([]claim, protocol.SealedClaims(seal))
+	p.sealID, p.classes = seal.GetId(), nil
+	for part := range protocol.Parts(seal) {
+		if part.Claims > 0 {
+			p.classes = append(p.classes, newClassPlanner(p.config, view, part, claims, now))
+		}
 	}
-	for index := range seal.GetClaims() {
-		e.pending = append(e.pending, index)
-	}
-	return e
 }

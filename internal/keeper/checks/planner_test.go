@@ -124,7 +124,7 @@ func TestAJobFillsItsLanesFromSeveralClaims(t *testing.T) {
 	w.sampleTime = 100 * time.Microsecond
 	w.open(w.Hosts)
 	w.runTo(time.Second)
-	width := w.keepers[0].epoch.checker.Width()
+	width := w.keepers[0].classes[0].epoch.checker.Width()
 	for _, samples := range w.jobs[:len(w.jobs)-1] {
 		if samples%width != 0 || time.Duration(samples)*w.sampleTime > jobTime {
 			t.Fatalf("with %d lanes, the jobs have %v samples", width, w.jobs)
@@ -141,7 +141,7 @@ func TestAKeeperWaitsBrieflyForEnoughSamplesToFillItsLanes(t *testing.T) {
 	w.sampleTime = 4 * ms
 	w.open(w.Hosts[:1])
 	w.runTo(100 * ms)
-	width := w.keepers[0].epoch.checker.Width()
+	width := w.keepers[0].classes[0].epoch.checker.Width()
 	for i := 1; i < hosts; i++ {
 		w.at(w.now+time.Duration(i)*10*ms, func() { w.open(w.Hosts[i : i+1]) })
 	}

@@ -14,7 +14,7 @@ const takeover = time.Second
 
 // share returns the samples of a claim that are this keeper's to run at once, and those that others have left for too long.
 // Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
-func (p *Planner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, waited time.Duration) (own, overdue vote.Samples) {
+func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, waited time.Duration) (own, overdue vote.Samples) {
 	take := func(samples vote.Samples, rank int) {
 		if rank == 0 {
 			own = own.Union(samples)
@@ -47,7 +47,7 @@ func (p *Planner) share(view *ledger.View, live []uint64, index uint32, cover co
 
 // rank returns how many live keepers that are able come before this one, for an owner's stripe of a claim
 // or, with owner 0, for its dispute. Every keeper ranks them alike.
-func (p *Planner) rank(view *ledger.View, live []uint64, index uint32, owner uint64, able func(keeper uint64) bool) (rank int) {
+func (p *classPlanner) rank(view *ledger.View, live []uint64, index uint32, owner uint64, able func(keeper uint64) bool) (rank int) {
 	own := affinity(view.Number(), index, owner, p.config.Keeper)
 	for _, k := range view.Roster().GetKeepers() {
 		if other := k.GetId(); affinity(view.Number(), index, owner, other) > own && slices.Contains(live, other) && able(other) {

@@ -28,7 +28,7 @@ const (
 // listen moves the clock by which silences are measured. That stands still while the keeper is behind, and while posts come
 // as fast as one core takes them, since more are then queued somewhere. It also does while votes cover samples faster than
 // keepers could. So validators cannot put keepers off for longer than their votes would have kept those busy.
-func (p *Planner) listen(view *ledger.View, now Moment) {
+func (p *classPlanner) listen(view *ledger.View, now Moment) {
 	e, counts := p.epoch, view.Summary().GetCounts()
 	if now.Behind {
 		e.seedSeen = min(e.seedSeen, seedTime(view, now.Now))

@@ -53,7 +53,7 @@ func TestOnlyAUnitThatIsSlowWhenCompiledIsGivenUp(t *testing.T) {
 				c.engines.Puzzle = work
 				for _, k := range w.keepers {
 					w.next(k)
-					k.epoch.checker = vote.CheckerOf(c.engines, w.Hosts[0].Network, e)
+					k.classes[0].epoch.checker = vote.CheckerOf(c.engines, w.Hosts[0].Network, e)
 				}
 				w.open(w.Hosts)
 				for w.Settled == nil && w.now < time.Hour {

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
+
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/vote"
@@ -35,7 +38,7 @@ type task struct {
 }
 
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
-func (p *Planner) survey(view *ledger.View, now Moment) {
+func (p *classPlanner) survey(view *ledger.View, now Moment) {
 	e := p.epoch
 	e.queue, e.idleAt, e.unprepared = e.queue[:0], view.Index(), 0
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
@@ -53,10 +56,7 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 	if e.mustWorkAhead(view) {
 		e.idleAt = 0
 	}
-	// This comes from the record, so that all keepers start on a claim together.
-	counts := view.Summary().GetCounts()
-	spent := max(int(counts.GetKeeperSamples())-vote.Spot().Len()*int(counts.GetOpened()), 0)
-	e.allowance = (fewSamples*len(e.claims) - spent) / max(len(e.pending), 1)
+	e.allowance = e.samplesToSpare(view.Summary().GetCounts()) / max(len(e.pending), 1)
 	slices.SortFunc(e.queue, func(a, b task) int {
 		byCost := cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.claim, b.claim))
 		if a.kind == takenOver && b.kind == takenOver {
@@ -66,8 +66,15 @@ func (p *Planner) survey(view *ledger.View, now Moment) {
 	})
 }
 
+// samplesToSpare returns the class's part of the samples that keepers may still run early.
+// It comes from the record, so that all keepers start on a claim together.
+func (e *epoch) samplesToSpare(counts *pb.Counts) int {
+	spent := max(int(counts.GetKeeperSamples())-vote.Spot().Len()*int(counts.GetOpened())-puzzle.Samples*int(counts.GetAcceptedSmall()), 0)
+	return int(int64(fewSamples*len(e.claims)-spent) * int64(e.part.Claims) / int64(len(e.claims)))
+}
+
 // look deals with one claim of a survey, and reports whether it is final.
-func (p *Planner) look(view *ledger.View, now Moment, index uint32) (final bool) {
+func (p *classPlanner) look(view *ledger.View, now Moment, index uint32) (final bool) {
 	c, glance := &p.epoch.claims[index], view.Glance(index)
 	if p.epoch.stillWaits(view, &c.waiting, glance, now.Now) {
 		return false
@@ -82,17 +89,17 @@ func (p *Planner) look(view *ledger.View, now Moment, index uint32) (final bool)
 }
 
 // follow notes what has happened to an opened claim, and queues what this keeper should run of it.
-func (p *Planner) follow(view *ledger.View, now Moment, index uint32, cover court.Cover) {
+func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover court.Cover) {
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
-	isKnown := index < view.Summary().GetSeal().GetKnownClaims()
+	isKnown := e.part.Known(index)
 	due := cover.Uncovered.Within(vote.Spot())
 	switch {
 	case !cover.Disputed.Empty():
 		due = cover.Awaited // nothing else is worth running until that is settled
 	case !due.Empty() && !isKnown:
 		due = lowest(due, 1) // a claim with no work behind it costs only this one
-	case !due.Empty() && vote.Bonded(view.Summary()) == vote.Spot():
+	case !due.Empty() && e.bonded == vote.Spot():
 		// Another sample that was found wrong first would spare a fake its bond.
 	case e.stalled(c, cover):
 		due = cover.Uncovered

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/shallow"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -33,27 +33,41 @@ const (
 
 // newEnding returns what turns one checkpoint into the next.
 func newEnding(before, after *pb.Checkpoint) *Ending {
-	ending := &Ending{Layout: recordLayout, After: shallowCopy(after)}
+	ending := &Ending{Layout: recordLayout, After: shallow.Copy(after)}
 	accountKey := func(a *pb.Account) string { return string(a.GetKey()) }
 	ending.Accounts, ending.After.Accounts = split(before.GetAccounts(), after.GetAccounts(), accountKey)
 	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), (*pb.PastOrder).GetId)
 	if samePuzzle(before, after) {
 		ending.After.Module = nil
 	}
+	ending.After.Classes = withKeptModules(before, after, func(*pb.Class) []byte { return nil })
 	ending.ReplayRows = fileRows + rows(ending.GetAfter())
 	return ending
 }
 
 // apply is the inverse of newEnding.
 func (x *Ending) apply(before *pb.Checkpoint) (*pb.Checkpoint, error) {
-	after := shallowCopy(x.GetAfter())
+	after := shallow.Copy(x.GetAfter())
 	var accountsErr, ordersErr error
 	after.Accounts, accountsErr = join(before.GetAccounts(), x.GetAccounts(), after.GetAccounts())
 	after.Orders, ordersErr = join(before.GetOrders(), x.GetOrders(), after.GetOrders())
 	if samePuzzle(before, after) {
 		after.Module = before.GetModule()
 	}
+	after.Classes = withKeptModules(before, after, (*pb.Class).GetModule)
 	return after, errors.Join(accountsErr, ordersErr)
+}
+
+// withKeptModules returns the classes after an epoch. Each that has kept its puzzle gets the module that is given for its former self.
+func withKeptModules(before, after *pb.Checkpoint, module func(former *pb.Class) []byte) (classes []*pb.Class) {
+	for _, c := range after.GetClasses() {
+		if former := protocol.FindClass(before.GetClasses(), c.GetName()); former.GetParams().GetPuzzle() == c.GetParams().GetPuzzle() {
+			c = shallow.Copy(c)
+			c.Module = module(former)
+		}
+		classes = append(classes, c)
+	}
+	return classes
 }
 
 func samePuzzle(a, b *pb.Checkpoint) bool {
@@ -61,17 +75,11 @@ func samePuzzle(a, b *pb.Checkpoint) bool {
 }
 
 func rows(c *pb.Checkpoint) uint64 {
-	return uint64(len(c.GetAccounts()) + len(c.GetOrders()) + len(c.GetModule())/rowBytes)
-}
-
-// shallowCopy returns a checkpoint that shares the other's lists and messages.
-func shallowCopy(c *pb.Checkpoint) *pb.Checkpoint {
-	to := new(pb.Checkpoint)
-	c.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		to.ProtoReflect().Set(field, value)
-		return true
-	})
-	return to
+	moduleBytes := len(c.GetModule())
+	for _, class := range c.GetClasses() {
+		moduleBytes += len(class.GetModule())
+	}
+	return uint64(len(c.GetAccounts()) + len(c.GetOrders()) + moduleBytes/rowBytes)
 }
 
 // planEnding returns an epoch's ending, and whether its record starts with a whole checkpoint.

@@ -92,7 +92,7 @@ func (e stored) checkedEnds(table *archive.Table) (whole *pb.Checkpoint, _ *Endi
 // startsFrom reports whether a checkpoint is the one that the ending names as the one before.
 func (x *Ending) startsFrom(before *pb.Checkpoint) bool {
 	return bytes.Equal(protocol.CheckpointHash(before), x.GetAfter().GetPreviousHash()) &&
-		protocol.CheckModule(before.GetParams().GetPuzzle(), before.GetModule()) == nil
+		protocol.CheckModules(before) == nil
 }
 
 // encodedEntries yields the items between a record's ends. An error ends it.

@@ -267,9 +267,9 @@ func (e stored) Seats() (*Seats, error) {
 		if err != nil {
 			return nil, err
 		}
-		rows, names = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight()}), append(names, r.value.GetName())
+		rows, names = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight(), Class: r.value.GetClass()}), append(names, r.value.GetName())
 	}
-	table, err := committee.NewTable(rows)
+	table, err := committee.NewTableOrEmpty(rows)
 	if err == nil && table.Total() != protocol.SealedWeight(e.summary.GetSeal()) {
 		err = errors.New("its weight table is not the one that was sealed")
 	}

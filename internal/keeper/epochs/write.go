@@ -162,6 +162,6 @@ func (w *writer) index(epoch ledger.Record) {
 	table := epoch.Table()
 	for i := range table.Len() {
 		row := table.Row(i)
-		w.put(textKey(sectionSeats, row.ID), &pb.Account{Name: epoch.Name(row.ID), Weight: row.Weight})
+		w.put(textKey(sectionSeats, row.ID), &pb.Account{Name: epoch.Name(row.ID), Weight: row.Weight, Class: row.Class})
 	}
 }

@@ -91,7 +91,8 @@ func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchRespon
 	if roster := view.OrderedRoster(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
 	}
-	if next := view.NextParams().GetPuzzle(); next != view.Summary().GetParams().GetPuzzle() {
+	class := answer.GetStanding().GetAccount().GetClass()
+	if next := view.NextParamsOf(class).GetPuzzle(); next != protocol.ClassParams(view.Summary(), class).GetPuzzle() {
 		answer.NextPuzzle = next
 	}
 	return answer

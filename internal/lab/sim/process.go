@@ -204,7 +204,7 @@ func (p *process) propose(data []byte) error {
 
 // check starts the keeper's next job, if it has one.
 func (p *process) check(now core.Moment) {
-	job, _ := p.core.NextJob(now)
+	job, _ := p.core.NextJob(now, nil)
 	if job == nil {
 		return
 	}

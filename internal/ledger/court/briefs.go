@@ -29,7 +29,7 @@ const (
 func (s *Sitting) Need(claim, round uint32) Need {
 	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
 	switch {
-	case s.rounds[round-1] == nil || s.PastSecondDeadline:
+	case s.rounds[round-1] == nil || s.PastSecondDeadline || s.claims[claim].small:
 		return NeedNothing
 	case s.votingClosed(round) && s.dueOf(claim, round) == voteDue:
 		return NeedVotes // they no longer count, but are paid

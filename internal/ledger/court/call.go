@@ -27,7 +27,7 @@ func (s *Sitting) PlanCall(call *pb.Call) Change {
 
 // listable returns the samples for which a claim can be called now.
 func (s *Sitting) listable(claim uint32) vote.Samples {
-	if !s.awaitsCover(claim) || s.rounds[1] == nil || s.votingClosed(protocol.SecondRound) {
+	if !s.awaitsCover(claim) || s.rounds[1] == nil || s.votingClosed(protocol.SecondRound) || s.claims[claim].small {
 		return vote.Samples{}
 	}
 	known := s.status(claim)

@@ -49,6 +49,8 @@ type Court struct {
 	table   *committee.Table
 	publish func(*pb.Fact) *pb.Fact
 
+	// classes has the sealed epoch as each class has it.
+	classes []*pb.Epoch
 	// rounds has no second item if the epoch has no second committees.
 	rounds [2]*vote.Round
 	// These are by claim. Counting a valid vote touches only cast and patience, which nearly fit the nearest caches.
@@ -95,6 +97,12 @@ func New(config Config) *Court {
 	for i, sealed := range config.Claims {
 		c.dockets[i].Claim, c.dockets[i].outputs = sealed, unopened
 	}
+	for part := range protocol.Parts(config.Epoch.GetSeal()) {
+		for claim := part.FirstClaim; part.Has(claim); claim++ {
+			c.claims[claim].class, c.claims[claim].small = uint8(len(c.classes)), part.Small
+		}
+		c.classes = append(c.classes, protocol.InClass(config.Epoch, part.Class))
+	}
 	parallel.Runs(validators, validatorsAWorker, func(from, to int) {
 		for row := from; row < to; row++ {
 			c.keys[row] = c.rounds[0].Key(c.table.Row(row).ID)
@@ -125,6 +133,9 @@ type Sitting struct {
 
 // Change carries out a command that has been checked. It is nil if there is nothing to do.
 type Change func()
+
+// ClassOf returns the epoch as a claim's class has it. Only what the seal has fixed may be read of it.
+func (c *Court) ClassOf(claim uint32) *pb.Epoch { return c.classes[c.claims[claim].class] }
 
 // HasRound reports whether the epoch has committees in a round.
 func (c *Court) HasRound(round uint32) bool { return c.rounds[round-1] != nil && len(c.dockets) > 0 }

@@ -48,7 +48,7 @@ func (s *Sitting) Cover(claim uint32, keeper uint64) Cover {
 		// A keeper that is left alone must say it again.
 		GaveUp: slices.Contains(known.givenUpBy, keeper) && len(s.Roster.GetKeepers()) > 1,
 		Valid:  t.valid, Invalid: t.invalid, ToCome: t.toCome, Called: known.second != nil,
-		Callable:  known.second == nil && s.rounds[1] != nil && !s.votingClosed(protocol.SecondRound),
+		Callable:  known.second == nil && s.rounds[1] != nil && !s.votingClosed(protocol.SecondRound) && !s.claims[claim].small,
 		Contested: known.contested(), Overdue: s.PastSecondDeadline,
 	}
 }

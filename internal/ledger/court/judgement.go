@@ -73,7 +73,7 @@ func (s *Sitting) endOf(claim uint32) End {
 		return Accepted
 	case known.spoilt:
 		return Spoilt
-	case known.hasFailedSample && !s.hasCommittee(claim):
+	case known.hasFailedSample && !s.openedInTime(claim):
 		return Withheld // or a fake would add zeros, and open too late to be checked
 	case s.IsOpened(claim):
 		return GivenUp
@@ -83,7 +83,7 @@ func (s *Sitting) endOf(claim uint32) End {
 
 // burnsBonds reports whether a false claim's wrong sample is bonded.
 func (s *Sitting) burnsBonds(claim uint32) bool {
-	return vote.Bonded(s.Epoch).Has(int(s.status(claim).wrongSample))
+	return vote.Bonded(s.ClassOf(claim)).Has(int(s.status(claim).wrongSample))
 }
 
 // conductOf takes places as room to work in.

@@ -14,7 +14,7 @@ func (c *Court) IsOpened(claim uint32) bool {
 
 // NewOpening is ReadOpening with none of the work that can be done ahead.
 func (s *Sitting) NewOpening(claim uint32, outputs []byte) *Opening {
-	return &Opening{claim: claim, outputs: vote.Opened(outputs), hasFailedSample: protocol.FailedSamples(s.Epoch, outputs) > 0}
+	return &Opening{claim: claim, outputs: vote.Opened(outputs), hasFailedSample: protocol.FailedSamples(s.ClassOf(claim), outputs) > 0}
 }
 
 // PlanOpening returns what a claim's valid opening changes.

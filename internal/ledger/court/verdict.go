@@ -66,9 +66,14 @@ func (s *Sitting) outlook(index uint32, was *status) outlook {
 	sound := o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
 	o.accepted = was.accepted || sound && !was.hasFailedSample
 	o.spoilt = was.spoilt || sound && was.hasFailedSample
-	// Failed units can be the slowest of all, and cost their claimant nothing. The claim could not be paid, so no epoch waits for them.
-	o.givenUp = was.givenUp || was.hasFailedSample && s.PastSecondDeadline && !o.spoilt && !was.ruledFalse
+	o.givenUp = was.givenUp || s.PastSecondDeadline && !o.accepted && !o.spoilt && !was.ruledFalse && s.cannotBePaid(index, was)
 	return o
+}
+
+// cannotBePaid reports whether an opened claim is of a trial, or has a failed unit. Their samples can
+// be the slowest of all, and cost their claimant nothing. So no epoch waits for them.
+func (c *Court) cannotBePaid(index uint32, known *status) bool {
+	return known.hasFailedSample || c.IsOpened(index) && c.ClassOf(index).GetParams().GetTrial()
 }
 
 // hasNews reports whether a review would change a claim. If not, it sets the claim's patience.
@@ -99,6 +104,9 @@ func (s *Sitting) review(index uint32) {
 	}
 	if is.accepted && !was.accepted {
 		s.counts().Accepted++
+		if s.claims[index].small {
+			s.counts().AcceptedSmall++
+		}
 		if !is.closed() {
 			is.acceptance = s.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
 		}
@@ -143,6 +151,8 @@ type conclusion struct {
 // judge returns a claim's verdict, if that is certain.
 func (s *Sitting) judge(index uint32, known *status, t tally) conclusion {
 	switch {
+	case s.claims[index].small && s.openedInTime(index):
+		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_SMALL_CLASS}
 	case !s.hasCommittee(index) && s.PastMidpoint:
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_UNOPENED}
 	case !s.hasCommittee(index):
@@ -187,7 +197,7 @@ func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	if c == (conclusion{}) {
 		return nil
 	}
-	counts, sealed := s.counts(), &s.dockets[index]
+	counts, sealed, part := s.counts(), &s.dockets[index], protocol.PartWith(s.Epoch.GetSeal(), index)
 	switch c.outcome {
 	case pb.Outcome_OUTCOME_PASSED:
 		counts.Passed++
@@ -202,11 +212,11 @@ func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	case pb.Outcome_OUTCOME_ABANDONED:
 		counts.Abandoned++
 	}
-	if protocol.IsVerdict(c.outcome) && index < s.Epoch.GetSeal().GetKnownClaims() {
+	if protocol.IsVerdict(c.outcome) && part.Known(index) {
 		counts.KnownVerdicts++
 	}
 	return s.publish(&pb.Fact{
-		Outcome: c.outcome, Basis: c.basis, Host: sealed.Host[:], Claim: index, Score: sealed.Score,
+		Outcome: c.outcome, Basis: c.basis, Host: sealed.Host[:], Claim: index, Score: sealed.Score, Class: part.Class,
 		ValidSlots: uint32(t.valid), InvalidSlots: uint32(t.invalid), Digest: s.Epoch.GetSeal().GetId(),
 	})
 }

@@ -16,6 +16,9 @@ type claim struct {
 	marked atomic.Bool
 	// refiled is set once one of its early tags has been replaced. It is for Apply alone.
 	refiled bool
+	// class is its place among the court's classes. small is set if that has no committees.
+	class uint8
+	small bool
 }
 
 // status is the rest of what is known of a claim. It is replaced whole.
@@ -70,8 +73,12 @@ func (s *status) closed() bool {
 	return s.resolution != nil || s.verdict != nil && s.verdict.GetOutcome() != pb.Outcome_OUTCOME_UNDECIDED
 }
 
-// hasCommittee reports whether a claim was opened in time for its first committee.
+// hasCommittee reports whether a claim has a first committee.
 func (s *Sitting) hasCommittee(claim uint32) bool {
+	return !s.claims[claim].small && s.openedInTime(claim)
+}
+
+func (s *Sitting) openedInTime(claim uint32) bool {
 	openedAt := s.claims[claim].openedAt.Load()
 	return openedAt != 0 && openedAt <= s.Epoch.GetMidpoint()
 }

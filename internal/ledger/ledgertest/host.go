@@ -14,6 +14,8 @@ import (
 type Host struct {
 	protocol.Signer
 	Name string
+	// Class is the one that it claims in.
+	Class string
 	// Tree holds the work behind its next claim and opening.
 	Tree *puzzle.Tree
 
@@ -30,7 +32,7 @@ func (h *Host) Work(score, done uint64) []byte {
 	e := h.net.Open().Summary()
 	outputs := make([]byte, score*puzzle.OutputSize)
 	job := puzzle.NewJob(h.Network, e.GetNumber(), e.GetChallenge(), h.Public())
-	h.net.must(puzzle.Work(context.Background(), h.net.puzzle(), job, 0, outputs[:done*puzzle.OutputSize]))
+	h.net.must(puzzle.Work(context.Background(), h.net.puzzle(h.Class), job, 0, outputs[:done*puzzle.OutputSize]))
 	return outputs
 }
 
@@ -38,7 +40,7 @@ func (h *Host) Work(score, done uint64) []byte {
 func (h *Host) ClaimCommand(outputs []byte) *pb.Command {
 	e := h.net.Open().Summary()
 	h.Tree = protocol.Layout(e).NewTree(puzzle.NewSalt(h.Network, e.GetNumber(), h.Public()), outputs)
-	claim := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Score: h.Tree.Score(), Root: h.Tree.Root()}
+	claim := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Score: h.Tree.Score(), Root: h.Tree.Root(), Class: h.Class}
 	return &pb.Command{Kind: &pb.Command_Claim{Claim: h.Signer.Claim(claim)}}
 }
 

@@ -159,9 +159,9 @@ func (n *Net) must(err error) {
 // Open returns the open epoch as it is now. Ask again after each entry.
 func (n *Net) Open() *ledger.View { return n.View() }
 
-// puzzle returns the open epoch's.
-func (n *Net) puzzle() puzzle.Puzzle {
-	params := n.Open().Summary().GetParams()
+// puzzle returns a class's in the open epoch.
+func (n *Net) puzzle(class string) puzzle.Puzzle {
+	params := protocol.ClassParams(n.Open().Summary(), class)
 	work, err := load.Puzzle(context.Background(), params, load.From(n.Open().Module(params.GetPuzzle())))
 	n.must(err)
 	return work

@@ -14,9 +14,8 @@ import (
 
 // sealed is what follows from the open epoch's seal.
 type sealed struct {
-	id      []byte
-	rounds  [2]*vote.Round
-	checker *vote.Checker
+	id     []byte
+	rounds [2]*vote.Round
 	// right holds the right outputs of the claims that have been checked.
 	right map[uint32]*vote.Outputs
 }
@@ -25,7 +24,7 @@ func (n *Net) fromSeal() *sealed {
 	e := n.Open().Summary()
 	if n.sealed == nil || !bytes.Equal(n.sealed.id, e.GetSeal().GetId()) {
 		n.sealed = &sealed{
-			id: e.GetSeal().GetId(), checker: vote.CheckerOf(n.puzzle(), n.Operator.Network, e), right: map[uint32]*vote.Outputs{},
+			id: e.GetSeal().GetId(), right: map[uint32]*vote.Outputs{},
 			rounds: [2]*vote.Round{vote.NewRound(e, protocol.FirstRound), vote.NewRound(e, protocol.SecondRound)},
 		}
 	}
@@ -45,7 +44,10 @@ func (n *Net) Right(claim uint32) *vote.Outputs {
 	if s.right[claim] == nil {
 		b := n.Open().Brief(claim, protocol.FirstRound)
 		s.right[claim] = new(vote.Outputs)
-		n.must(s.checker.Run(context.Background(), []vote.Check{{Host: b.Host, Score: b.Score, Samples: vote.All(), Into: s.right[claim]}}))
+		e := n.Open().Summary()
+		class := protocol.PartWith(e.GetSeal(), claim).Class
+		checker := vote.CheckerOf(n.puzzle(class), n.Operator.Network, protocol.InClass(e, class))
+		n.must(checker.Run(context.Background(), []vote.Check{{Host: b.Host, Score: b.Score, Samples: vote.All(), Into: s.right[claim]}}))
 	}
 	return s.right[claim]
 }
@@ -166,7 +168,7 @@ func (n *Net) Ruling(claim uint32, keeper uint64, samples vote.Samples) *pb.Comm
 // Rule has the keepers run every sample that is not covered, and settle every dispute.
 // As real ones do, they run the bonded samples first.
 func (n *Net) Rule() {
-	if vote.Bonded(n.Open().Summary()) == vote.Spot() {
+	if e := n.Open().Summary(); vote.Bonded(e) == vote.Spot() || len(e.GetClasses()) > 0 {
 		n.RuleOn(vote.Spot())
 	}
 	n.RuleOn(vote.All())

@@ -41,6 +41,8 @@ type Options struct {
 	// Runner, if it has a command, runs a module's samples on which no bond rests. That is far quicker where keepers ran
 	// many, and is off because a bug that it shares with them goes unseen. See journal/one-engine.md.
 	Runner runner.Config
+	// RunnerClass is the class whose module that is.
+	RunnerClass string
 
 	trusted *trust.Runner
 }

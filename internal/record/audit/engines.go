@@ -7,17 +7,18 @@ import (
 	"errors"
 	"runtime"
 
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
 )
 
-// withRunner calls use once the auditor's runner, if it has one and the epoch allows it, has passed its trial.
-func (r *replay) withRunner(ctx context.Context, work puzzle.Puzzle, use func() error) error {
+// withRunner calls use once the auditor's runner, if it has one for the class and the epoch allows it, has passed its trial.
+func (r *replay) withRunner(ctx context.Context, class string, work puzzle.Puzzle, use func() error) error {
 	module, isModule := work.(trust.Module)
-	summary, config := r.settled.Summary(), r.Runner
-	if !isModule || len(config.Command) == 0 || vote.Bonded(summary) == vote.All() {
+	summary, config := protocol.InClass(r.settled.Summary(), class), r.Runner
+	if !isModule || len(config.Command) == 0 || class != r.RunnerClass || vote.Bonded(summary) == vote.All() {
 		return use()
 	}
 	config.Copies = cmp.Or(config.Copies, runtime.GOMAXPROCS(0))

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/trust"
@@ -55,9 +56,9 @@ func (r ruling) samples() vote.Samples {
 
 // rerun is all the rulings on one claim. Each sample is computed once, however many of them speak of it.
 type rerun struct {
-	opening *opened
-	rulings []ruling
-	samples vote.Samples
+	opening         *opened
+	rulings         []ruling
+	samples, bonded vote.Samples
 	// refuted is about the first of the rulings that is false, which is in the entry refutedAt.
 	refuted   error
 	refutedAt uint64
@@ -74,19 +75,32 @@ type opened struct {
 // checkRulings re-runs every ruling on all cores, and returns the false one that is first in the log.
 func (r *replay) checkRulings(ctx context.Context) error {
 	r.rulings = slices.DeleteFunc(r.rulings, func(logged ruling) bool { return r.openingOf(logged) == nil })
-	if len(r.rulings) == 0 {
+	var refuted []rerun
+	for part := range protocol.Parts(r.settled.Summary().GetSeal()) {
+		reruns := r.planReruns(part)
+		if err := r.rerunClass(ctx, part.Class, reruns); err != nil {
+			return err
+		}
+		refuted = append(refuted, slices.DeleteFunc(reruns, func(c rerun) bool { return c.refuted == nil })...)
+	}
+	if len(refuted) == 0 {
 		return nil
 	}
-	summary := r.settled.Summary()
-	work, err := load.Puzzle(ctx, summary.GetParams(), r.module)
+	return slices.MinFunc(refuted, func(a, b rerun) int { return cmp.Compare(a.refutedAt, b.refutedAt) }).refuted
+}
+
+func (r *replay) rerunClass(ctx context.Context, class string, reruns []rerun) error {
+	if len(reruns) == 0 {
+		return nil
+	}
+	work, err := load.Puzzle(ctx, protocol.ClassParams(r.settled.Summary(), class), r.module)
 	if err != nil {
 		return err
 	}
-	return r.withRunner(ctx, work, func() error { return r.rerunAll(ctx, work) })
+	return r.withRunner(ctx, class, work, func() error { return r.rerunAll(ctx, work, reruns) })
 }
 
-func (r *replay) rerunAll(ctx context.Context, work puzzle.Puzzle) error {
-	reruns := r.planReruns()
+func (r *replay) rerunAll(ctx context.Context, work puzzle.Puzzle, reruns []rerun) error {
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	total := 0
@@ -104,14 +118,7 @@ func (r *replay) rerunAll(ctx context.Context, work puzzle.Puzzle) error {
 			first, samples = i+1, 0
 		}
 	}
-	if err := runs.Wait(); err != nil {
-		return err
-	}
-	reruns = slices.DeleteFunc(reruns, func(c rerun) bool { return c.refuted == nil })
-	if len(reruns) == 0 {
-		return nil
-	}
-	return slices.MinFunc(reruns, func(a, b rerun) int { return cmp.Compare(a.refutedAt, b.refutedAt) }).refuted
+	return runs.Wait()
 }
 
 // module returns the settled epoch's module, which its first checkpoint or one of its orders has brought.
@@ -135,15 +142,18 @@ func (r *replay) openingOf(logged ruling) *opened {
 	return nil
 }
 
-// planReruns groups the rulings by claim.
-func (r *replay) planReruns() (reruns []rerun) {
-	places := map[uint32]int{}
+// planReruns groups a class's rulings by claim.
+func (r *replay) planReruns(part protocol.Part) (reruns []rerun) {
+	places, bonded := map[uint32]int{}, vote.Bonded(protocol.InClass(r.settled.Summary(), part.Class))
 	for _, logged := range r.rulings {
+		if !part.Has(logged.GetClaim()) {
+			continue
+		}
 		place, seen := places[logged.GetClaim()]
 		if !seen {
 			place = len(reruns)
 			places[logged.GetClaim()] = place
-			reruns = append(reruns, rerun{opening: r.openingOf(logged)})
+			reruns = append(reruns, rerun{opening: r.openingOf(logged), bonded: bonded})
 		}
 		c := &reruns[place]
 		c.rulings, c.samples = append(c.rulings, logged), c.samples.Union(logged.samples())
@@ -155,7 +165,7 @@ func (r *replay) planReruns() (reruns []rerun) {
 func (r *replay) runReruns(ctx context.Context, work puzzle.Puzzle, reruns []rerun) error {
 	var samples []trust.Sample
 	for _, c := range reruns {
-		samples = append(samples, r.samplesOf(c.opening, c.samples)...)
+		samples = append(samples, r.samplesOf(&c, c.samples)...)
 	}
 	outputs, err := r.compute(ctx, work, samples)
 	if err != nil {
@@ -167,18 +177,18 @@ func (r *replay) runReruns(ctx context.Context, work puzzle.Puzzle, reruns []rer
 		for sample := range c.samples.Each() {
 			right[sample], outputs = outputs[0], outputs[1:]
 		}
-		c.judge(&right, func(sample int) string { return excuseFor(ctx, work, r.samplesOf(c.opening, vote.Only(sample))[0]) })
+		c.judge(&right, func(sample int) string { return excuseFor(ctx, work, r.samplesOf(c, vote.Only(sample))[0]) })
 	}
 	return nil
 }
 
-func (r *replay) samplesOf(o *opened, numbers vote.Samples) (samples []trust.Sample) {
-	seal, bonded := r.settled.Summary().GetSeal(), vote.Bonded(r.settled.Summary())
+func (r *replay) samplesOf(c *rerun, numbers vote.Samples) (samples []trust.Sample) {
+	seal, o := r.settled.Summary().GetSeal(), c.opening
 	job := puzzle.NewJob(r.id, seal.GetEpoch(), seal.GetChallenge(), o.host)
 	picks, size := puzzle.Pick(seal.GetId(), o.host, o.score), len(o.outputs)/puzzle.Samples
 	for number := range numbers.Each() {
 		samples = append(samples, trust.Sample{
-			Unit: puzzle.Unit{Job: job, Index: picks[number]}, Confirm: bonded.Has(number), Opened: o.outputs[number*size:][:puzzle.ShortSize],
+			Unit: puzzle.Unit{Job: job, Index: picks[number]}, Confirm: c.bonded.Has(number), Opened: o.outputs[number*size:][:puzzle.ShortSize],
 		})
 	}
 	return samples

@@ -25,6 +25,9 @@ func Claim(epoch *pb.Epoch, host *pb.HostRecord, first, second []*pb.Slot) []str
 		return t
 	}
 	t.say("Host %s claimed a score of %d in epoch %d, as claim %d, and locked a bond of %d.", name, c.GetScore(), epoch.GetNumber(), c.GetIndex(), c.GetBond())
+	if len(epoch.GetClasses()) > 0 {
+		t.say("It claimed in class %s.", protocol.ClassName(host.GetClass()))
+	}
 	if at := epoch.GetClosedOutAt(); at != 0 {
 		t.say("An upgrade ended this epoch's openings and votes %s, and left the rest to keepers.", when(epoch, at))
 	}
@@ -77,7 +80,12 @@ func Rounds(c *pb.ClaimRecord) (rounds []uint32) {
 }
 
 func (t *text) opening(epoch *pb.Epoch, c *pb.ClaimRecord) {
+	small := protocol.PartWith(epoch.GetSeal(), c.GetIndex()).Small
 	switch midpoint := when(epoch, epoch.GetMidpoint()); {
+	case small && c.GetOpenedAt() != 0:
+		t.say("It opened its %d samples %s. Its class is too small for committees, so keepers run them all.", puzzle.Samples, when(epoch, c.GetOpenedAt()))
+	case small && c.GetResolution() == nil:
+		t.say("It has not opened its samples yet. It can do so until it is abandoned.")
 	case c.GetOpenedAt() == 0 && c.GetVerdict() == nil:
 		t.say("It has not opened its samples yet. To get a first committee it must do so by %s.", midpoint)
 	case c.GetOpenedAt() == 0 && c.GetResolution() == nil:

@@ -36,11 +36,16 @@ func Duties(epoch *pb.Epoch, validator *pb.HostRecord, claimants Claimants) ([]s
 		t.say("It has no weight in epoch %d, so it sits on no committee.", epoch.GetNumber())
 		return t, nil
 	}
+	part := protocol.PartOf(epoch.GetSeal(), validator.GetClass())
+	if part.Small {
+		t.say("Its class is too small for committees, so it has no duties.")
+		return t, nil
+	}
 	duties, err := findDuties(epoch, seat, claimants)
 	if err != nil {
 		return nil, err
 	}
-	total, sat, done := protocol.SealedWeight(epoch.GetSeal()), 0, 0
+	total, sat, done := part.Stretch.Weight, 0, 0
 	for _, d := range duties {
 		if !d.sat() {
 			continue

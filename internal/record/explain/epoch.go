@@ -52,8 +52,11 @@ func waits(e *pb.Epoch) (t text) {
 	if counts.GetSlotsVoted() < counts.GetSlots() {
 		t.say("It lacks timely votes for %d of %s.", counts.GetSlots()-counts.GetSlotsVoted(), count(counts.GetSlots(), "slot"))
 	}
-	if counts.GetUndecided() > 0 {
-		t.say("First committees left %s undecided, and keepers ran %s in all.", count(counts.GetUndecided(), "claim"), count(counts.GetKeeperSamples(), "sample"))
+	if counts.GetAcceptedSmall() > 0 {
+		t.say("Keepers ran every sample of %s in small classes.", count(counts.GetAcceptedSmall(), "accepted claim"))
+	}
+	if escalated := protocol.Escalated(e); escalated > 0 {
+		t.say("First committees left %s undecided, and keepers ran %s in all.", count(escalated, "claim"), count(counts.GetKeeperSamples(), "sample"))
 	}
 	if e.GetSettledAt() != 0 {
 		t.say("It settled %s. The second deadline was %s.", when(e, e.GetSettledAt()), when(e, e.GetSecondDeadline()))
@@ -77,14 +80,14 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 		if err != nil {
 			return nil, err
 		}
-		p := host.GetPayout()
+		p, epoch := host.GetPayout(), protocol.InClass(epoch, host.GetClass())
 		full := p.GetEarned()
 		// Weights that stand may be in another puzzle's units.
 		if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
 			full = max(full, epoch.GetParams().GetRewardPerUnit()*p.GetWeight())
 		}
 		cause := causeOfLoss(host)
-		if cause == "" || full <= p.GetReward() {
+		if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
 			continue
 		}
 		if byCause[cause] == nil {

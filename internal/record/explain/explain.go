@@ -48,7 +48,7 @@ func Host(ctx context.Context, api API, number uint64, name string) (*Explanatio
 	if err != nil {
 		return nil, err
 	}
-	epoch := summary.GetEpoch()
+	epoch := protocol.InClass(summary.GetEpoch(), host.GetClass())
 	x := &Explanation{Epoch: epoch.GetNumber(), Key: hex.EncodeToString(host.GetKey()), Name: host.GetName(), Settlement: Settlement(epoch, host)}
 	var slots [2][]*pb.Slot
 	for _, round := range Rounds(host.GetClaim()) {

@@ -40,6 +40,8 @@ func Fact(f *pb.Fact) string {
 		return "abandoned. The time for escalation ran out, and keepers had not been able to decide it."
 	case f.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED:
 		return "abandoned. It was still unopened when the time for escalation ran out."
+	case basis == pb.Basis_BASIS_SMALL_CLASS:
+		return outcome + ". Its class has no committees, so it was left to keepers."
 	case basis == pb.Basis_BASIS_UNOPENED:
 		return outcome + ". It was not opened by the midpoint."
 	case basis == pb.Basis_BASIS_DEADLINE:

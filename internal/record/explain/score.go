@@ -75,8 +75,11 @@ func (m *means) readEpochBefore(ctx context.Context, api ScoreAPI) error {
 		return err
 	}
 	summary, err := api.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
-	m.before, m.paramsBefore = found.GetHost(), summary.GetEpoch().GetParams()
+	m.before, m.paramsBefore = found.GetHost(), protocol.ClassParams(summary.GetEpoch(), found.GetHost().GetClass())
 	m.bond = min(m.held, m.before.GetPayout().GetBond())
+	if m.host.GetClaim() != nil && m.before.GetClass() != m.host.GetClass() {
+		m.before = nil // scores of two classes cannot be compared
+	}
 	return err
 }
 

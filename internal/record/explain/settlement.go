@@ -21,6 +21,10 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 		t.say("Epoch %d is not settled yet, so nothing has been paid or burnt.", epoch.GetNumber())
 		return t
 	}
+	if epoch.GetParams().GetTrial() {
+		t.say("Its class is a trial, which pays and burns nothing, and leaves no weight. Its pace was %d.", p.GetPace())
+		return t
+	}
 	reward, nextWeight := t.reward, t.nextWeight
 	if protocol.RulesOf(epoch) < protocol.Version3 {
 		reward, nextWeight = t.oldReward, t.oldNextWeight
@@ -187,6 +191,8 @@ func (t *text) nextWeight(epoch *pb.Epoch, host *pb.HostRecord) {
 	t.say("A weight moves a fifth of the way to the pace: (4 × %d + %d) / 5 = %d, rounded down.", carried, pace, next)
 	switch {
 	case next == p.GetNextWeight():
+	case p.GetNextWeight() == 0 && host.GetClass() != protocol.MainClass && (pace > 0 || next >= protocol.LeastWeight(epoch.GetParams())):
+		t.say("But its class is retired, or becomes a trial, so all weights in it end.")
 	case p.GetNextWeight() == 0:
 		t.say("With no accepted claim, so small a weight ends.")
 	default:

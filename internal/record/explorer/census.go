@@ -35,6 +35,7 @@ const (
 type member struct {
 	Key    []byte
 	Name   string
+	Class  string
 	Weight uint64
 	// Score is 0 if it has no claim.
 	Score uint64
@@ -135,7 +136,7 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 		}
 		claim := h.GetClaim()
 		m := member{
-			Key: h.GetKey(), Name: h.GetName(), Weight: h.GetSeat().GetWeight(),
+			Key: h.GetKey(), Name: h.GetName(), Class: h.GetClass(), Weight: h.GetSeat().GetWeight(),
 			Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
 			Owed: h.GetPayout().GetSlotsOwed(), Done: h.GetPayout().GetSlotsDone(), Settled: h.GetPayout() != nil,
 		}
@@ -154,8 +155,8 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 		return nil, err
 	}
 	slices.SortFunc(c.members, func(a, b member) int {
-		if a.Weight != b.Weight {
-			return cmp.Compare(b.Weight, a.Weight)
+		if a.Weight != b.Weight || a.Class != b.Class {
+			return cmp.Or(cmp.Compare(a.Class, b.Class), cmp.Compare(b.Weight, a.Weight))
 		}
 		return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.Key, b.Key))
 	})
@@ -180,10 +181,11 @@ func (c *census) countSlots(e *pb.Epoch, votes [][]byte) error {
 	var validators []*member
 	for i := range c.members {
 		if m := &c.members[i]; m.Weight > 0 {
-			rows, validators = append(rows, committee.Row{ID: m.Key, Weight: m.Weight}), append(validators, m)
+			rows, validators = append(rows, committee.Row{ID: m.Key, Weight: m.Weight, Class: m.Class}), append(validators, m)
 		}
 	}
-	table, err := committee.NewTable(rows)
+	slices.SortStableFunc(validators, func(a, b *member) int { return cmp.Compare(a.Class, b.Class) })
+	table, err := committee.NewTableOrEmpty(rows)
 	if err != nil || !bytes.Equal(table.Hash(), e.GetSeal().GetTableHash()) {
 		return notAsSealed(e)
 	}

@@ -133,6 +133,7 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	if !isSettled(e) {
 		x.record.noteName(host.GetName(), host.GetKey())
 	}
+	e = protocol.InClass(e, host.GetClass())
 	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
 	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
 	if err != nil {
@@ -153,6 +154,7 @@ func (x *Explorer) heldClaim(ctx context.Context, e *pb.Epoch, name string, show
 	if host.GetName() == "" && x.record.readDirectory(ctx, x.record.settled.Load()) == nil {
 		host.Name = x.record.directory.nameOf(protocol.Key(host.GetKey()))
 	}
+	e = protocol.InClass(e, host.GetClass())
 	view := claimView{Epoch: e, Host: host, Story: explain.Lasting(e, host)}
 	if c := shown.GetClaim(); protocol.Final(explain.Outcome(c)) {
 		view.Cover = newCover(explain.CoverOf(e, c))

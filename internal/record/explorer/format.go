@@ -26,6 +26,7 @@ var functions = template.FuncMap{
 	"word": word, "mark": markOf, "label": label, "hex": hex.EncodeToString, "chance": chance, "keeperState": client.KeeperState,
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
+	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
 	"locked": func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
 	"list":   func(items ...any) []any { return items },
 }

@@ -41,8 +41,8 @@ func epochTroubles(e *pb.Epoch) (found []trouble) {
 	if n.GetClaims() == 0 {
 		report("all", "no host made a claim.")
 	}
-	if share(n.GetUndecided(), n.GetClaims()) > manyEscalated {
-		report("escalated", "%s of %s had to be escalated.", number(n.GetUndecided()), count(n.GetClaims(), "claim"))
+	if escalated := protocol.Escalated(e); share(escalated, n.GetClaims()) > manyEscalated {
+		report("escalated", "%s of %s had to be escalated.", number(escalated), count(n.GetClaims(), "claim"))
 	}
 	silent, votingOver := n.GetSlots()-n.GetSlotsVoted(), e.GetPhase() > pb.Phase_PHASE_VALIDATION
 	if e.GetDutiesExcused() {
@@ -55,6 +55,11 @@ func epochTroubles(e *pb.Epoch) (found []trouble) {
 	}
 	if unbacked := e.GetStayingWeight() - e.GetBackedWeight(); share(unbacked, e.GetStayingWeight()) > muchUnbacked {
 		report("all", "the accepted work backed only %s of the weight.", percent(e.GetBackedWeight(), e.GetStayingWeight()))
+	}
+	for _, c := range e.GetClasses() {
+		if share(c.GetStayingWeight()-c.GetBackedWeight(), c.GetStayingWeight()) > muchUnbacked {
+			report("all", "the accepted work backed only %s of the weight of class %s.", percent(c.GetBackedWeight(), c.GetStayingWeight()), c.GetName())
+		}
 	}
 	return found
 }

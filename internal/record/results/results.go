@@ -8,7 +8,9 @@ import (
 	"io"
 	"iter"
 	"reflect"
+	"slices"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/support/formula"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -47,6 +49,9 @@ type Row struct {
 	Pace         uint64 `json:"pace"`
 	ScaledWeight uint64 `json:"scaled_weight"`
 	BackPay      uint64 `json:"back_pay"`
+
+	// Class is empty for the main class. Only WriteClassCSV has its column.
+	Class string `json:"class,omitempty"`
 }
 
 // NewRow flattens a host's record.
@@ -61,6 +66,7 @@ func NewRow(h *pb.HostRecord) Row {
 		NextWeight: p.GetNextWeight(), Balance: p.GetBalance(), Bond: p.GetBond(),
 		Earned: p.GetEarned(), Unpaid: p.GetUnpaid(), Left: p.GetLeft(),
 		Accepted: protocol.ClaimAccepted(h.GetClaim()), Pace: p.GetPace(), ScaledWeight: p.GetWeight(), BackPay: p.GetBackPay(),
+		Class: h.GetClass(),
 	}
 }
 
@@ -88,16 +94,31 @@ func WriteLines(w io.Writer, hosts Hosts) error { return writeJSON(w, hosts, New
 // WriteCSV writes a header and one line a host.
 func WriteCSV(w io.Writer, hosts Hosts) error { return writeCSV(w, hosts, NewRow) }
 
+// WriteClassCSV is WriteCSV with a last column for the class.
+func WriteClassCSV(w io.Writer, hosts Hosts) error {
+	named := func(h *pb.HostRecord) Row {
+		row := NewRow(h)
+		row.Class = protocol.ClassName(row.Class)
+		return row
+	}
+	return writeCSV(w, hosts, named, "class")
+}
+
 func writeJSON[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten func(Item) Flat) error {
 	encoder := json.NewEncoder(w)
 	return each(items, flatten, func(row Flat) error { return encoder.Encode(row) })
 }
 
 // writeCSV writes a header of a struct's JSON names, and one line an item. No text can pass for a formula.
-func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten func(Item) Flat) error {
+// Of the fields that JSON may leave out, it writes those that are named.
+func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten func(Item) Flat, optional ...string) error {
 	var cells []string
+	var fields []int
 	for column := range reflect.TypeFor[Flat]().Fields() {
-		cells = append(cells, column.Tag.Get("json"))
+		name, isOptional := strings.CutSuffix(column.Tag.Get("json"), ",omitempty")
+		if !isOptional || slices.Contains(optional, name) {
+			cells, fields = append(cells, name), append(fields, column.Index[0])
+		}
 	}
 	out := csv.NewWriter(w)
 	if err := out.Write(cells); err != nil {
@@ -106,7 +127,7 @@ func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten
 	err := each(items, flatten, func(row Flat) error {
 		values := reflect.ValueOf(row)
 		for i := range cells {
-			cells[i] = cell(values.Field(i))
+			cells[i] = cell(values.Field(fields[i]))
 		}
 		return out.Write(cells)
 	})

@@ -29,13 +29,17 @@ func SplitExportItem(item *ExportResponse) (messages []*ExportResponse) {
 	for orders := range slices.Chunk(whole.GetOrders(), partItems) {
 		add(&CheckpointPart{Orders: orders})
 	}
+	// Each class may have a module of a quarter of largestMessage.
+	for class := range slices.Chunk(whole.GetClasses(), 1) {
+		add(&CheckpointPart{Classes: class})
+	}
 	// A shallow copy, since the lists that it leaves out are nearly all of the checkpoint.
 	rest := new(Checkpoint)
 	for field, value := range whole.ProtoReflect().Range {
 		rest.ProtoReflect().Set(field, value)
 	}
 	rest.ProtoReflect().SetUnknown(whole.ProtoReflect().GetUnknown())
-	rest.Accounts, rest.Orders = nil, nil
+	rest.Accounts, rest.Orders, rest.Classes = nil, nil, nil
 	if len(rest.GetCutoffs()) > partItems {
 		for cutoffs := range slices.Chunk(rest.GetCutoffs(), partItems) {
 			add(&CheckpointPart{Cutoffs: cutoffs})
@@ -53,6 +57,7 @@ type ExportJoiner struct {
 	accounts []*Account
 	orders   []*PastOrder
 	cutoffs  []*Cutoff
+	classes  []*Class
 }
 
 // Add takes the next message, and returns the item that it completes, or nil for a part.
@@ -60,6 +65,7 @@ func (j *ExportJoiner) Add(message *ExportResponse) *ExportResponse {
 	if part := message.GetPart(); part != nil {
 		j.accounts = append(j.accounts, part.GetAccounts()...)
 		j.orders = append(j.orders, part.GetOrders()...)
+		j.classes = append(j.classes, part.GetClasses()...)
 		j.cutoffs = append(j.cutoffs, part.GetCutoffs()...)
 		return nil
 	}
@@ -67,6 +73,7 @@ func (j *ExportJoiner) Add(message *ExportResponse) *ExportResponse {
 		checkpoint.Accounts = slices.Concat(j.accounts, checkpoint.GetAccounts())
 		checkpoint.Orders = slices.Concat(j.orders, checkpoint.GetOrders())
 		checkpoint.Cutoffs = slices.Concat(j.cutoffs, checkpoint.GetCutoffs())
+		checkpoint.Classes = slices.Concat(j.classes, checkpoint.GetClasses())
 		*j = ExportJoiner{}
 	}
 	return message

@@ -6910,7 +6910,9 @@ type Counts struct {
 	// Verdicts on claims below Seal.known_claims.
 	KnownVerdicts uint32 `protobuf:"varint,15,opt,name=known_verdicts,json=knownVerdicts,proto3" json:"known_verdicts,omitempty"`
 	// Claims whose samples are all covered, with or without a verdict. Absent under rules 1 and 2.
-	Accepted      uint32 `protobuf:"varint,16,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted uint32 `protobuf:"varint,16,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// Those of them in small classes, which have no committees. They are undecided and upheld too.
+	AcceptedSmall uint32 `protobuf:"varint,140,opt,name=accepted_small,json=acceptedSmall,proto3" json:"accepted_small,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7057,6 +7059,13 @@ func (x *Counts) GetAccepted() uint32 {
 	return 0
 }
 
+func (x *Counts) GetAcceptedSmall() uint32 {
+	if x != nil {
+		return x.AcceptedSmall
+	}
+	return 0
+}
+
 // The fields of an Epoch that each class has for itself.
 type ClassEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7068,10 +7077,8 @@ type ClassEpoch struct {
 	TotalPace     uint64                 `protobuf:"varint,6,opt,name=total_pace,json=totalPace,proto3" json:"total_pace,omitempty"`
 	PacesCapped   bool                   `protobuf:"varint,7,opt,name=paces_capped,json=pacesCapped,proto3" json:"paces_capped,omitempty"`
 	// Its part of Counts.validators.
-	Validators uint32 `protobuf:"varint,8,opt,name=validators,proto3" json:"validators,omitempty"`
-	// Set at settlement: its part of Counts.accepted, and the sum of its rewards.
-	Accepted      uint32 `protobuf:"varint,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Rewarded      uint64 `protobuf:"varint,10,opt,name=rewarded,proto3" json:"rewarded,omitempty"`
+	Validators    uint32 `protobuf:"varint,8,opt,name=validators,proto3" json:"validators,omitempty"`
+	PeakPace      uint64 `protobuf:"varint,9,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7162,16 +7169,9 @@ func (x *ClassEpoch) GetValidators() uint32 {
 	return 0
 }
 
-func (x *ClassEpoch) GetAccepted() uint32 {
+func (x *ClassEpoch) GetPeakPace() uint64 {
 	if x != nil {
-		return x.Accepted
-	}
-	return 0
-}
-
-func (x *ClassEpoch) GetRewarded() uint64 {
-	if x != nil {
-		return x.Rewarded
+		return x.PeakPace
 	}
 	return 0
 }
@@ -8240,7 +8240,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06payout\x18\x06 \x01(\v2\x10.assay.v1.PayoutR\x06payout\x12:\n" +
 	"\rrefused_votes\x18\a \x03(\v2\x15.assay.v1.RefusedVoteR\frefusedVotes\x12\x1a\n" +
 	"\bearnings\x182 \x01(\x04R\bearnings\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xcf\x03\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xf7\x03\n" +
 	"\x06Counts\x12\x16\n" +
 	"\x06claims\x18\x01 \x01(\rR\x06claims\x12\x16\n" +
 	"\x06opened\x18\x02 \x01(\rR\x06opened\x12\x16\n" +
@@ -8261,7 +8261,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0ekeeper_samples\x18\r \x01(\x04R\rkeeperSamples\x12\x1c\n" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
-	"\baccepted\x18\x10 \x01(\rR\baccepted\"\xe4\x02\n" +
+	"\baccepted\x18\x10 \x01(\rR\baccepted\x12&\n" +
+	"\x0eaccepted_small\x18\x8c\x01 \x01(\rR\racceptedSmall\"\xc9\x02\n" +
 	"\n" +
 	"ClassEpoch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -8275,10 +8276,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fpaces_capped\x18\a \x01(\bR\vpacesCapped\x12\x1e\n" +
 	"\n" +
 	"validators\x18\b \x01(\rR\n" +
-	"validators\x12\x1a\n" +
-	"\baccepted\x18\t \x01(\rR\baccepted\x12\x1a\n" +
-	"\brewarded\x18\n" +
-	" \x01(\x04R\brewarded\"\xf4\n" +
+	"validators\x12\x1b\n" +
+	"\tpeak_pace\x18\t \x01(\x04R\bpeakPace\"\xf4\n" +
 	"\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +

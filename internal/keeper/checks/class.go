@@ -1,0 +1,151 @@
+package checks
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/vote"
+)
+
+const (
+	// The claims that are not final are looked at again after leastSurveyGap, and a little more for each of them.
+	// A look misses the processor's caches. These keep it to a tenth of one core, or a hundredth if there is slack.
+	leastSurveyGap                = 2 * time.Millisecond
+	leastGapAClaim, mostGapAClaim = 2 * time.Microsecond, 20 * time.Microsecond
+	// One part in slackParts of the time since the seed is a delay that no verdict notices.
+	slackParts = 128
+)
+
+// Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
+func Slack(sinceSeed time.Duration) time.Duration { return sinceSeed / slackParts }
+
+// classPlanner hands out the jobs of one class in one sealed epoch. It has its own queue and its own measure of a sample's time.
+type classPlanner struct {
+	config Config
+
+	mu    sync.Mutex
+	epoch *epoch
+}
+
+// epoch is what a planner remembers of its class in one sealed epoch.
+type epoch struct {
+	part    protocol.Part
+	checker *vote.Checker
+	bonded  vote.Samples
+	// window is the length of the validation window.
+	window time.Duration
+	// workers is how many jobs run at once.
+	workers int
+	// crewShare is the part of wholeCrew that no other class can keep from this one. crewHeld is what its jobs have, under the Crew's lock.
+	crewShare, crewHeld int64
+	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
+	seedSeen, lastAsked time.Duration
+	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
+	listened, busyUntil time.Duration
+	// counted is the epoch's counts when the planner was last asked.
+	counted *pb.Counts
+	// lastProgress is what that clock showed when some claim's cover last changed.
+	lastProgress time.Duration
+	// claims is by index in the whole list. Only those of the part are this planner's.
+	claims []claim
+	// pending lists the claims that were not final at the last survey.
+	pending []uint32
+	// queue holds what that survey found to do, most urgent first.
+	queue []task
+
+	nextSurvey time.Duration
+	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
+	idleAt uint64
+	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
+	sampleTime time.Duration
+	timed      timedJobs
+	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
+	voted, votes int
+	lastVotes    time.Duration
+	// allowance is how many samples keepers may still run early for each open claim.
+	allowance int
+	// underWay counts the rulings that are being worked out or logged.
+	underWay int
+	calling  bool
+	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
+	nextAhead  uint32
+	unprepared int
+}
+
+// claim is what a planner has seen of one claim.
+type claim struct {
+	waiting
+	// due holds the samples that it needs of keepers, and dueSince is when one was last added.
+	due      vote.Samples
+	dueSince time.Duration
+	// running holds the samples whose ruling is under way.
+	running vote.Samples
+	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
+	called bool
+	reach  vote.Samples
+	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
+	failed, noResult vote.Samples
+	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.
+	// givingUp is set while the ruling that does so is under way.
+	stuck, givingUp bool
+	stuckSince      time.Duration
+	// reran holds the contested samples that it has run lately. They are due again at rerunAt.
+	reran   vote.Samples
+	rerunAt time.Duration
+	// ahead is nil unless some samples were begun before its opening.
+	ahead *ahead
+}
+
+// next is Planner.Next for one class.
+func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	e := p.epoch
+	p.listen(view, now)
+	if e.idleAt == view.Index() {
+		return nil, 0
+	}
+	if now.Now >= e.nextSurvey {
+		p.survey(view, now)
+		p.callSecondCommittees(view, now)
+		claims := time.Duration(len(e.pending))
+		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
+	}
+	job = p.takeJob(view, now.Now)
+	if job == nil {
+		job = p.takeAhead(view, now)
+	}
+	return job, e.nextSurvey - now.Now
+}
+
+// seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.
+func seedTime(view *ledger.View, now time.Duration) time.Duration {
+	return now - time.Duration(view.Now()-view.Summary().GetSeedAt())*time.Millisecond
+}
+
+// newClassPlanner takes room for the claims of all classes.
+func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claims []claim, now time.Duration) *classPlanner {
+	summary := protocol.InClass(view.Summary(), part.Class)
+	params := summary.GetParams()
+	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
+	if err != nil {
+		work = unloadable{why: err}
+	}
+	e := &epoch{
+		part: part, checker: vote.CheckerOf(work, config.Network, summary).With(config.Runner), bonded: vote.Bonded(summary),
+		window: millis(params.GetValidationMs()), workers: 1, crewShare: shareOfCrew(view.Summary(), part),
+		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim,
+	}
+	if config.Workers != nil {
+		e.workers = config.Workers(params)
+	}
+	for i := range part.Claims {
+		e.pending = append(e.pending, part.FirstClaim+i)
+	}
+	return &classPlanner{config: config, epoch: e}
+}

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"cmp"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A class is a run of the sealed list and a stretch of the weight line, with settings of its own.
+// In any epoch a key is in one class. journal/classes.md has the reasons.
+
+// paramsOf returns a class's settings in the open epoch, or nil if that has no such class.
+func (s *state) paramsOf(class string) *pb.Params { return protocol.ClassParams(s.summary, class) }
+
+// openClasses puts the checkpoint's classes in the summary, on the open epoch's timetable.
+func (l *Ledger) openClasses() {
+	l.summary.Classes = nil
+	for _, c := range withTimetable(l.before.GetClasses(), l.params()) {
+		_, rows, _ := l.table.Class(c.GetName())
+		l.summary.Classes = append(l.summary.Classes, &pb.ClassEpoch{
+			Name: c.GetName(), Params: c.GetParams(), Validators: uint32(rows), PeakPace: protocol.CarriedPeak(c.GetParams(), c.GetTableOrigin()),
+		})
+	}
+}
+
+// checkClass refuses a claim in a class, if the key has weight or a claim in another. The account may be nil.
+func (a *account) checkClass(h *holding, class string) error {
+	switch {
+	case a == nil || a.classWith(h) == class:
+	case h.score > 0:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed in class %s", protocol.ClassName(h.class))
+	case a.weight > 0:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has weight in class %s, and must say goodbye to that first", protocol.ClassName(a.class))
+	}
+	return nil
+}
+
+func checkMove(g *pb.Goodbye) error {
+	if g.GetMoves() && g.GetPauseUntil() != 0 {
+		return malformed("a goodbye cannot be both a move and a pause")
+	}
+	return nil
+}
+
+// classSettlement is one class's part in a settlement.
+type classSettlement struct {
+	epoch *state
+	// summary is the epoch's as this class has it.
+	summary *pb.Epoch
+	// These three describe its weight table.
+	tableUnits  *pb.Params
+	rows        int
+	totalWeight uint64
+	// leavesWeight is unset if it is a trial, now or next, or is retired.
+	leavesWeight bool
+	members      []member
+	payouts      []*pb.Payout
+
+	// weigh sets the next table's origin, and what turns a weight into this epoch's units.
+	origin  *pb.TableOrigin
+	convert func(weight uint64) uint64
+}
+
+func (s *classSettlement) params() *pb.Params { return s.summary.GetParams() }
+
+// nextOrigin takes nil for a class that has just been added.
+func (s *classSettlement) nextOrigin() *pb.TableOrigin {
+	if s == nil {
+		return nil
+	}
+	return s.origin
+}
+
+// conversionOf is convert for the weight that a key was excused, which is worth nothing in another class than its own.
+func (s *classSettlement) conversionOf(a *account) func(weight uint64) uint64 {
+	if a.classWith(a.holding.Load()) != a.class {
+		return func(uint64) uint64 { return 0 }
+	}
+	return s.convert
+}
+
+// weighClasses works out the next weights, once every member has been assessed.
+func (l *Ledger) weighClasses() map[string]*classSettlement {
+	classes := map[string]*classSettlement{}
+	for _, name := range protocol.Classes(l.summary) {
+		classes[name] = l.newClassSettlement(name)
+	}
+	for i, m := range l.snapshot.members {
+		class := classes[m.classWith(m.holding.Load())]
+		class.members, class.payouts = append(class.members, m), append(class.payouts, l.payouts[i])
+	}
+	for _, class := range classes {
+		class.weigh()
+	}
+	for _, c := range l.summary.GetClasses() {
+		protocol.SetClassResults(c, classes[c.GetName()].summary)
+	}
+	return classes
+}
+
+func (s *state) newClassSettlement(name string) *classSettlement {
+	c := &classSettlement{epoch: s, summary: protocol.InClass(s.summary, name), tableUnits: s.tableUnits}
+	if name != protocol.MainClass {
+		c.tableUnits = protocol.FindClass(s.before.GetClasses(), name).GetTableOrigin().GetParams()
+	}
+	_, c.rows, c.totalWeight = s.table.Class(name)
+	if c.rows == 0 {
+		c.tableUnits = c.params()
+	}
+	next := s.nextParamsOf(name)
+	c.leavesWeight = next != nil && !next.GetTrial() && !c.params().GetTrial()
+	c.members, c.payouts = make([]member, 0, c.rows), make([]*pb.Payout, 0, c.rows)
+	return c
+}
+
+// leaveRetiredClass puts an account in the main class, if its own ends with this epoch.
+func (s *state) leaveRetiredClass(next *pb.Account) {
+	if s.nextParamsOf(next.GetClass()) == nil {
+		next.Class = protocol.MainClass
+		next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) { a.ExcusedWeight = 0 })
+	}
+}
+
+// checkClasses refuses a checkpoint's classes unless orders could have made them, and an account in any other.
+func checkClasses(c *pb.Checkpoint) error {
+	classes, last := c.GetClasses(), protocol.MainClass
+	if len(classes) > protocol.MaxClasses || c.GetParams().GetTrial() {
+		return malformed("there are at most %d classes beside the main one, which is no trial", protocol.MaxClasses)
+	}
+	for _, class := range classes {
+		origin := cmp.Or(class.GetTableOrigin().GetParams(), class.GetParams())
+		if err := cmp.Or(protocol.CheckClassName(class.GetName()), protocol.CheckParams(class.GetParams()), protocol.CheckParams(origin)); err != nil {
+			return err
+		}
+		if class.GetName() <= last {
+			return malformed("class %s is repeated or out of order", class.GetName())
+		}
+		last = class.GetName()
+	}
+	for _, a := range c.GetAccounts() {
+		if a.GetClass() != protocol.MainClass && protocol.FindClass(classes, a.GetClass()) == nil {
+			return malformed("key %x is in class %.40q, which does not exist", a.GetKey(), a.GetClass())
+		}
+	}
+	return checkAllPlaces(c.GetParams().GetMaxClaims(), classes)
+}

@@ -1,0 +1,65 @@
+package operator
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// AddClass adds the operator's Class from the next epoch. module is that of the settings, if they name one.
+func (o Operator) AddClass(ctx context.Context, p *pb.Params, module []byte) error {
+	return o.orderOnClass(ctx, &pb.Order{Params: p, Module: module})
+}
+
+// RetireClass ends the operator's Class with the open epoch.
+func (o Operator) RetireClass(ctx context.Context) error {
+	return o.orderOnClass(ctx, &pb.Order{RetireClass: true})
+}
+
+func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return err
+	}
+	order.Class = o.Class
+	_, err = o.give(ctx, now, order)
+	return err
+}
+
+// changeClass is ChangeParams for a class other than the main one. It is refused if another order changes the class meanwhile.
+func (o Operator) changeClass(ctx context.Context, edit Edit) (*pb.GetSettingsResponse, error) {
+	now, err := o.ClassSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	order := &pb.Order{Class: o.Class, Params: proto.CloneOf(now.GetNextParams()), ReplacesParams: protocol.ParamsHash(now.GetNextParams())}
+	if order.Module, err = edit(order.GetParams()); err != nil {
+		return nil, err
+	}
+	if _, err := o.give(ctx, now, order); err != nil {
+		return nil, err
+	}
+	return o.ClassSettings(ctx)
+}
+
+// ClassSettings returns the settings with those of the operator's Class in place of the main one's. It needs no key.
+// A class that begins with the next epoch is shown as if the open one had it too.
+func (o Operator) ClassSettings(ctx context.Context) (*pb.GetSettingsResponse, error) {
+	now, err := o.settings(ctx)
+	if err != nil || o.Class == protocol.MainClass {
+		return now, err
+	}
+	next := protocol.FindClass(now.GetNextClasses(), o.Class)
+	if next == nil {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has no class %s; see `assay class list`", now.GetEpoch().GetNumber()+1, o.Class)
+	}
+	now.NextParams, now.TableOrigin = next.GetParams(), next.GetTableOrigin()
+	if protocol.ClassParams(now.GetEpoch(), o.Class) == nil {
+		now.Epoch.Classes = append(now.Epoch.Classes, &pb.ClassEpoch{Name: o.Class, Params: proto.CloneOf(next.GetParams())})
+	}
+	now.Epoch = protocol.InClass(now.GetEpoch(), o.Class)
+	return now, nil
+}

@@ -1,0 +1,25 @@
+package explorer
+
+import (
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// classRow is one class in a sealed epoch.
+type classRow struct {
+	Name string
+	// Epoch is as the class has it.
+	Epoch *pb.Epoch
+	Part  protocol.Part
+}
+
+// classesOf returns nothing for an epoch that has only the main class.
+func classesOf(e *pb.Epoch) (rows []classRow) {
+	if len(e.GetClasses()) == 0 {
+		return nil
+	}
+	for _, class := range protocol.Classes(e) {
+		rows = append(rows, classRow{protocol.ClassName(class), protocol.InClass(e, class), protocol.PartOf(e.GetSeal(), class)})
+	}
+	return rows
+}
