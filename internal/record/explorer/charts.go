@@ -169,7 +169,10 @@ func turnoutChart(e *pb.Epoch, members []member) chart {
 	for _, m := range members {
 		// Classes have weights in other units, so each is as wide as its claims.
 		part := protocol.PartOf(e.GetSeal(), m.Class)
-		width := turnoutColumns * float64(part.Claims) / float64(max(protocol.SealedClaims(e.GetSeal()), 1))
+		width := float64(turnoutColumns)
+		if all := protocol.SealedClaims(e.GetSeal()); part.Claims < all {
+			width *= float64(part.Claims) / float64(all)
+		}
 		to := from + width*float64(m.Weight)/float64(max(part.Stretch.Weight, 1))
 		for i := int(from); m.Slots > 0 && i < turnoutColumns && float64(i) < to; i++ {
 			overlap := min(to, float64(i+1)) - max(from, float64(i))
