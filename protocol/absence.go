@@ -24,6 +24,9 @@ func FirstNotBegun(open *pb.Epoch) uint64 {
 	return open.GetNumber() + 1
 }
 
+// NextPause returns the first epoch in which a host may pause again, after a pause from one epoch up to another.
+func NextPause(from, until uint64) uint64 { return from + PauseSpacing*(until-from+1) }
+
 // Leased reports whether a lease covers the open epoch.
 func Leased(a *pb.Absence, open uint64) bool { return a != nil && a.GetLeasedUntil() >= open }
 

@@ -42,6 +42,14 @@ func MayBeginAnyMoment(e *pb.Epoch) bool {
 	return e.GetPhase() == pb.Phase_PHASE_WAITING && e.GetParams().GetSurprise() && !Held(e)
 }
 
+// NotBefore returns the time before which an epoch is sure not to begin, or 0.
+func NotBefore(e *pb.Epoch) int64 {
+	if e.GetParams().GetSurprise() {
+		return 0
+	}
+	return e.GetDueAt()
+}
+
 func checkSurprise(p *pb.Params) error {
 	busy, period := p.GetWorkMs()+p.GetValidationMs(), PeriodMs(p)
 	switch {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -48,6 +49,9 @@ func accountCommand() *cobra.Command {
 			text += fmt.Sprintf(machineFormat, a.GetOwner(), a.GetAllowance(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
 		} else {
 			text += fmt.Sprintf("earnings %d of the balance, ready to be paid\n", protocol.Payable(a))
+		}
+		if absence := explain.Absence(a.GetAbsence()); absence != "" {
+			text += "absence  " + absence + "\n"
 		}
 		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 		return err

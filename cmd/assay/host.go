@@ -37,6 +37,8 @@ type hostFlags struct {
 	runner  runnerFlags
 	limits  host.Limits
 	class   classFlag
+	hooks   hookFlags
+	rests   bool
 }
 
 func init() { root.AddCommand(hostCommand()) }
@@ -63,6 +65,8 @@ func hostCommand() *cobra.Command {
 	f.runner.addFlags(cmd.PersistentFlags(), "work and vote with this `program`, with any arguments after spaces, which gives the puzzle's outputs faster")
 	cmd.PersistentFlags().BoolVar(&f.limits.Restake, "restake", false,
 		"stake earnings too; the score grows if funds limit it, but earnings cannot be paid out while they are staked")
+	f.hooks.addFlags(cmd.PersistentFlags())
+	cmd.PersistentFlags().BoolVar(&f.rests, "rest-when-leased", false, "make no claim, and so earn nothing, while the market has leased this host")
 	metrics := cmd.Flags().String("metrics", "", "serve /metrics, /livez, /readyz and /status at this `address`, such as 127.0.0.1:9464")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -72,7 +76,7 @@ func hostCommand() *cobra.Command {
 		}
 		return f.run(cmd.Context(), *metrics, log)
 	}
-	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
+	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostPauseCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
 	return cmd
 }
 
@@ -166,11 +170,20 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 // run plays the host until ctx ends. The caller holds the folder's lock.
 func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) error {
 	network, limits := m.client.Network(), m.flags.limits
-	h := host.New(host.Config{
+	job, err := m.flags.hooks.hooks(log)
+	if err != nil {
+		return err
+	}
+	config := host.Config{
 		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.client, log),
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
-		Dir: m.dir, Pool: m.pool, Runner: m.runner, Class: m.flags.class.class, Log: log,
-	})
+		Dir: m.dir, Pool: m.pool, Runner: m.runner, Class: m.flags.class.class, Log: log, RestWhenLeased: m.flags.rests,
+	}
+	if job != nil {
+		config.Job = job
+		defer job.Start(ctx)()
+	}
+	h := host.New(config)
 	watcher := monitor.New(h)
 	defer m.noteNetwork(log)()
 	group, ctx := errgroup.WithContext(ctx)

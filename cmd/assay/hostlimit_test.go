@@ -25,7 +25,7 @@ func TestNoDefaultLimitsTheScoreAndAChosenLimitIsNamed(t *testing.T) {
 	} {
 		pace := host.Pace{Units: c.perSecond, Checks: 1000}
 		var printed strings.Builder
-		printForecast(&printed, host.NewForecast(protocol.DefaultParams(), pace, host.Limits{Score: c.limit}, nil, nil), nil)
+		printForecast(&printed, host.NewForecast(protocol.DefaultParams(), 0, pace, host.Limits{Score: c.limit}, nil, nil), nil)
 		_, rest, _ := strings.Cut(printed.String(), "Limit    ")
 		if got, _, _ := strings.Cut(rest, "\n"); got != c.want {
 			t.Errorf("want the limit %q in:\n%s", c.want, &printed)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/protocol"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -17,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -106,7 +106,8 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 	if err != nil {
 		return host.Forecast{}, nil, err
 	}
-	return host.NewForecast(params, pace, f.limits, account, seal), cmp.Or(account, &pb.Account{Key: m.signer.Public()}), nil
+	peak := protocol.CarriedPeak(params, settings.GetTableOrigin())
+	return host.NewForecast(params, peak, pace, f.limits, account, seal), cmp.Or(account, &pb.Account{Key: m.signer.Public()}), nil
 }
 
 // weightUnder converts a weight of an epoch's table, which the epoch before measured, to other settings.

@@ -25,6 +25,7 @@ type paramsFlags struct {
 	asJSON                *bool
 	force, atOnce, dryRun bool
 	class                 string
+	resetPool             bool
 }
 
 func init() { root.AddCommand(paramsCommand()) }
@@ -57,11 +58,12 @@ If the open epoch already has those settings, nothing changes, so it is safe to 
 
 func (f *paramsFlags) addReviewFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.force, "force", false, "make a change that locks out much weight, does not pay, or looks like a typo")
+	cmd.Flags().BoolVar(&f.resetPool, "reset-pool", false, "let a rate that the reward pool has lowered rise as far as today's work allows")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show what the change would do, and order nothing")
 }
 
 func (f *paramsFlags) showOrChange(cmd *cobra.Command, args []string) error {
-	if (len(f.changes.given()) > 0 || f.atOnce) && !f.dryRun {
+	if (len(f.changes.given()) > 0 || f.atOnce || f.resetPool) && !f.dryRun {
 		return f.run(f.change)(cmd, args)
 	}
 	return f.show(cmd)
@@ -106,6 +108,12 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 	module, err := f.changes.apply(cmd.Context(), p, o.Client.Module)
 	if err != nil {
 		return nil, err
+	}
+	if f.resetPool && p.GetRewardPool() == 0 {
+		return nil, errors.New("--reset-pool: there is no reward pool")
+	}
+	if f.resetPool {
+		p.PoolResets++
 	}
 	if err := f.review(cmd, o, p, module); err != nil || o.Class != protocol.MainClass {
 		return module, err

@@ -79,14 +79,16 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 }
 
 // runnerCommand splits the value of --runner, and finds its program.
-func runnerCommand(flag string) ([]string, error) {
-	command := config.Words(flag)
+func runnerCommand(value string) ([]string, error) { return programCommand("runner", value) }
+
+func programCommand(flag, value string) ([]string, error) {
+	command := config.Words(value)
 	if len(command) == 0 {
 		return nil, nil
 	}
 	program, err := exec.LookPath(command[0])
 	if err != nil {
-		return nil, fmt.Errorf("--runner: %w", err)
+		return nil, fmt.Errorf("--%s: %w", flag, err)
 	}
 	return append([]string{program}, command[1:]...), nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -195,9 +196,12 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 	}
 	switch e.GetPhase() {
 	case pb.Phase_PHASE_WAITING:
-		if protocol.KeptWaiting(e) {
+		switch {
+		case protocol.KeptWaiting(e):
 			fmt.Fprint(w, ", held by the operator")
-		} else if e.GetDueAt() > now {
+		case protocol.MayBeginAnyMoment(e):
+			fmt.Fprint(w, ", and may begin at any moment")
+		case e.GetDueAt() > now:
 			fmt.Fprintf(w, ", %v until it is due", left(e.GetDueAt()))
 		}
 	case pb.Phase_PHASE_WORK:
@@ -216,6 +220,9 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
+	if rate := protocol.RateOf(e.GetParams(), e.GetPeakPace()); rate.Lowered() {
+		fmt.Fprintln(w, explain.Pool(rate))
+	}
 	if carried := uint64(e.GetCarriedEpochs()); carried > 0 {
 		// A network that was founded from a backup goes on with the count of the old one.
 		since := "before this network was founded"

@@ -35,6 +35,9 @@ type claimant struct {
 	// saved is how many units are on disk, or on their way there since savedAt.
 	saved   uint64
 	savedAt time.Time
+	// endPause is set while a customer's job is paused, which is never after yieldsAt.
+	endPause context.CancelFunc
+	yieldsAt time.Time
 
 	posts
 }
@@ -49,7 +52,12 @@ func (t *term) claim(working context.Context) {
 	c := &claimant{
 		term: t,
 		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
-		least: leastClaim(params, *config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
+		least: t.prices().leastClaim(*config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
+	}
+	c.yieldsAt = t.jobsTurnAt()
+	// A runner may need what the job holds, such as a GPU's memory, even to start.
+	if v := t.view(); v != nil && c.goal(v) > 0 {
+		c.pauseJob(working)
 	}
 	untilOpened, stop := context.WithCancel(t.ctx)
 	defer stop()
@@ -78,7 +86,7 @@ func (c *claimant) run(working context.Context) {
 		return
 	}
 	c.resume(v)
-	c.explainDeclining()
+	c.explainDeclining(v)
 	for v = c.view(); v != nil && working.Err() == nil; v = c.view() {
 		c.advance(working, v)
 	}
@@ -94,15 +102,17 @@ func (c *claimant) run(working context.Context) {
 }
 
 // explainDeclining says so if the host's own limits leave no score to claim.
-func (c *claimant) explainDeclining() {
+func (c *claimant) explainDeclining(v *view) {
 	p := c.params()
 	switch {
+	case c.rests(v):
+		c.log.Info("no claim is made, as the host is leased", "until_epoch", v.standing.GetAccount().GetAbsence().GetLeasedUntil())
 	case c.plan.Target < p.GetMinScore():
 		c.log.Warn("the score limit is below the network's minimum", "minimum", p.GetMinScore(),
 			"advice", "Raise --max-score.")
 	case c.plan.Target < c.least:
 		c.log.Warn("no claim is made, as any would lose money",
-			"fee", p.GetFee(), "reward_per_unit", p.GetRewardPerUnit(), "max_loss", *c.host.config.MaxLoss,
+			"fee", p.GetFee(), "reward_per_unit", c.prices().rate.Effective(), "max_loss", *c.host.config.MaxLoss,
 			"advice", "Ask the market's operator whether the fee is meant. To pay it, raise --max-loss or --max-score.")
 	}
 }
@@ -152,7 +162,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	}
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
 	needed := max(c.scoreFor(v, goal, now+length.Milliseconds()), c.score.Load())
-	if c.outputs.units() < needed {
+	if c.outputs.units() < needed && !c.isJobsTurn() {
+		c.pauseJob(ctx)
 		c.worked = true
 		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
 		if c.plan.Rate > 0 {
@@ -164,6 +175,9 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 			c.finish(<-c.posting)
 		}
 		return
+	}
+	if c.posting == nil {
+		c.resumeJob()
 	}
 	if c.posting != nil || c.inOvertime(v, goal, now) {
 		due = time.After(length) // overtime may want more work by then

@@ -47,6 +47,11 @@ type Config struct {
 	// Restake lets claims stake earnings, so that a host which is short of funds grows by itself. It is off because
 	// staked earnings cannot be paid out. Turn it on for a host that is not waiting for pay. See journal/getting-paid.md.
 	Restake bool
+	// RestWhenLeased has the host make no claim while it is leased, so that its customer is never disturbed. It is off because whoever
+	// may lease could then take the host's pay and votes. Turn it on where the market pays rent for leases. See journal/leases.md.
+	RestWhenLeased bool
+	// Job, if set, is paused while the host works.
+	Job Job
 	// Dir keeps the outputs behind the claim, ballots' receipts and the wish to leave. A host
 	// without one has to compute the outputs again if it restarts before its claim is opened.
 	Dir disk.FS

@@ -110,13 +110,13 @@ func sameAttempt(a, b *pb.Epoch) bool {
 	return a.GetNumber() == b.GetNumber() && a.GetAttempt() == b.GetAttempt()
 }
 
-// sameWork reports whether a host computes the same outputs under both.
+// sameWork reports whether a host computes the same outputs under both, for the same pay.
 func sameWork(a, b *pb.Epoch) bool {
 	sameClass := func(x, y *pb.ClassEpoch) bool {
-		return x.GetName() == y.GetName() && proto.Equal(x.GetParams(), y.GetParams())
+		return x.GetName() == y.GetName() && proto.Equal(x.GetParams(), y.GetParams()) && x.GetPeakPace() == y.GetPeakPace()
 	}
 	return sameAttempt(a, b) && bytes.Equal(a.GetChallenge(), b.GetChallenge()) && proto.Equal(a.GetParams(), b.GetParams()) &&
-		slices.EqualFunc(a.GetClasses(), b.GetClasses(), sameClass)
+		a.GetPeakPace() == b.GetPeakPace() && slices.EqualFunc(a.GetClasses(), b.GetClasses(), sameClass)
 }
 
 // sameTerms reports whether it also follows the same rules and timetable, up to the seal.
@@ -175,9 +175,13 @@ func falseTime(said news, other *second) bool {
 	return passed > other.heardAt.Sub(said.madeAfter).Milliseconds()+clockToleranceMs || passed < other.askedAt.Sub(said.heardAt).Milliseconds()-clockToleranceMs
 }
 
-// poorer reports whether one answer leaves the host less to stake than another of the same epoch.
+// poorer reports whether one answer leaves the host less to stake than another of the same epoch, or has a lease that the other lacks.
 func poorer(said, other *pb.WatchResponse) bool {
 	e := other.GetEpoch()
 	capital := func(r *pb.WatchResponse) uint64 { return protocol.Capital(e.GetParams(), r.GetStanding().GetAccount()) }
-	return e.GetPhase() == pb.Phase_PHASE_WORK && said.GetEpoch().GetNumber() == e.GetNumber() && capital(said) < capital(other)
+	leased := func(r *pb.WatchResponse) bool {
+		return protocol.Leased(r.GetStanding().GetAccount().GetAbsence(), e.GetNumber())
+	}
+	return e.GetPhase() == pb.Phase_PHASE_WORK && said.GetEpoch().GetNumber() == e.GetNumber() &&
+		(capital(said) < capital(other) || leased(said) && !leased(other))
 }

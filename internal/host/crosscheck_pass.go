@@ -83,6 +83,8 @@ func (x *crossChecked) testDelay(prompt bool) time.Duration {
 	case e.GetSeal() != nil:
 		left := cmp.Or(max(e.GetDeadline()-now, 0), e.GetParams().GetEscalationMs()/2)
 		delay = millis(min(e.GetParams().GetValidationMs()/voteParts, left/quarters))
+	case protocol.MayBeginAnyMoment(e):
+		delay = work / quarters
 	case len(e.GetChallenge()) == 0:
 		delay = millis(e.GetDueAt()-now) / 2
 	case untilSeal < 2*leastTestDelay:

@@ -71,7 +71,7 @@ func (r *record) wantPaid(e ledger.Record, i int, score uint64) {
 	r.tb.Helper()
 	own := r.net.Hosts[i].In(e)
 	p := own.GetPayout()
-	want := reward(e.Summary().GetParams(), protocol.Pace(e.Summary(), score, own.GetClaim().GetUnusedOvertimeMs()), p.GetWeight())
+	want := pricesOf(e.Summary().GetParams(), e.Summary().GetPeakPace()).reward(protocol.Pace(e.Summary(), score, own.GetClaim().GetUnusedOvertimeMs()), p.GetWeight())
 	if own.GetClaim().GetScore() != score || p.GetReward() != want || p.GetBurnt() > 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
 		r.tb.Errorf("host %d should have a score of %d, its bond and all duties done, but its payout is %v", i, score, p)
 	}

@@ -114,7 +114,7 @@ type Limits struct {
 // NewForecast works out what a machine of the given pace can expect. The
 // account is nil for an unfunded key. The seal, a recent one, gives the size of
 // the network. With none, the host is taken to be of average weight.
-func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Account, seal *pb.Seal) Forecast {
+func NewForecast(params *pb.Params, peakPace uint64, pace Pace, limits Limits, account *pb.Account, seal *pb.Seal) Forecast {
 	_, marginMs := postPlan{epoch: &pb.Epoch{Params: params}}.margins()
 	reach := uint64(pace.Units * millis(params.GetWorkMs()-marginMs).Seconds())
 	score := min(reach, limits.Score, puzzle.MaxScore)
@@ -125,14 +125,15 @@ func NewForecast(params *pb.Params, pace Pace, limits Limits, account *pb.Accoun
 		duties = float64(seal.GetClaims()) * (1 - math.Pow(1-share, committee.Slots))
 		samples = float64(seal.GetClaims()) * puzzle.Samples * (1 - math.Pow(1-share, vote.Window))
 	}
+	offer := pricesOf(params, peakPace)
 	f := Forecast{
 		Pace: pace, Reach: reach, Score: score, MinScore: params.GetMinScore(), Trial: params.GetTrial(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
-		Reward: reward(params, score, score), FirstReward: reward(params, score, account.GetWeight()),
-		Needed: fundsNeeded(params, account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),
+		Reward: offer.reward(score, score), FirstReward: offer.reward(score, account.GetWeight()+account.GetAbsence().GetExcusedWeight()),
+		Needed: offer.fundsNeeded(account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}
-	f.Declines = score >= f.MinScore && score < leastClaim(params, limits.Loss)
+	f.Declines = score >= f.MinScore && score < offer.leastClaim(limits.Loss)
 	f.DutySeconds = samples / vote.Window / pace.Checks
 	f.KeepsUp = f.DutySeconds <= f.WindowSeconds/2
 	return f

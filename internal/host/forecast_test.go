@@ -16,17 +16,17 @@ func TestForecastFollowsFromPaceAndShareOfWeight(t *testing.T) {
 	params, pace := protocol.DefaultParams(), Pace{Cores: 2, Units: 400, Checks: 400 / 9}
 	const score = 400 * 5999 / 10 // the closing raise comes 0.1 s before the seal
 	limits := Limits{Score: 1 << 24}
-	average := NewForecast(params, pace, limits, &pb.Account{Balance: 5, Bond: 6, Staked: 7}, &pb.Seal{Claims: 4000, TotalWeight: 3999 * score})
+	average := NewForecast(params, 0, pace, limits, &pb.Account{Balance: 5, Bond: 6, Staked: 7}, &pb.Seal{Claims: 4000, TotalWeight: 3999 * score})
 	if average.Score != score || average.Needed != protocol.Stake(params, score)+protocol.Bond(params, score) || average.Held != 18 {
 		t.Errorf("score and funds: %+v", average)
 	}
 	if average.Duties != 126 || !average.KeepsUp {
 		t.Errorf("an average host: %+v", average)
 	}
-	if heavy := NewForecast(params, pace, limits, nil, &pb.Seal{Claims: 4000, TotalWeight: 2 * score}); heavy.Duties != 4000 || heavy.KeepsUp {
+	if heavy := NewForecast(params, 0, pace, limits, nil, &pb.Seal{Claims: 4000, TotalWeight: 2 * score}); heavy.Duties != 4000 || heavy.KeepsUp {
 		t.Errorf("a host with a third of the weight: %+v", heavy)
 	}
-	if capped := NewForecast(params, pace, Limits{Score: 20_000}, nil, nil); capped.Score != 20_000 || capped.Duties != 128 {
+	if capped := NewForecast(params, 0, pace, Limits{Score: 20_000}, nil, nil); capped.Score != 20_000 || capped.Duties != 128 {
 		t.Errorf("a capped host on a new network: %+v", capped)
 	}
 }
@@ -35,7 +35,7 @@ func TestForecastSaysWhenTheFeeWouldBeDeclined(t *testing.T) {
 	params, pace := protocol.DefaultParams(), Pace{Cores: 2, Units: 400, Checks: 400 / 9}
 	params.Fee = 1_000_000
 	for loss, declines := range map[uint64]bool{299_999: true, 300_000: false} {
-		f := NewForecast(params, pace, Limits{Score: 70_000, Loss: loss}, nil, nil)
+		f := NewForecast(params, 0, pace, Limits{Score: 70_000, Loss: loss}, nil, nil)
 		if f.Reward != 700_000 || f.FirstReward != 560_000 || f.Declines != declines {
 			t.Errorf("with a limit of %d: %+v", loss, f)
 		}
@@ -49,7 +49,7 @@ func TestNewcomerWithTheAdvisedFundsClaimsItsScoreInEveryEpoch(t *testing.T) {
 			r := tunedRecord(t, func(p *pb.Params) { p.Fee, p.MinScore = fee, testScore-1 }, testScore)
 			newcomer := r.net.NewHost("newcomer")
 			r.net.Hosts = append(r.net.Hosts, newcomer)
-			needed := NewForecast(r.until(working).GetParams(), Pace{Units: 1000}, Limits{Score: testScore}, nil, nil).Needed
+			needed := NewForecast(r.until(working).GetParams(), 0, Pace{Units: 1000}, Limits{Score: testScore}, nil, nil).Needed
 			r.write(func() {
 				order := &pb.Order{Id: "fund", Transfers: []*pb.Transfer{{Host: newcomer.Public(), Credit: needed}}}
 				if err := r.net.Order(order).Err; err != nil {

@@ -82,7 +82,7 @@ func (t *term) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.G
 
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
-	return (v.leaving || v.lacksClass || v.standing.GetLeaving()) && !t.hasClaim(v)
+	return (v.leaving || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.

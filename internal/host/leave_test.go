@@ -77,7 +77,7 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 				r.settle()
 				want, weight := uint64(ledgertest.Funds), uint64(0)
 				for range c.claims {
-					want += reward(params, testScore, weight) - params.GetFee()
+					want += pricesOf(params, 0).reward(testScore, weight) - params.GetFee()
 					weight = protocol.NextWeight(weight, testScore)
 				}
 				if a := r.account(0); a.GetBalance() != want || !r.departure().Done || !h.Status().Gone {

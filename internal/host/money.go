@@ -16,30 +16,38 @@ func capital(p *pb.Params, account *pb.Account, restake bool) uint64 {
 	return protocol.Capital(p, account)
 }
 
-// reward returns what a score is paid at a weight, with all duties done.
-func reward(p *pb.Params, score, weight uint64) uint64 {
-	return protocol.Reward(p.GetRewardPerUnit(), score, weight, 0, 0)
+// prices are some settings, with the rate that their pool leaves.
+type prices struct {
+	*pb.Params
+	rate protocol.Rate
 }
 
+func pricesOf(p *pb.Params, peakPace uint64) prices { return prices{p, protocol.RateOf(p, peakPace)} }
+
+func (t *term) prices() prices { return pricesOf(t.params(), t.epoch.GetPeakPace()) }
+
+// reward returns what a score is paid at a weight, with all duties done.
+func (p prices) reward(score, weight uint64) uint64 { return p.rate.Reward(score, weight, 0, 0) }
+
 // shortfall returns by how much the fee exceeds a reward.
-func shortfall(p *pb.Params, reward uint64) uint64 { return p.GetFee() - min(reward, p.GetFee()) }
+func (p prices) shortfall(reward uint64) uint64 { return p.GetFee() - min(reward, p.GetFee()) }
 
 // leastClaim returns the lowest score that counts and whose full reward falls
 // short of the fee by at most maxLoss. If there is none, it is above any score.
-func leastClaim(p *pb.Params, maxLoss uint64) uint64 {
-	pays := func(score uint64) bool { return shortfall(p, reward(p, score, score)) <= maxLoss }
+func (p prices) leastClaim(maxLoss uint64) uint64 {
+	pays := func(score uint64) bool { return p.shortfall(p.reward(score, score)) <= maxLoss }
 	return max(protocol.FirstScore(pays), p.GetMinScore())
 }
 
 // fundsNeeded returns what an account must hold to claim a score in every epoch from now on.
 // That is the claim's stake, the bond that is still locked behind its weight, and whatever
 // the first rewards lack of the fee while that weight grows.
-func fundsNeeded(p *pb.Params, account *pb.Account, score uint64) uint64 {
-	needed := protocol.Stake(p, score) + max(protocol.Bond(p, score), account.GetBond())
+func (p prices) fundsNeeded(account *pb.Account, score uint64) uint64 {
+	needed := protocol.Stake(p.Params, score) + max(protocol.Bond(p.Params, score), account.GetBond())
 	// A weight may not grow in the epoch that scales the table.
-	needed += shortfall(p, reward(p, score, account.GetWeight()))
+	needed += p.shortfall(p.reward(score, account.GetWeight()))
 	for weight := min(account.GetWeight(), score); ; weight = protocol.NextWeight(weight, score) {
-		needed += shortfall(p, reward(p, score, weight))
+		needed += p.shortfall(p.reward(score, weight))
 		if protocol.NextWeight(weight, score) == weight {
 			return needed
 		}

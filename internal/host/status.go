@@ -34,6 +34,8 @@ type Status struct {
 	Leaving, Gone bool
 	// Outdated is set while the network follows other rules than this program.
 	Outdated bool
+	// JobStuck is set while a customer's job cannot be resumed.
+	JobStuck bool
 	// RestartCost says what downtime would cost now. It is empty when a restart is safe.
 	RestartCost string
 }
@@ -47,12 +49,13 @@ func (h *Host) Status() Status {
 	defer h.mu.Unlock()
 	v, t := h.view.Load(), h.term.Load()
 	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer, Silence: time.Since(h.started)}
+	s.JobStuck = h.config.Job != nil && h.config.Job.Failing()
 	if t == nil {
 		return s
 	}
 	e, now, twin := v.epoch, v.clock.now(), h.twinEpoch.Load()
 	s.Epoch, s.Account, s.Silence = e, v.standing.GetAccount(), time.Since(v.clock.readAt)
-	s.Left = millis(max(e.GetDueAt(), e.GetSealAt(), e.GetDeadline(), now) - now)
+	s.Left = millis(max(protocol.NotBefore(e), e.GetSealAt(), e.GetDeadline(), now) - now)
 	s.NextWork = s.Left
 	if e.GetPhase() >= pb.Phase_PHASE_WORK {
 		s.NextWork = millis(nextWorkAt(e, now) - now)
@@ -101,6 +104,9 @@ func (r *round) owesVotes() bool {
 
 // nextWorkAt returns the earliest time of the work phase that follows an epoch's.
 func nextWorkAt(e *pb.Epoch, now int64) int64 {
+	if e.GetParams().GetSurprise() {
+		return expectedDeadline(e, now)
+	}
 	due := e.GetDueAt()
 	if due == 0 {
 		due = now

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -82,12 +83,12 @@ func (v *view) pollMs() int64 {
 	if v.disputed {
 		wait = shortestPollMs
 	}
-	// A challenge may come at any time, except in the window and before an epoch is due.
+	// A challenge may come at any time, except in the window and before an epoch that is no surprise is due.
 	inWindow := e.GetPhase() == pb.Phase_PHASE_VALIDATION && now <= e.GetDeadline()
-	if !inWindow && now >= e.GetDueAt() {
+	if !inWindow && now >= protocol.NotBefore(e) {
 		wait = min(wait, max(e.GetParams().GetWorkMs()/4, shortestPollMs))
 	}
-	awaited := []int64{e.GetDueAt(), e.GetSealAt()}
+	awaited := []int64{protocol.NotBefore(e), e.GetSealAt()}
 	// Once the seed has come, short polls for it would only add to the busiest seconds.
 	if e.GetSeal() != nil {
 		awaited = []int64{e.GetMidpoint(), e.GetDeadline()}

@@ -77,7 +77,7 @@ func (s *state) planPause(a *account, until uint64) (change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a host may pause for one epoch in %d; this one's next pause can begin in epoch %d",
 			protocol.PauseSpacing, was.GetNextPause())
 	}
-	next := s.number() + protocol.PauseSpacing*(until-s.number()+1)
+	next := protocol.NextPause(s.number(), until)
 	return func(*Ledger) {
 		a.changeAbsence(func(to *pb.Absence) { to.PausedUntil, to.NextPause = until, next })
 	}, nil

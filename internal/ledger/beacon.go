@@ -48,12 +48,15 @@ func (s *state) wantedShare(keeper uint64) *pb.Share {
 		return nil
 	}
 	share := &pb.Share{Epoch: s.number(), Attempt: s.summary.GetAttempt(), Keeper: keeper, Generation: s.roster.GetGeneration()}
-	switch {
-	case s.drawIsDue():
+	switch s.phase() {
+	case pb.Phase_PHASE_WAITING:
+		if !s.drawIsDue() {
+			return nil
+		}
 		share.Purpose, share.StateHash, share.Attempt = pb.Purpose_PURPOSE_MOMENT, s.beforeHash, s.summary.GetDraw()
-	case s.phase() == pb.Phase_PHASE_CHALLENGE:
+	case pb.Phase_PHASE_CHALLENGE:
 		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_CHALLENGE, s.beforeHash
-	case s.phase() == pb.Phase_PHASE_SEALED:
+	case pb.Phase_PHASE_SEALED:
 		share.Purpose, share.StateHash = pb.Purpose_PURPOSE_SEED, protocol.SnapshotHash(s.network, s.snapshot.seal) // guard: seed-after-seal
 	default:
 		return nil

@@ -113,21 +113,27 @@ func (o Operator) withAccounts(ctx context.Context, given []*pb.Transfer) ([]*pb
 }
 
 func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error {
-	ask := new(pb.GetAccountsRequest)
+	var names []string
 	for _, t := range transfers {
-		ask.Hosts = append(ask.Hosts, t.GetName())
+		names = append(names, t.GetName())
 	}
-	answer, err := o.Client.Identify(ctx, ask)
-	if err != nil {
-		return err
-	}
-	if len(answer.GetAccounts()) != len(transfers) {
-		return fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(transfers))
-	}
-	for i, account := range answer.GetAccounts() {
+	accounts, err := o.identify(ctx, names)
+	for i, account := range accounts {
 		transfers[i].Host, transfers[i].Name = account.GetKey(), account.GetName()
 	}
-	return nil
+	return err
+}
+
+// identify returns the account of each of a few hosts.
+func (o Operator) identify(ctx context.Context, hosts []string) ([]*pb.Account, error) {
+	answer, err := o.Client.Identify(ctx, &pb.GetAccountsRequest{Hosts: hosts})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.GetAccounts()) != len(hosts) {
+		return nil, fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(hosts))
+	}
+	return answer.GetAccounts(), nil
 }
 
 // makeRepeat gives an order the content that was carried out under its ID, or fails if its rows do not stand for that.

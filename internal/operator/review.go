@@ -74,7 +74,8 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	open, next := now.GetEpoch().GetParams(), now.GetNextParams()
 	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
-	before, after := f.causes(accounts, next), f.causes(accounts, proposed)
+	unchanged, changed := f.pooled(accounts, next, now.GetTableOrigin()), f.pooled(accounts, proposed, now.GetTableOrigin())
+	before, after := unchanged.causes(accounts, next), changed.causes(accounts, proposed)
 
 	r := &Review{Hosts: len(accounts), Guessed: len(accounts) - len(speeds.byKey)}
 	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed, speeds.efforts)
@@ -86,7 +87,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 			r.Lockouts = append(r.Lockouts, Lockout{a, after[i]})
 			locked += a.GetWeight()
 		}
-		if f.loses(a, proposed) && !f.loses(a, next) {
+		if changed.loses(a, proposed) && !unchanged.loses(a, next) {
 			losers++
 		}
 	}
@@ -104,7 +105,8 @@ var errNoReward = errors.New("with a reward of 0, hosts work for nothing")
 // CheckPay refuses settings under which a claim can cost more than it earns. It is
 // for a new network, of whose hosts only the minimum score is known.
 func CheckPay(p *pb.Params) error {
-	switch reward := p.GetMinScore() * p.GetRewardPerUnit(); {
+	alone := protocol.RateOf(p, protocol.NextPeak(p, 0, p.GetMinScore()))
+	switch reward := alone.Earned(p.GetMinScore()); {
 	case reward == 0:
 		return errNoReward
 	case p.GetFee() > reward:
@@ -118,6 +120,22 @@ type forecast struct {
 	measured
 	// weightUnits are the settings under which a weight is taken to be a score, for a host that has none.
 	weightUnits *pb.Params
+	// peakPace is what a reward pool is shared over.
+	peakPace uint64
+}
+
+// pooled returns the forecast for settings that may have a reward pool, if all the accounts claim.
+func (f forecast) pooled(accounts []*pb.Account, p *pb.Params, origin *pb.TableOrigin) forecast {
+	var total uint64
+	for _, a := range accounts {
+		total += f.score(a, p)
+	}
+	f.peakPace = protocol.NextPeak(p, protocol.CarriedPeak(p, origin), total)
+	return f
+}
+
+func (f forecast) earned(score uint64, p *pb.Params) uint64 {
+	return protocol.RateOf(p, f.peakPace).Earned(score)
 }
 
 // causes returns why each account, heaviest first, cannot claim under p. The cause is empty if it can.
@@ -141,7 +159,7 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	score := f.score(a, p)
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
 	// It makes no claim that earns less than the fee.
-	least := min(max(score/2, p.GetMinScore(), protocol.FirstScore(func(s uint64) bool { return s*p.GetRewardPerUnit() >= p.GetFee() })), score)
+	least := min(max(score/2, p.GetMinScore(), protocol.FirstScore(func(s uint64) bool { return f.earned(s, p) >= p.GetFee() })), score)
 	stake, funds := protocol.Stake(p, least), protocol.Capital(p, a)
 	switch {
 	case score < p.GetMinScore():
@@ -164,7 +182,7 @@ func bonded(a *pb.Account, bond uint64) *pb.Account {
 
 // reward returns what a host earns in an epoch, once its weight has caught up and if it does all its slots.
 func (f forecast) reward(a *pb.Account, p *pb.Params) uint64 {
-	return f.score(a, p) * p.GetRewardPerUnit()
+	return f.earned(f.score(a, p), p)
 }
 
 // loses reports whether a host could claim, and would pay more than it earns.

@@ -155,6 +155,8 @@ func showLeaving(log *slog.Logger, last, s host.Status) {
 
 func showPhase(log *slog.Logger, s host.Status, moved bool) {
 	switch phase := s.Epoch.GetPhase(); {
+	case protocol.MayBeginAnyMoment(s.Epoch) && moved:
+		log.Info("waiting: the work may begin at any moment")
 	case phase == pb.Phase_PHASE_WAITING && moved && s.Left > 0:
 		log.Info("waiting", "phase", word(phase.String()), "due_in", s.Left.Round(time.Second))
 	case phase == pb.Phase_PHASE_WORK && (!s.Leaving || s.Score > 0):

@@ -25,11 +25,18 @@ func Epoch(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (x *EpochExp
 }
 
 func waits(e *pb.Epoch) (t text) {
+	if protocol.MayBeginAnyMoment(e) {
+		t.say("It begins when one of the keepers' draws wins, which may be at any moment.")
+		return t
+	}
 	if e.GetWorkAt() == 0 {
 		t.say("It waits for its challenge.")
 		return t
 	}
 	ms := func(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+	if e.GetDrawAt() != 0 {
+		t.say("It began by surprise, at draw %d. The challenge came %v after that was due.", e.GetDraw(), ms(protocol.ChallengeAt(e)-e.GetDrawAt()))
+	}
 	if e.GetToldAfterMs() > 0 {
 		t.say("The challenge took %v to reach the keepers, and the work phase began that much later.", ms(int64(e.GetToldAfterMs())))
 	}
@@ -84,7 +91,7 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 		full := p.GetEarned()
 		// Weights that stand may be in another puzzle's units.
 		if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-			full = max(full, epoch.GetParams().GetRewardPerUnit()*p.GetWeight())
+			full = max(full, rateOf(epoch).Earned(p.GetWeight()))
 		}
 		cause := causeOfLoss(host)
 		if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
@@ -103,6 +110,7 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 	if protocol.RulesOf(epoch) < protocol.Version3 {
 		t.say("Its rules did not record what each host's weight would earn, so some losses do not show.")
 	}
+	t.pool(rateOf(epoch))
 	t.say("A loss is measured against the full pay for a host's weight, or for its pace if that is more.")
 	for _, l := range all {
 		t.say("%s %s, and lost %d. The most was %d, by %s.", count(l.hosts, "host"), l.cause, l.sum, l.worst, l.worstHost)
@@ -119,6 +127,8 @@ func causeOfLoss(host *pb.HostRecord) string {
 		return "committed an offence"
 	case c == nil && p.GetLeft():
 		return ""
+	case c == nil && p.GetExcused():
+		return "made no claim under a lease or a pause"
 	case c == nil:
 		return "had no claim in the snapshot"
 	case c.GetOpenedAt() == 0:

@@ -104,14 +104,16 @@ func (t *text) noClaim(m means) {
 	switch {
 	case m.host.GetPayout().GetLeft() || m.before.GetPayout().GetLeft():
 		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
+	case m.host.GetPayout().GetExcused():
+		t.say("It was leased or paused, and so excused from claiming.")
 	case m.free() < least:
 		t.funds(m)
 		t.say("It lacked the funds for any claim: the minimum score of %d needs a stake of %d, which is %d more.", p.GetMinScore(), least, least-m.free())
 	case last > 0 && last < p.GetMinScore():
 		t.say("The minimum score is now %d, which is above the %d that it claimed in the epoch before.", p.GetMinScore(), last)
-	case last > 0 && p.GetRewardPerUnit()*last < p.GetFee():
+	case last > 0 && rateOf(m.epoch).Earned(last) < p.GetFee():
 		t.say("Its last score of %d would have earned %d, less than the fee of %d. A host declines such a claim, unless --max-loss allows it.",
-			last, p.GetRewardPerUnit()*last, p.GetFee())
+			last, rateOf(m.epoch).Earned(last), p.GetFee())
 	default:
 		t.funds(m)
 		t.say("That covers the minimum score of %d, which needs %d.", p.GetMinScore(), least)

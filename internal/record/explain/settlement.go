@@ -40,6 +40,9 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	}
 	t.say("Its weight in epoch %d is %d; in this one it was %d. That left it with %d free and %d in bond, before any sweep to an owner.",
 		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight(), p.GetBalance(), p.GetBond())
+	if p.GetExcused() {
+		t.say("A lease or a pause covered the epoch, so it stays known, and weight that it lost costs it no pay later.")
+	}
 	if p.GetLeft() {
 		t.say("It said goodbye, so it keeps no bond locked.")
 	} else {
@@ -97,8 +100,8 @@ func (t *text) offence(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
 
 // reward gives the arithmetic of the pay. The shortfalls that it names add up to what was earned and not paid.
 func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
-	p, rate := host.GetPayout(), epoch.GetParams().GetRewardPerUnit()
-	pace, weight, done, owed := p.GetPace(), p.GetWeight(), p.GetSlotsDone(), p.GetSlotsOwed()
+	p, rate := host.GetPayout(), rateOf(epoch)
+	pace, weight, done, owed := p.GetPace(), protocol.PaidWeight(p), p.GetSlotsDone(), p.GetSlotsOwed()
 	if pace == 0 {
 		t.say("It lost no bond. With no accepted claim it was paid nothing, for work or for votes.")
 		// Weights that stand may be in another puzzle's units.
@@ -110,7 +113,11 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	if score := host.GetClaim().GetScore(); pace != score {
 		t.say("An outage lengthened the work phase, so its score of %d counts as a pace of %d: what it would score in the usual time.", score, pace)
 	}
-	t.say("It lost no bond. At a rate of %d, its pace of %d earns %d in full: four fifths for work, and a fifth for checking.", rate, pace, p.GetEarned())
+	t.pool(rate)
+	t.say("It lost no bond. At a rate of %s, its pace of %d earns %d in full: four fifths for work, and a fifth for checking.", exactly(rate), pace, p.GetEarned())
+	if excused := p.GetExcusedWeight(); excused > 0 {
+		t.say("It is paid as if it had the %d of weight that a lease or a pause has cost it.", excused)
+	}
 	slots := fmt.Sprintf(" × %d / %d", done, owed)
 	if owed == 0 {
 		slots = ""
@@ -125,9 +132,9 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 		t.say("Its late votes are among those done if they were valid, unless their lateness left a claim undecided.")
 	}
 	t.excuse(epoch)
-	allDone, due := protocol.Reward(rate, pace, weight, owed, owed), protocol.Reward(rate, pace, weight, done, owed)
-	t.say("Its pay is rate × (4 × pace + min(weight, pace) × share of slots done) / 5 = %d × (4 × %d + %d%s) / 5 = %d, rounded down.",
-		rate, pace, min(weight, pace), slots, due)
+	allDone, due := rate.Reward(pace, weight, owed, owed), rate.Reward(pace, weight, done, owed)
+	t.say("Its pay is rate × (4 × pace + min(weight, pace) × share of slots done) / 5 = %s × (4 × %d + %d%s) / 5 = %d, rounded down.",
+		exactly(rate), pace, min(weight, pace), slots, due)
 	if allDone < p.GetEarned() {
 		t.say("Its weight of %d is still catching up with its pace, which cost it %d.", weight, p.GetEarned()-allDone)
 	}
@@ -140,9 +147,9 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	t.workShortfall(rate, pace, weight)
 }
 
-func (t *text) workShortfall(rate, pace, weight uint64) {
-	if pace < weight && rate > 0 {
-		t.say("Work at the pace of its weight, %d, would have earned %d more.", weight, rate*(weight-pace))
+func (t *text) workShortfall(rate protocol.Rate, pace, weight uint64) {
+	if pace < weight && rate.PerUnit > 0 {
+		t.say("Work at the pace of its weight, %d, would have earned %d more.", weight, rate.Earned(weight-pace))
 	}
 }
 

@@ -146,6 +146,9 @@ func awaited(e *pb.Epoch, now int64) (what string, leftMs int64) {
 		if protocol.KeptWaiting(e) {
 			return "Held by the operator", 0
 		}
+		if protocol.MayBeginAnyMoment(e) {
+			return "May begin at any moment", 0
+		}
 		return until(e.GetDueAt(), "until it begins", "About to begin")
 	case pb.Phase_PHASE_CHALLENGE:
 		return "Keepers are signing the challenge", 0

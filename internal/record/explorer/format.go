@@ -27,8 +27,10 @@ var functions = template.FuncMap{
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
 	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
-	"locked": func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
-	"list":   func(items ...any) []any { return items },
+	"absence": explain.Absence,
+	"pool":    func(e *pb.Epoch) string { return explain.Pool(protocol.RateOf(e.GetParams(), e.GetPeakPace())) },
+	"locked":  func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
+	"list":    func(items ...any) []any { return items },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.

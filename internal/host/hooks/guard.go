@@ -1,0 +1,168 @@
+package hooks
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+)
+
+// A host writes these to its guard, one a line. pauseLine has the number of the pause, and is repeated while that lasts.
+const (
+	pauseLine  = "pause %d\n"
+	resumeLine = "resume\n"
+)
+
+const (
+	// longestSilence is how long a pause outlasts the host's last word, as when the host is frozen.
+	longestSilence = 10 * time.Second
+	// The hook after the work is ended and run again if it takes longer than its patience, which then doubles.
+	firstPatience, longestPatience = 15 * time.Second, 8 * time.Minute
+	// If it fails, it is run again after a gap that doubles.
+	firstGap, longestGap = time.Second, time.Minute
+	// lastTries is how often a guard whose host has gone still tries it.
+	lastTries = 8
+	// waitingReports is how many reports may wait for a host that does not read.
+	waitingReports = 16
+)
+
+// report is a guard's word that a hook has ended.
+type report struct {
+	// Pause is the number of the pause that the hook began, or 0 for the hook after the work.
+	Pause uint64
+	Took  time.Duration
+	Error string
+}
+
+// Hook runs to its end, or until ctx ends.
+type Hook func(ctx context.Context) error
+
+type guard struct {
+	before, after Hook
+	// wanted is the number of the pause that the host asks for, or 0.
+	wanted   atomic.Uint64
+	hostGone atomic.Bool
+	changed  wake.Signal
+	reports  chan report
+}
+
+// Guard runs the hooks, one at a time, as a host asks. Once the requests or ctx end, it resumes the job and returns.
+// It resumes the job first of all too, since the last guard may have been killed.
+func Guard(ctx context.Context, before, after Hook, requests io.Reader, reports io.Writer) {
+	g := &guard{before: before, after: after, reports: make(chan report, waitingReports)}
+	defer close(g.reports)
+	go func() {
+		for r := range g.reports {
+			_ = json.NewEncoder(reports).Encode(r) // the host may have gone
+		}
+	}()
+	go g.listen(requests)
+	defer context.AfterFunc(ctx, g.loseHost)()
+	for {
+		if interrupted := g.resume(); !interrupted {
+			g.await(func() bool { return g.pause() != 0 || g.hostGone.Load() })
+			if g.hostGone.Load() {
+				return
+			}
+		}
+		g.keepPaused()
+	}
+}
+
+func (g *guard) listen(requests io.Reader) {
+	defer g.loseHost()
+	silence := time.AfterFunc(longestSilence, func() { g.want(0) })
+	defer silence.Stop()
+	for lines := bufio.NewScanner(requests); lines.Scan(); {
+		var pause uint64
+		_, _ = fmt.Sscanf(lines.Text()+"\n", pauseLine, &pause) // any other line resumes
+		silence.Reset(longestSilence)
+		g.want(pause)
+	}
+}
+
+func (g *guard) want(pause uint64) {
+	if g.wanted.Swap(pause) != pause {
+		g.changed.Fire()
+	}
+}
+
+func (g *guard) loseHost() {
+	g.hostGone.Store(true)
+	g.changed.Fire()
+}
+
+// pause returns the number of the pause that is to be in force, or 0.
+func (g *guard) pause() uint64 {
+	if g.hostGone.Load() {
+		return 0
+	}
+	return g.wanted.Load()
+}
+
+func (g *guard) await(condition func() bool) {
+	for changed := g.changed.Wait(); !condition(); changed = g.changed.Wait() {
+		<-changed
+	}
+}
+
+// keepPaused runs the hook before the work, and returns when the pause is over. That also ends the hook.
+func (g *guard) keepPaused() {
+	pause := g.pause()
+	if pause == 0 {
+		return
+	}
+	ctx, end := context.WithCancel(context.Background())
+	go func() {
+		g.await(func() bool { return g.pause() != pause })
+		end()
+	}()
+	g.run(ctx, g.before, pause)
+	<-ctx.Done()
+}
+
+// resume runs the hook after the work until it succeeds, unless another pause interrupts that.
+func (g *guard) resume() (interrupted bool) {
+	patience, gap, triesLeft := firstPatience, firstGap, lastTries
+	for triesLeft > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		succeeded := g.run(ctx, g.after, 0)
+		if ctx.Err() != nil {
+			patience = min(2*patience, longestPatience)
+		}
+		cancel()
+		if succeeded {
+			return false
+		}
+		if changed := g.changed.Wait(); g.pause() == 0 {
+			wake.Sleep(context.Background(), gap, changed)
+		}
+		if g.pause() != 0 {
+			return true
+		}
+		if g.hostGone.Load() {
+			triesLeft--
+		}
+		gap = min(2*gap, longestGap)
+	}
+	return false
+}
+
+func (g *guard) run(ctx context.Context, hook Hook, pause uint64) (succeeded bool) {
+	start := time.Now()
+	err := hook(ctx)
+	r := report{Pause: pause, Took: time.Since(start)}
+	if err != nil {
+		r.Error = err.Error()
+	}
+	select {
+	case g.reports <- r:
+	default:
+	}
+	return err == nil
+}

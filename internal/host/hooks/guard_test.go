@@ -1,0 +1,157 @@
+package hooks
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// rig is a guard whose hooks set a flag. Nothing reads its reports.
+type rig struct {
+	t        *testing.T
+	paused   atomic.Bool
+	requests *io.PipeWriter
+	signal   context.CancelFunc
+	// trouble is what a hook runs before it resumes the job, or after it has paused it.
+	trouble atomic.Pointer[Hook]
+}
+
+func startRig(t *testing.T) *rig {
+	requests, writer := io.Pipe()
+	unread, reports := io.Pipe()
+	ctx, signal := context.WithCancel(context.Background())
+	r := &rig{t: t, requests: writer, signal: signal}
+	r.paused.Store(true)
+	r.suffer(func(context.Context) error { return nil })
+	before := func(ctx context.Context) error {
+		r.paused.Store(true)
+		return (*r.trouble.Load())(ctx)
+	}
+	after := func(ctx context.Context) error {
+		err := (*r.trouble.Load())(ctx)
+		r.paused.CompareAndSwap(true, err != nil)
+		return err
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		Guard(ctx, before, after, requests, reports)
+	}()
+	t.Cleanup(func() {
+		_ = writer.Close()
+		<-ended
+		_ = unread.Close()
+	})
+	r.want("at the start, after a guard that was killed", 0, false)
+	return r
+}
+
+func (r *rig) suffer(trouble Hook) { r.trouble.Store(&trouble) }
+
+func (r *rig) pause(number int) {
+	r.t.Helper()
+	fmt.Fprintf(r.requests, pauseLine, number)
+	r.want("when asked", 0, true)
+}
+
+func (r *rig) want(when string, after time.Duration, paused bool) {
+	r.t.Helper()
+	time.Sleep(after)
+	synctest.Wait()
+	if r.paused.Load() != paused {
+		r.t.Fatalf("%s, the job's pause is %v", when, !paused)
+	}
+}
+
+func hang(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func fail(context.Context) error { return errors.New("failed") }
+
+// forTries returns a trouble that is over after some runs.
+func forTries(tries int, trouble Hook) Hook {
+	return func(ctx context.Context) error {
+		tries--
+		if tries < 0 {
+			return nil
+		}
+		return trouble(ctx)
+	}
+}
+
+func TestTheJobIsResumedHoweverThePauseEndsAndWhateverTheHooksDo(t *testing.T) {
+	slow := func(ctx context.Context) error {
+		select {
+		case <-time.After(5 * firstPatience):
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	for how, end := range map[string]func(*rig){
+		"the work ends":          func(r *rig) { fmt.Fprint(r.requests, resumeLine) },
+		"the host dies":          func(r *rig) { _ = r.requests.Close() },
+		"the host freezes":       func(*rig) { time.Sleep(longestSilence) },
+		"the guard is signalled": func(r *rig) { r.signal() },
+	} {
+		for what, c := range map[string]struct {
+			before, after Hook
+			within        time.Duration
+		}{
+			"sound hooks":        {},
+			"a pause that hangs": {before: forTries(1, hang)},
+			"a pause that fails": {before: forTries(1, fail)},
+			"resumes that hang":  {after: forTries(2, hang), within: time.Minute},
+			"resumes that fail":  {after: forTries(3, fail), within: 8 * firstGap},
+			"a slow resume":      {after: slow, within: 4 * time.Minute},
+		} {
+			t.Run(how+", with "+what, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					r := startRig(t)
+					if c.before != nil {
+						r.suffer(c.before)
+					}
+					r.pause(1)
+					if c.after != nil {
+						r.suffer(c.after)
+					}
+					end(r)
+					r.want("afterwards", c.within, false)
+				})
+			})
+		}
+	}
+}
+
+func TestAPauseLastsWhileItIsRepeatedEvenIfNobodyReadsTheReports(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		for number := 1; number <= 2*waitingReports; number++ {
+			for range 3 {
+				r.pause(number)
+				r.want("before the host falls silent", longestSilence-time.Second, true)
+			}
+			fmt.Fprint(r.requests, resumeLine)
+			r.want("after the work", 0, false)
+		}
+	})
+}
+
+func TestAResumeThatKeepsFailingIsTriedAgainAfterTheNextWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		r.suffer(fail)
+		r.pause(1)
+		r.want("while the hook fails", time.Hour, true)
+		r.pause(2)
+		r.want("while it still fails", time.Hour, true)
+		r.suffer(forTries(0, fail))
+		r.want("once it is mended", longestGap, false)
+	})
+}

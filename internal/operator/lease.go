@@ -1,0 +1,33 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Lease excuses hosts, given by name or key, from claiming for some epochs. It reports whether the order had been carried out before.
+func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs uint64) (repeated bool, _ error) {
+	if err := protocol.CheckName(id); err != nil {
+		return false, fmt.Errorf("the ID: %w", err)
+	}
+	now, err := o.settings(ctx)
+	if err != nil {
+		return false, err
+	}
+	order := &pb.Order{Id: id}
+	for some := range slices.Chunk(hosts, protocol.MaxAccounts) {
+		accounts, err := o.identify(ctx, some)
+		if err != nil {
+			return false, err
+		}
+		for _, a := range accounts {
+			order.Leases = append(order.Leases, &pb.Lease{Host: a.GetKey(), Epochs: epochs})
+		}
+	}
+	answer, err := o.give(ctx, now, order)
+	return answer.GetRepeated(), err
+}

@@ -1,0 +1,27 @@
+package explain
+
+import (
+	"fmt"
+	"strings"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// Absence puts an account's lease and pause in a few words, or in none if it has neither.
+func Absence(a *pb.Absence) string {
+	var parts []string
+	for _, part := range []struct {
+		format string
+		value  uint64
+	}{
+		{"leased up to epoch %d", a.GetLeasedUntil()},
+		{"paused up to epoch %d", a.GetPausedUntil()},
+		{"paid as if it had %d more weight", a.GetExcusedWeight()},
+		{"may pause again in epoch %d", a.GetNextPause()},
+	} {
+		if part.value > 0 {
+			parts = append(parts, fmt.Sprintf(part.format, part.value))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
