@@ -195,7 +195,7 @@ var (
 // CheckRules refuses an epoch under other rules than this program's. Any post could then cost the bond.
 func CheckRules(e *pb.Epoch) error {
 	switch rules := protocol.HostRulesOf(e); {
-	case rules > protocol.Version:
+	case rules > protocol.HostRulesUnder(protocol.Version):
 		return fmt.Errorf("%w: it follows rules %d, and the network rules %d", errNewerRules, protocol.Version, rules)
 	case rules < protocol.HostRules:
 		return fmt.Errorf("%w: they follow rules %d, and this host rules %d", errOlderRules, rules, protocol.HostRules)
