@@ -20,7 +20,7 @@ import (
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
 	transfers := r.GetOrder().GetTransfers()
-	movesFunds := len(transfers) > 0 || r.GetOwnerOrder() != nil // guard: owners-order
+	movesFunds := protocol.BearsOnFunds(r.GetOrder()) || r.GetOwnerOrder() != nil // guard: owners-order
 	setsKeys := len(r.GetOrder().GetGrants()) > 0 || r.GetOrder().GetRecovery() != nil
 	if !movesFunds && !setsKeys || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
 		return first, firstErr
@@ -91,7 +91,9 @@ func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsReque
 		ask: func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
 			return keeper.listAccountsOfOneEpoch(ctx, which)
 		},
-		gist:    func(answer *pb.ListAccountsResponse) string { return gistOf(answer.GetAccounts(), amount) },
+		gist: func(answer *pb.ListAccountsResponse) string {
+			return fmt.Sprint(answer.GetPayoutDelayMs(), gistOf(answer.GetAccounts(), amount))
+		},
 		keepers: secondOpinion, changes: true,
 	}.reach(ctx, c)
 }
@@ -100,7 +102,7 @@ func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsReque
 func gistOf(accounts []*pb.Account, amount func(*pb.Account) uint64) string {
 	var gist []byte
 	for _, a := range accounts {
-		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Uint(amount(a)).Sum()
+		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Text(a.GetPayee().GetAddress()).Uint(amount(a)).Sum()
 	}
 	return string(gist)
 }

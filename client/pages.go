@@ -75,10 +75,13 @@ func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) ([
 }
 
 // AllAccounts is Accounts with the owner, if the request names one.
-// A list of earnings has keys, names, owners and payable amounts on which two keepers agree. So has one of all accounts, with their totals.
+// A list of earnings or addresses has keys, names, owners, addresses and payable amounts on which two keepers agree. So has one of all accounts, with their totals.
 func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	if which.GetWithEarnings() { // guard: agreed-earnings
 		return c.agreedAccounts(ctx, which, protocol.Payable)
+	}
+	if which.GetWithAddress() {
+		return c.agreedAccounts(ctx, which, protocol.Due)
 	}
 	if which.GetAll() {
 		return c.agreedAccounts(ctx, which, protocol.Total)
@@ -106,6 +109,7 @@ func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest
 			return e.operator().ListAccounts(ctx, r)
 		})
 		all.Owner, all.Books = page.GetOwner(), cmp.Or(all.GetBooks(), page.GetBooks())
+		all.PayoutDelayMs = page.GetPayoutDelayMs()
 		return page, err
 	}
 	for account, err := range paging.Items((*pb.ListAccountsResponse).GetAccounts, get) {

@@ -168,6 +168,10 @@ groups:
         expr: assay_host_key_elsewhere == 1
         labels: {severity: page}
         annotations: {summary: "Another process uses the key of host {{ $labels.instance }}."}
+      - alert: AssayHostAddressChanging
+        expr: assay_host_address_changing == 1
+        labels: {severity: page}
+        annotations: {summary: "A new payout address waits for host {{ $labels.instance }}. If it is not yours, run assay host close."}
       - alert: AssayHostBehind
         expr: assay_host_behind == 1
         for: 1m

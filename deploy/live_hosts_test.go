@@ -78,6 +78,21 @@ func TestAKeyThatRunsTwiceAlerts(t *testing.T) {
 	n.prometheus().scrape(1).wantFiring("AssayHostKeyElsewhere", "AssayManyUndecided", "AssayWeightUnbacked")
 }
 
+func TestAnAddressThatAThiefSignsAlertsBeforeItIsInForce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{})
+	get(0, n.AsOperator().SetPayoutDelay(t.Context(), 72*time.Hour))
+	h := n.addHost(0, host.Plan{Target: keepertest.Score}, nil)
+	n.nodes = []*node{h}
+	n.await(h, "assay_host_score", keepertest.Score)
+	p := n.prometheus().scrape(1)
+	p.wantFiring()
+	get(0, n.Client.Instruct(t.Context(), n.Hosts[0].Signer, &pb.Instruction{Address: new("thief")}))
+	n.RunTo(1, pb.Phase_PHASE_VALIDATION)
+	n.await(h, "assay_host_address_changing", 1)
+	p.scrape(1).wantFiring("AssayHostAddressChanging")
+}
+
 // flakyCore computes every unit wrongly while broken is set.
 type flakyCore struct {
 	puzzle.Puzzle

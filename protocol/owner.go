@@ -83,12 +83,12 @@ func (s Signer) OwnerOrder(o *pb.OwnerOrder) *pb.OwnerOrder {
 func Tied(a *pb.Account) bool { return len(a.GetOwner()) > 0 || a.GetNonce() > 0 }
 
 // Payable returns the earnings that a debit can take now.
-func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), a.GetBalance()) }
+func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), Cleared(a)) }
 
-// Capital returns what a host stakes at most, unless it restakes: its free and staked funds without
+// Capital returns what a host stakes at most, unless it restakes: what is Stakeable without
 // its earnings, or with as much of those as it takes to claim its weight, and so to keep it.
 func Capital(p *pb.Params, a *pb.Account) uint64 {
-	funds := a.GetBalance() + a.GetStaked()
+	funds := Stakeable(a)
 	if a.GetWeight() == 0 {
 		return funds - min(a.GetEarnings(), funds)
 	}

@@ -29,6 +29,7 @@ const (
 var rightOfField = map[protoreflect.Name]pb.Right{
 	"hold_epoch": pb.Right_RIGHT_HOLD,
 	"leases":     pb.Right_RIGHT_LEASE,
+	"freeze":     pb.Right_RIGHT_FREEZE,
 }
 
 // freeFields need no right by themselves. Each transfer needs its own.

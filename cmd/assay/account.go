@@ -53,6 +53,9 @@ func accountCommand() *cobra.Command {
 		if absence := explain.Absence(a.GetAbsence()); absence != "" {
 			text += "absence  " + absence + "\n"
 		}
+		if a.GetPayee() != nil {
+			text += describePayee(a)
+		}
 		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 		return err
 	}

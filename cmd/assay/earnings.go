@@ -1,31 +1,38 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(earningsCommand()) }
 
 func earningsCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	return listPayable(&cobra.Command{
 		Use:   "earnings",
 		Short: "List what hosts and owners have earned and can be paid now",
 		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts do not stake
 them, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
-		Args: cobra.NoArgs,
-	}
+	}, operator.Earnings)
+}
+
+// listPayable makes a command print a list of amounts, or write it as a payout file.
+func listPayable(cmd *cobra.Command, list func(context.Context, *client.Client) ([]weights.Amount, error)) *cobra.Command {
+	cmd.Args = cobra.NoArgs
 	network := networkFlag(cmd)
-	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv, which then takes only earnings; one that exists is never changed")
+	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv, which then takes no more than is still due; one that exists is never changed")
 	least := cmd.Flags().Uint64("min", 1, "leave out smaller amounts")
 	asJSON := jsonFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("json", "out")
@@ -35,16 +42,11 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 			return err
 		}
 		defer c.Close()
-		accounts, err := operator.Earners(cmd.Context(), c)
+		rows, err := list(cmd.Context(), c)
 		if err != nil {
 			return err
 		}
-		var rows []weights.Amount
-		for _, a := range accounts {
-			if amount := protocol.Payable(a); amount >= max(*least, 1) {
-				rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: amount, Earnings: true})
-			}
-		}
+		rows = slices.DeleteFunc(rows, func(row weights.Amount) bool { return row.Amount < max(*least, 1) })
 		if *asJSON {
 			return printAmountsJSON(cmd, rows)
 		}
@@ -52,7 +54,7 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 			return printAmounts(cmd.OutOrStdout(), rows)
 		}
 		if len(rows) == 0 {
-			return exitError{exitBadAnswer, errors.New("nobody has earnings to be paid, so no file is written")}
+			return exitError{exitBadAnswer, errors.New("nobody has earnings or a withdrawal to be paid, so no file is written")}
 		}
 		if err := disk.WriteNew(*file, weights.FormatAmounts(rows)); err != nil {
 			return err
@@ -65,9 +67,14 @@ them, so they can be paid while the hosts run. A machine's earnings are its owne
 
 func printAmounts(w io.Writer, rows []weights.Amount) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "KEY\tAMOUNT\tNAME")
+	header := "KEY\tAMOUNT\tNAME"
+	if len(rows) > 0 && rows[0].Address != "" {
+		header += "\tADDRESS"
+	}
+	fmt.Fprintln(table, header)
 	for _, row := range rows {
-		fmt.Fprintf(table, "%x\t%d\t%s\n", row.Key, row.Amount, row.Name)
+		line := fmt.Sprintf("%x\t%d\t%s\t%s", row.Key, row.Amount, row.Name, row.Address)
+		fmt.Fprintln(table, strings.TrimSuffix(line, "\t"))
 	}
 	return table.Flush()
 }
@@ -76,6 +83,9 @@ func printAmountsJSON(cmd *cobra.Command, rows []weights.Amount) error {
 	objects := make([]map[string]any, len(rows))
 	for i, row := range rows {
 		objects[i] = map[string]any{"key": fmt.Sprintf("%x", row.Key), "name": row.Name, "amount": row.Amount}
+		if row.Address != "" {
+			objects[i]["address"] = row.Address
+		}
 	}
 	return printJSON(cmd, objects)
 }

@@ -57,6 +57,7 @@ func hostCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
 	configFlag(cmd)
 	cmd.PersistentFlags().Var(&f.class, "class", "the class of machine to work in; a key that changes class loses its weight (default: its last, or main)")
+	f.preferJoinedNetwork(cmd)
 	cmd.PersistentFlags().IntVar(&f.cores, "cores", 0, "use at most this many cores (default all)")
 	cmd.PersistentFlags().Uint64Var(&f.limits.Score, "max-score", puzzle.MaxScore,
 		"stop working at this score; the default is the highest that the rules allow")
@@ -77,6 +78,7 @@ func hostCommand() *cobra.Command {
 		return f.run(cmd.Context(), *metrics, log)
 	}
 	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostPauseCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
+	cmd.AddCommand(hostAddressCommand(f), hostWithdrawCommand(f), hostCloseCommand(f))
 	return cmd
 }
 

@@ -78,29 +78,6 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 	return cmd
 }
 
-func hostJoinCommand(f *hostFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:   "join",
-		Short: "Take part again after 'assay host leave'",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := f.key(); err != nil {
-				return err
-			}
-			dir, err := disk.OS(f.dir)
-			if err != nil {
-				return err
-			}
-			if err := host.Join(dir); err != nil {
-				return err
-			}
-			fmt.Fprintln(cmd.OutOrStdout(),
-				"Whenever `assay host` runs, it claims again. After a goodbye, that is from the next epoch.")
-			return nil
-		},
-	}
-}
-
 var errJoined = errors.New("`assay host join` has called the leaving off")
 
 // leaver sees a key out.

@@ -31,13 +31,14 @@ func init() { root.AddCommand(initCommand()) }
 func initCommand() *cobra.Command {
 	var f initFlags
 	cmd := &cobra.Command{
-		Use:   "init --hosts FILE.csv INVITATION...",
+		Use:   "init [--hosts FILE.csv] INVITATION...",
 		Short: "Found a network",
 		Long: `Found a network of the keepers that wait in "assay keeper init". They generate the
 group key among themselves. Epoch 1 is held until "assay release".
 
 The hosts file has the columns name and weight, and may have key and balance. A host
 with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee.
+With no file, the network starts empty, and keepers check all claims while hosts are few.
 The default fee follows --min-score and --reward-per-unit.
 
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
@@ -66,9 +67,7 @@ where that is longer, and the claims of the open epoch are refunded.`,
 	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.TotalFlag)
 	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.BalanceFlag)
 	f.params = paramFlags(cmd, protocol.DefaultParams())
-	cmd.MarkFlagsOneRequired("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
-	cmd.MarkFlagsMutuallyExclusive("hosts", "survivor")
 	return cmd
 }
 
@@ -78,6 +77,9 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	if len(f.relays) > 0 && !f.deal {
 		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
+	}
+	if len(f.survivors) > 0 && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
+		return errors.New("--survivor needs --from-backup, and a control total needs --hosts")
 	}
 	start, report, err := f.start(cmd)
 	if err != nil {
@@ -107,7 +109,10 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report string, err error) {
 	if f.backup == "" {
 		params := protocol.DefaultParams()
-		rows, ignored, err := weights.ReadHostsFile(f.hosts, f.totals)
+		rows, ignored, err := f.readHosts()
+		if f.hosts == "" {
+			params.SmallBelow = protocol.DefaultSmallBelow
+		}
 		module, badParams := f.params.apply(cmd.Context(), params, load.From(nil))
 		if err := errors.Join(err, badParams); err != nil {
 			return nil, "", err
@@ -130,6 +135,13 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 		start.Module = module
 	}
 	return start, report, err
+}
+
+func (f *initFlags) readHosts() ([]weights.Row, weights.Ignored, error) {
+	if f.hosts == "" {
+		return nil, weights.Ignored{}, nil
+	}
+	return weights.ReadHostsFile(f.hosts, f.totals)
 }
 
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {

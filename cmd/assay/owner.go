@@ -24,6 +24,8 @@ import (
 type ownerFlags struct {
 	network *networkFile
 	keyFile string
+	// applyAs is the --name of `assay owner init`.
+	applyAs string
 }
 
 func init() { root.AddCommand(ownerCommand()) }
@@ -41,7 +43,7 @@ func ownerCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&f.keyFile, "owner-key", cmp.Or(os.Getenv(config.Variable("owner-key")), "owner.key"),
 		"the owner's key `file` (environment: ASSAY_OWNER_KEY)")
 	add := &cobra.Command{
-		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it",
+		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it", Args: cobra.ExactArgs(2),
 		Long: `CONSENT is what "assay host consent" prints on the machine. ALLOWANCE is what the machine
 may hold, and so the most that a thief can burn. "assay host test" says how much it needs.
 Adopting costs the fee of one claim. For a host that has an account, give the consent
@@ -56,14 +58,16 @@ as the market's operator returns it from "assay approve".`,
 		}
 		return d.Adopt(ctx, consent, weights.Name(*name), allowance)
 	})
-	cmd.AddCommand(add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f),
-		&cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init},
+	create := &cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init}
+	create.Flags().StringVar(&f.applyAs, "name", "", "print an application for an account under this name, in place of the key")
+	cmd.AddCommand(f.fleetCommands()...)
+	cmd.AddCommand(create, add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f),
 		f.giveOrder(&cobra.Command{
-			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference",
+			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference", Args: cobra.ExactArgs(2),
 			Long: "MACHINE is its name, such as acme/rack-1 or rack-1, or its first key. ALLOWANCE replaces the one that it has.",
 		}, fundMachine),
 		f.giveOrder(&cobra.Command{
-			Use: "replace MACHINE NEW-KEY", Short: "Replace a machine's key at once, keeping its name, weight and funds",
+			Use: "replace MACHINE NEW-KEY", Short: "Replace a machine's key at once, keeping its name, weight and funds", Args: cobra.ExactArgs(2),
 			Long: `NEW-KEY is what "assay host init --for MACHINE" prints, in a new folder. Any goodbye of
 the open epoch is void, and so is a claim that is not sealed yet.`,
 		}, replaceMachineKey))
@@ -74,12 +78,28 @@ func (f *ownerFlags) init(cmd *cobra.Command, _ []string) error {
 	if _, err := keys.LoadOrGenerateOwners(f.keyFile); err != nil {
 		return err
 	}
-	if err := printNewKey(cmd, f.keyFile); err != nil {
+	if err := f.introduce(cmd); err != nil {
 		return err
 	}
 	cmd.PrintErrf("The secret key is %s. It cannot be replaced, so back it up, and keep it off the machines.\n"+
-		"Ask the market's operator to credit and name the public key above.\n", f.keyFile)
+		"Give the line above to the market, which credits and names the account.\n", f.keyFile)
 	return nil
+}
+
+// introduce prints the owner's public key, or its application.
+func (f *ownerFlags) introduce(cmd *cobra.Command) error {
+	if f.applyAs == "" {
+		return printNewKey(cmd, f.keyFile)
+	}
+	network, err := f.network.read()
+	if err != nil {
+		return err
+	}
+	signer, err := f.signer(network)
+	if err != nil {
+		return err
+	}
+	return printApplication(cmd, signer, f.applyAs)
 }
 
 func (f *ownerFlags) signer(network *pb.Network) (protocol.Signer, error) {
@@ -96,7 +116,6 @@ type draft func(context.Context, owner.Drafter, []string) (*pb.OwnerOrder, error
 // giveOrder makes a command sign and send its order, or only print it.
 func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 	draftFor := cmd.Flags().String("draft-for", "", "only print the order of this `owner`, by name or key, for assay owner sign")
-	cmd.Args = cobra.ExactArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := f.network.connect()
 		if err != nil {
@@ -134,6 +153,10 @@ func sendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) 
 	}
 	if err != nil {
 		return safeToRepeat(err)
+	}
+	if len(order.GetMachine()) == 0 {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %d is carried out.\n", order.GetNonce())
+		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Machine %s holds %d, and has an allowance of %d. Key %x signs for it.\n",
 		accountLabel(machine), protocol.Total(machine), machine.GetAllowance(), protocol.SigningKey(machine.GetKey(), machine.GetSigner()))

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -17,9 +19,17 @@ import (
 func ownerShowCommand(f *ownerFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "show [OWNER]", Short: "Show an owner and its machines, by name or key", Args: cobra.MaximumNArgs(1),
-		Long: "Show an owner and its machines. With OWNER, a name or a public key, it needs no secret.",
+		Long: `Show an owner and its machines. With OWNER, a name or a public key, it needs no secret.
+
+Scores, rewards and states are those of the last settled epoch:
+  working  its claim was accepted
+  failed   its claim was not, or its bond was burnt; "assay explain" says why
+  missing  it has worked before, and made no claim
+  new      it has never worked
+  stopped  it has no allowance`,
 	}
 	asJSON := jsonFlag(cmd)
+	only := cmd.Flags().StringSlice("state", nil, "list only the machines in these `states`, such as missing,failed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := f.network.connect()
 		if err != nil {
@@ -41,35 +51,65 @@ func ownerShowCommand(f *ownerFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return printOwnerJSON(cmd, account, machines)
+		epoch, fleet, err := owner.WithHealth(cmd.Context(), c, machines)
+		if err != nil {
+			return err
 		}
-		return printOwner(cmd.OutOrStdout(), account, machines)
+		fleet, err = inStates(fleet, *only)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printOwnerJSON(cmd, account, fleet, epoch)
+		}
+		return printOwner(cmd.OutOrStdout(), account, fleet, epoch)
 	}
 	return cmd
 }
 
-func printOwnerJSON(cmd *cobra.Command, account *pb.Account, machines []*pb.Account) error {
-	encoded := make([]json.RawMessage, 1+len(machines))
-	for i, a := range append([]*pb.Account{account}, machines...) {
-		var err error
-		if encoded[i], err = messageJSON(a); err != nil {
+func inStates(fleet []owner.Machine, states []string) ([]owner.Machine, error) {
+	for _, state := range states {
+		if !slices.Contains(owner.States, owner.State(state)) {
+			return nil, fmt.Errorf("--state: %q is not one of %v", state, owner.States)
+		}
+	}
+	return slices.DeleteFunc(fleet, func(m owner.Machine) bool { return len(states) > 0 && !slices.Contains(states, string(m.State)) }), nil
+}
+
+func printOwnerJSON(cmd *cobra.Command, account *pb.Account, fleet []owner.Machine, epoch uint64) error {
+	machines := make([]map[string]any, len(fleet))
+	for i, m := range fleet {
+		machines[i] = map[string]any{"state": m.State, "last_score": fmt.Sprint(m.Score), "last_reward": fmt.Sprint(m.Reward)}
+		text, err := messageJSON(m.Account)
+		if err := cmp.Or(err, json.Unmarshal(text, &machines[i])); err != nil {
 			return err
 		}
 	}
-	return printJSON(cmd, map[string]any{"owner": encoded[0], "machines": encoded[1:]})
+	text, err := messageJSON(account)
+	if err != nil {
+		return err
+	}
+	return printJSON(cmd, map[string]any{"owner": text, "machines": machines, "last_epoch": fmt.Sprint(epoch)})
 }
 
-func printOwner(w io.Writer, account *pb.Account, machines []*pb.Account) error {
-	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MACHINE\tWEIGHT\tHOLDS\tLOCKED\tALLOWANCE\tSIGNING KEY")
-	for _, m := range machines {
-		own := owner.Sum(m)
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%x\n",
-			accountLabel(m), own.Weight, own.Held, own.Locked, m.GetAllowance(), protocol.SigningKey(m.GetKey(), m.GetSigner()))
+func printOwner(w io.Writer, account *pb.Account, fleet []owner.Machine, epoch uint64) error {
+	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
+	if account.GetPayee() != nil {
+		fmt.Fprint(w, describePayee(account))
 	}
-	all := owner.Sum(machines...)
-	fmt.Fprintf(table, "all %d\t%d\t%d\t%d\t\n", len(machines), all.Weight, all.Held, all.Locked)
+	for _, t := range account.GetTokens() {
+		fmt.Fprintf(w, "token    %x can %s\n", t.GetKey(), owner.DescribeToken(t))
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\nMACHINE\tWEIGHT\tHOLDS\tLOCKED\tALLOWANCE\tEPOCH %d\tSCORE\tREWARD\tSIGNING KEY\n", epoch)
+	var accounts []*pb.Account
+	for _, m := range fleet {
+		a, own := m.Account, owner.Sum(m.Account)
+		accounts = append(accounts, a)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%s\t%d\t%d\t%x\n", accountLabel(a), own.Weight, own.Held, own.Locked, a.GetAllowance(),
+			m.State, m.Score, m.Reward, protocol.SigningKey(a.GetKey(), a.GetSigner()))
+	}
+	all := owner.Sum(accounts...)
+	fmt.Fprintf(table, "all %d\t%d\t%d\t%d\t\n", len(fleet), all.Weight, all.Held, all.Locked)
 	return table.Flush()
 }

@@ -100,7 +100,7 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchRespons
 	// These may have changed a moment ago, so nobody is blamed.
 	has, is := newest.GetEpoch(), later.GetEpoch()
 	missesCall := has.GetNumber() == is.GetNumber() && has.GetCounts().GetCalled() == 0 && is.GetCounts().GetCalled() > 0
-	if newest == said.WatchResponse && (has.GetRevision() < is.GetRevision() || missesCall || poorer(newest, later)) {
+	if newest == said.WatchResponse && (has.GetRevision() < is.GetRevision() || missesCall || poorer(newest, later) || hidesAddress(newest, later)) {
 		x.lookAgain(by)
 	}
 	return borneOut
@@ -184,4 +184,10 @@ func poorer(said, other *pb.WatchResponse) bool {
 	}
 	return e.GetPhase() == pb.Phase_PHASE_WORK && said.GetEpoch().GetNumber() == e.GetNumber() &&
 		(capital(said) < capital(other) || leased(said) && !leased(other))
+}
+
+// hidesAddress reports whether one answer lacks a new payout address that waits in another.
+func hidesAddress(said, other *pb.WatchResponse) bool {
+	next := func(r *pb.WatchResponse) string { return r.GetStanding().GetAccount().GetPayee().GetNextAddress() }
+	return next(other) != "" && next(said) != next(other)
 }

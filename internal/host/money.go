@@ -11,7 +11,7 @@ func funds(account *pb.Account) uint64 { return account.GetBalance() + account.G
 // capital returns what a host means to stake: all its funds if it restakes its earnings.
 func capital(p *pb.Params, account *pb.Account, restake bool) uint64 {
 	if restake {
-		return funds(account)
+		return protocol.Stakeable(account)
 	}
 	return protocol.Capital(p, account)
 }

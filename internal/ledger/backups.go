@@ -40,7 +40,7 @@ func (v *View) WantsBackup(word *pb.Backup) bool { return !v.Upgrading() && v.is
 
 // noteIfOrder is called for each command that has changed the ledger, as a final refusal does too.
 func (l *Ledger) noteIfOrder(cmd *pb.Command) {
-	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil {
+	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil || cmd.GetInstruction() != nil || cmd.GetEnrolment() != nil {
 		l.orderIndex = l.index
 	}
 }

@@ -57,6 +57,9 @@ type holding struct {
 	claimedAt int64
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
 	posts, postsQuarter int32
+	// payee is replaced whole. instructions counts those of this epoch.
+	payee        *pb.Payee
+	instructions int32
 	// lines are those booked in this epoch. They are only added to.
 	lines []*pb.Line
 }
@@ -105,6 +108,7 @@ func (a *account) message(h holding) *pb.Account {
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings, Class: a.classWith(&h),
 		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(), Recovery: t.recovery,
+		Payee: h.payee, Tokens: t.tokens,
 	}
 }
 
@@ -138,6 +142,7 @@ func newBank(from []*pb.Account) *bank {
 		a.class = stored.GetClass()
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
 		holdings[i].absence = stored.GetAbsence()
+		holdings[i].payee = stored.GetPayee()
 		a.holding.Store(&holdings[i])
 		b.all[i], b.byKey.first[a.key] = a, a
 		if stored.GetName() != "" {

@@ -11,7 +11,7 @@ func (l *Ledger) Books() *pb.Checkpoint {
 		Version: l.rules(), Epoch: l.number(), Index: l.index, Stamp: l.now,
 		Params: l.nextParams, Module: l.nextModule, TableOrigin: &pb.TableOrigin{Params: l.tableUnits, CarriedEpochs: l.summary.GetCarriedEpochs()},
 		Orders: l.orders, PaymentsKey: l.paymentsKey, Backups: l.backups,
-		Grants: l.grants, Recovery: l.recovery, Classes: l.classesSoFar(),
+		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, Classes: l.classesSoFar(),
 	}
 	for _, a := range l.bank.sorted() {
 		h := a.read()

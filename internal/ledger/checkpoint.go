@@ -60,7 +60,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, classes map[string]*classSet
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
-		Grants: l.grants, Recovery: l.recovery, Classes: withOrigins(l.nextClasses, origin),
+		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
 	}
 }
 
@@ -94,6 +94,9 @@ func checkAccounts(accounts []*pb.Account) error {
 	var last []byte
 	for _, a := range accounts {
 		if err := checkIdentity(a.GetKey(), a.GetName()); err != nil {
+			return err
+		}
+		if err := checkPayee(a); err != nil {
 			return err
 		}
 		switch {

@@ -68,6 +68,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, holdSubject)
 	}
 	subjects = append(subjects, leaseSubjects(o)...)
+	if o.GetPayoutDelayMs() > 0 {
+		subjects = append(subjects, payoutDelaySubject)
+	}
 	if o.GetUpgrade() != nil {
 		subjects = append(subjects, rulesSubject)
 	}
@@ -86,6 +89,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 // subjectsReliedOnBy returns the subjects that can void an order, and that it does not set.
 // A roster is a change of the one in force, which a join replaces without using up a generation.
 func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
+	if len(o.GetThaw()) > 0 {
+		subjects = append(subjects, frozenSubject)
+	}
 	if o.GetRoster() != nil {
 		subjects = append(subjects, keepersSubject)
 	}
@@ -107,6 +113,9 @@ func subjectsDisturbedBy(o *pb.Order) (subjects []string) {
 	// This may end a takeover, and what was refused of the frozen key must stay so.
 	if len(o.GetRecovery().GetCountersigner()) > 0 {
 		subjects = append(subjects, operatorSubject)
+	}
+	if len(o.GetFreeze()) > 0 {
+		subjects = append(subjects, frozenSubject)
 	}
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, someParamsSubject)

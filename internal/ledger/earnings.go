@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Earnings are a sum of their own: what an account has earned and has not been paid. They stay while the funds
@@ -38,9 +39,13 @@ func earningsAfter(earnings uint64, o *pb.Order, t *pb.Transfer) uint64 {
 	return netEarnings(earnings, 0, t.GetDebit())
 }
 
-// debitable returns what an order's debits may take of an account, and words for that.
-func debitable(h holding, o *pb.Order) (amount uint64, what string) {
+// debitable returns what one of an order's debits may take of an account, and words for that.
+func debitable(h holding, o *pb.Order, t *pb.Transfer) (amount uint64, what string) {
 	switch freeEarnings := min(h.balance, h.earnings); {
+	case t.GetAddress() != "":
+		return dueAt(&h, t.GetAddress())
+	case o.GetEarnings() && h.payee != nil && protocol.Payable(h.funds()) < freeEarnings:
+		return protocol.Payable(h.funds()), "of earnings that are neither frozen nor behind a held credit"
 	case o.GetDeposit():
 		return h.balance - freeEarnings, "free beside its earnings"
 	case o.GetEarnings():

@@ -226,6 +226,10 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return nil, nil // heartbeats are heard after all else in their entry
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
+	case *pb.Command_Instruction:
+		return s.planInstruction(kind.Instruction)
+	case *pb.Command_Enrolment:
+		return s.planEnrolment(kind.Enrolment)
 	case *pb.Command_OwnerOrder:
 		return s.planOwnerOrder(kind.OwnerOrder)
 	default:

@@ -31,7 +31,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
-	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkGrants(o), s.checkLimit(grant, o, short))
+	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkGrants(o), s.checkLimit(grant, o, short))
 	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
@@ -82,6 +82,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID.add(o.GetId(), past) // guard: remember-order
 	l.bank.orders.add(Summarize(o, past, l.now))
+	l.governPayouts(o)
 	l.transfer(o, past.GetShort())
 	l.lease(o.GetLeases())
 	if o.ForgetBackup != nil {

@@ -18,9 +18,14 @@ const (
 	spareRefusals  = 16
 )
 
+var errTooManyMachines = pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
+
 func checkOwnerOrderShape(o *pb.OwnerOrder) error {
 	if o.GetRecovery() != nil {
 		return checkOwnersStepShape(o)
+	}
+	if isFleetOrder(o) {
+		return checkFleetOrderShape(o)
 	}
 	if err := cmp.Or(checkKey(o.GetOwner()), checkIdentity(o.GetMachine(), o.GetName())); err != nil {
 		return err
@@ -34,12 +39,18 @@ func checkOwnerOrderShape(o *pb.OwnerOrder) error {
 		return malformed("the consent is that of host %.32x to owner %.32x", c.GetHost(), c.GetOwner())
 	case (len(c.GetApprover()) > 0 || len(c.GetApproval()) > 0) && checkKey(c.GetApprover()) != nil:
 		return malformed("an approval names the operator's key that signed it")
-	case bytes.Equal(o.GetNewSigner(), o.GetMachine()) || bytes.Equal(o.GetNewSigner(), o.GetOwner()):
-		return malformed("a machine's new key can be neither its first key nor its owner's")
-	case len(o.GetNewSigner()) > 0:
-		return checkKey(o.GetNewSigner())
 	}
-	return nil
+	return checkNewSigner(o.GetNewSigner(), o.GetMachine(), o.GetOwner())
+}
+
+func checkNewSigner(signer, machine, owner []byte) error {
+	switch {
+	case len(signer) == 0:
+		return nil
+	case bytes.Equal(signer, machine) || bytes.Equal(signer, owner):
+		return malformed("a machine's new key can be neither its first key nor its owner's")
+	}
+	return checkKey(signer)
 }
 
 // verifyOwnerOrder refuses a new key that cannot sign, and a consent or an approval that its key did not sign.
@@ -57,7 +68,7 @@ func (v Verifier) verifyOwnerOrder(o *pb.OwnerOrder) error {
 	if c := o.GetConsent(); c != nil {
 		return protocol.CheckSignature(c.GetHost(), protocol.ConsentHash(v.id, c), c.GetSignature())
 	}
-	return verifyCountersignature(o.GetRecovery(), protocol.OwnerOrderHash(v.id, o))
+	return cmp.Or(verifyFleetOrder(o), verifyCountersignature(o.GetRecovery(), protocol.OwnerOrderHash(v.id, o)))
 }
 
 func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
@@ -95,8 +106,12 @@ func (s *state) checkOwnersParts(o *pb.OwnerOrder, owner *account) error {
 	if o.GetRecovery() != nil {
 		return checkOwnersAppointment(o, owner)
 	}
+	if isFleetOrder(o) {
+		return s.checkFleetOrder(o, owner)
+	}
 	machine := s.bank.of(o.GetMachine())
-	return cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), s.checkOwnersFunds(o, owner, machine))
+	missing := lack(machine.message(machine.read()), o.GetAllowance())
+	return cmp.Or(s.checkOwnership(o, owner, machine), s.checkMachineName(o, owner, machine), checkCovers(owner, missing, s.ownersFee(o, owner)))
 }
 
 // errNoOwner is final only for an order that the opening of the account will void. Any other is too early.
@@ -159,8 +174,10 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 	case owner != nil && owner.weightedEpoch > 0 && owners.nonce == 0:
 		// A thief would otherwise leave with a host's key, and pass its funds to a machine of its own.
 		return wrongKey("key %x has been a host's, and an owner needs a key that no machine has had", o.GetOwner())
+	case machine.read().payee.GetFrozen():
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the operator has frozen host %x, so its funds cannot pass to an owner", o.GetMachine())
 	case len(owners.machines) >= protocol.MaxMachines:
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
+		return errTooManyMachines
 	}
 	return cmp.Or(s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), owner, machine))
 }
@@ -193,17 +210,20 @@ func (s *state) checkMachineName(o *pb.OwnerOrder, owner, machine *account) erro
 	return nil
 }
 
-func (s *state) checkOwnersFunds(o *pb.OwnerOrder, owner, machine *account) error {
-	free, fee, missing := owner.read().balance, s.ownersFee(o, owner), lack(machine.message(machine.read()), o.GetAllowance())
-	if fee > free || missing > free-fee {
-		return pb.Refuse(pb.Reason_REASON_UNFUNDED, "the owner has %d, and this takes %d for the machine and a fee of %d", free, missing, fee)
+// checkCovers refuses what takes more from an owner than it has.
+func checkCovers(owner *account, missing, fee uint64) error {
+	if free := owner.read().balance; fee > free || missing > free-fee {
+		return pb.Refuse(pb.Reason_REASON_UNFUNDED, "the owner has %d, and this takes %d for machines and a fee of %d", free, missing, fee)
 	}
 	return nil
 }
 
-// ownersFee is charged because a machine's account, and every order, is kept for good.
+// ownersFee is charged because an owner's or a machine's account, and every order, is kept for good.
 func (s *state) ownersFee(o *pb.OwnerOrder, owner *account) uint64 {
-	if o.GetConsent() == nil && owner.readTies().ordersGiven < spareOrders {
+	switch t := owner.readTies(); {
+	case len(o.GetChanges()) > 0:
+		return s.feeOfChanges(len(o.GetChanges()))
+	case o.GetConsent() == nil && t.nonce > 0 && t.ordersGiven < spareOrders:
 		return 0
 	}
 	return s.params().GetFee()
@@ -218,10 +238,17 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
 		t.lastOrders = append(t.lastOrders, hash)
 	})
-	if o.GetRecovery() != nil {
+	switch {
+	case o.GetRecovery() != nil:
 		l.appointForOwner(owner, o.GetRecovery())
-		return
+	case isFleetOrder(o):
+		l.carryOutForFleet(o, owner, fee)
+	default:
+		l.carryOutForMachine(o, owner, fee)
 	}
+}
+
+func (l *Ledger) carryOutForMachine(o *pb.OwnerOrder, owner *account, fee uint64) {
 	machine := l.bank.open(o.GetMachine())
 	l.remember(machine)
 	if o.GetName() != "" {
@@ -231,19 +258,33 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	if o.GetConsent() != nil {
 		adopt(owner, machine)
 	}
-	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: machine.key[:]})
+	l.chargeOwner(owner, fee, machine.key[:])
+	l.changeMachine(owner, machine, o.GetNewSigner(), o.Allowance)
+	l.netOwnersFee(owner, fee)
+}
+
+func (l *Ledger) chargeOwner(owner *account, fee uint64, forMachine []byte) {
+	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: forMachine})
 	l.totals.fees += fee
-	// Naming the key in force again voids nothing, so the same command is safe to repeat.
-	if len(o.GetNewSigner()) > 0 && !bytes.Equal(o.GetNewSigner(), machine.readTies().signer) {
-		l.replaceSigner(machine, o.GetNewSigner())
-	}
-	if o.Allowance != nil {
-		l.setAllowance(owner, machine, o.GetAllowance())
-	}
+}
+
+// netOwnersFee comes last in an order, so that the earnings which it sweeps can cover its fee.
+func (l *Ledger) netOwnersFee(owner *account, fee uint64) {
 	owner.change(func(h *holding) { h.earnings = netEarnings(h.earnings, 0, fee) })
 }
 
+func (l *Ledger) changeMachine(owner, machine *account, signer []byte, allowance *uint64) {
+	// Naming the key in force again voids nothing, so the same command is safe to repeat.
+	if len(signer) > 0 && !bytes.Equal(signer, machine.readTies().signer) {
+		l.replaceSigner(machine, signer)
+	}
+	if allowance != nil {
+		l.setAllowance(owner, machine, *allowance)
+	}
+}
+
 func adopt(owner, machine *account) {
+	passPayeeOn(owner, machine)
 	machine.changeTies(func(t *ties) { t.owner = owner.key[:] })
 	owner.changeTies(func(t *ties) {
 		at, _ := slices.BinarySearchFunc(t.machines, machine.key[:], byKey)

@@ -42,6 +42,7 @@ func (l *Ledger) freezeOwner(owner *account) {
 	defer l.bank.transferring.Unlock()
 	l.remember(owner)
 	owner.changeTies(func(t *ties) { t.recovery = l.takenOver(t.recovery) })
+	owner.forgetWishes()
 }
 
 func checkOwnersAppointment(o *pb.OwnerOrder, owner *account) error {

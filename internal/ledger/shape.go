@@ -38,6 +38,10 @@ func checkShape(cmd *pb.Command) error {
 		return nil
 	case *pb.Command_Order:
 		return checkOrderShape(kind.Order)
+	case *pb.Command_Instruction:
+		return checkInstructionShape(kind.Instruction)
+	case *pb.Command_Enrolment:
+		return checkEnrolmentShape(kind.Enrolment)
 	case *pb.Command_OwnerOrder:
 		return checkOwnerOrderShape(kind.OwnerOrder)
 	}
@@ -106,6 +110,9 @@ func checkOrderShape(o *pb.Order) error {
 		}
 	}
 	if err := cmp.Or(checkLeaveOut(o), checkOrderedClass(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
+		return err
+	}
+	if err := checkPayoutsShape(o); err != nil {
 		return err
 	}
 	if o.GetRecall() != nil {

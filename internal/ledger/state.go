@@ -47,6 +47,8 @@ type state struct {
 	backups    []*pb.Backup
 	orderIndex uint64
 	readiness  readiness
+	// payoutDelayMs is 0 in a network that takes no addresses.
+	payoutDelayMs uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.
 	rekeyed bool
 
@@ -78,6 +80,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		return err
 	}
 	l.index, l.now = from.GetIndex(), from.GetStamp()
+	l.payoutDelayMs = from.GetPayoutDelayMs()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()

@@ -22,6 +22,8 @@ type ties struct {
 	recovery    *pb.Recovery
 	// lastOrders are the hashes of the last order of earlier epochs, if any, and of each since. They are only added to.
 	lastOrders [][]byte
+	// tokens is in order of key, and is replaced whole.
+	tokens []*pb.Token
 	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
 	ordersRefused int
 }
@@ -62,7 +64,7 @@ func (b *bank) loadTies(from []*pb.Account) {
 		}
 		b.all[i].ties.Store(&ties{
 			owner: stored.GetOwner(), signer: stored.GetSigner(), allowance: stored.GetAllowance(),
-			nonce: stored.GetNonce(), lastOrders: [][]byte{stored.GetLastOrder()}, recovery: stored.GetRecovery(),
+			nonce: stored.GetNonce(), lastOrders: [][]byte{stored.GetLastOrder()}, recovery: stored.GetRecovery(), tokens: stored.GetTokens(),
 		})
 		if len(stored.GetOwner()) > 0 {
 			machines = append(machines, b.all[i])

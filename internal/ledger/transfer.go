@@ -23,9 +23,11 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		l.remember(a)
 		a.change(func(h *holding) {
 			h.name = cmp.Or(h.name, t.GetName())
+			h.payee = payeeAfter(h, t)
 			h.earnings = earningsAfter(h.earnings, o, t)
 		})
 		l.bookTransfer(a, t, o.GetId())
+		l.holdCredit(a, t.GetCredit())
 		if t.GetName() != "" {
 			l.bank.byName.add(t.GetName(), a)
 		}
@@ -43,7 +45,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 		if !drafted {
 			h = s.bank.of(t.GetHost()).read()
 		}
-		free, what := debitable(h, o)
+		free, what := debitable(h, o, t)
 		covered := t.GetDebit()-min(t.GetDebit(), t.GetCredit()) <= free
 		_, leftOut := slices.BinarySearch(o.GetLeaveOut(), uint32(i))
 		if a := s.bank.of(t.GetHost()); !leftOut && (covered || !o.GetSkipShort()) {
@@ -69,6 +71,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 			h.name, named[name] = name, true
 		}
 		h.balance, room = h.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()+t.GetDebit()
+		h.payee = payeeAfter(&h, t)
 		h.earnings = earningsAfter(h.earnings, o, t)
 		drafts[key] = h
 	}

@@ -158,6 +158,12 @@ func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
 		return signedFor(kind.Goodbye.GetHost(), protocol.GoodbyeHash(v.id, kind.Goodbye), kind.Goodbye), true
 	case *pb.Command_Order:
 		return signedFor(v.network.GetOperatorKey(), protocol.OrderHash(v.id, kind.Order), kind.Order), true
+	case *pb.Command_Instruction:
+		i := kind.Instruction
+		return protocol.Signed{Key: i.GetHost(), Hash: protocol.InstructionHash(v.id, i), Signature: i.GetSignature()}, true
+	case *pb.Command_Enrolment:
+		e := kind.Enrolment
+		return protocol.Signed{Key: e.GetHost(), Hash: protocol.EnrolmentHash(v.id, e), Signature: e.GetSignature()}, true
 	case *pb.Command_OwnerOrder:
 		o := kind.OwnerOrder
 		return protocol.Signed{Key: o.GetOwner(), Hash: protocol.OwnerOrderHash(v.id, o), Signature: o.GetSignature()}, true
@@ -178,6 +184,9 @@ func signedFor(first, hash []byte, m signedMessage) protocol.Signed {
 func (v Verifier) verifyContent(cmd *pb.Command) error {
 	if o := cmd.GetOpening(); o != nil {
 		return v.verifyProof(o)
+	}
+	if e := cmd.GetEnrolment(); e != nil {
+		return cmp.Or(protocol.CheckKey(e.GetHost()), protocol.CheckSignature(e.GetToken(), protocol.EnrolmentHash(v.id, e), e.GetTokenSignature()))
 	}
 	if o := cmd.GetOwnerOrder(); o != nil {
 		return v.verifyOwnerOrder(o)

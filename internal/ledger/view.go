@@ -88,7 +88,7 @@ func (v *View) Preview(cmd *pb.Command) Result {
 		return v.previewBallot(b)
 	}
 	// These could be refused for part of an order. The operator's orders can be long, and the log decides whether funds cover them.
-	if cmd.GetClaim() != nil || cmd.GetGoodbye() != nil || cmd.GetOwnerOrder() != nil {
+	if cmd.GetClaim() != nil || cmd.GetGoodbye() != nil || cmd.GetOwnerOrder() != nil || cmd.GetEnrolment() != nil {
 		v.bank.transferring.RLock()
 		defer v.bank.transferring.RUnlock()
 	}
@@ -116,6 +116,9 @@ func (v *View) checkNewNames(cmd *pb.Command) error {
 		if err := check(t.GetHost(), t.GetName()); err != nil {
 			return err
 		}
+	}
+	if e := cmd.GetEnrolment(); e != nil {
+		return check(e.GetHost(), e.GetName())
 	}
 	return check(cmd.GetOwnerOrder().GetMachine(), cmd.GetOwnerOrder().GetName())
 }

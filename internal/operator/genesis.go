@@ -30,6 +30,8 @@ type Start struct {
 	Module   []byte
 	Accounts []*pb.Account
 	orders   []*pb.PastOrder
+	// payoutDelayMs is the last network's.
+	payoutDelayMs uint64
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
 	// rules is the version to begin under, or 0 for the newest.
@@ -67,6 +69,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	s.rules = max(last.GetVersion(), protocol.Version5)
 	s.classes = last.GetClasses()
+	s.payoutDelayMs = last.GetPayoutDelayMs()
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
@@ -121,6 +124,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
+	genesis.PayoutDelayMs = s.payoutDelayMs
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
 	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
 }

@@ -216,5 +216,5 @@ func standsFor(given, ordered *pb.Transfer) bool {
 		host := protocol.CanonicalHost(given.GetName())
 		sameHost = sameHost || host == fmt.Sprintf("%x", ordered.GetHost()) || slices.Contains(names, host)
 	}
-	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit()
+	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit() && given.GetAddress() == ordered.GetAddress()
 }

@@ -27,7 +27,7 @@ const (
 func (o Operator) refuseSlips(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
 	isDebit := slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 })
 	switch {
-	case !o.Cautious || order.GetDeposit():
+	case !o.Cautious || order.GetDeposit() || order.GetTransfers()[0].GetAddress() != "":
 		return nil
 	case isDebit && !order.GetEarnings():
 		return eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error { return o.refuseUnclearDebit(ctx, t, open) })

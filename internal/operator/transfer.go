@@ -150,9 +150,9 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
 	transfers := make([]*pb.Transfer, len(rows))
 	for i, row := range rows {
-		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Debit: row.Amount}
+		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Debit: row.Amount, Address: row.Address}
 		if direction == Credit {
-			transfers[i].Credit, transfers[i].Debit = row.Amount, 0
+			transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Credit: row.Amount}
 		}
 	}
 	return transfers
@@ -174,7 +174,9 @@ func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
 			t.Short = append(t.Short, len(t.Carried)+len(t.Short)+1)
 			continue
 		}
-		t.Carried = append(t.Carried, weights.Amount{Name: row.GetName(), Key: row.GetHost(), Amount: row.GetCredit() + row.GetDebit()})
+		t.Carried = append(t.Carried, weights.Amount{
+			Name: row.GetName(), Key: row.GetHost(), Amount: row.GetCredit() + row.GetDebit(), Address: row.GetAddress(),
+		})
 		if answer.GetRepeated() {
 			t.Repeated++
 		} else {

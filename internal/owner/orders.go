@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"strings"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -79,9 +78,7 @@ func (d Drafter) Adopt(ctx context.Context, consent *pb.Consent, name string, al
 	} else if machine.GetAllowance() != allowance {
 		return nil, fmt.Errorf("that machine is adopted already, with an allowance of %d: change that with `assay owner fund`", machine.GetAllowance())
 	}
-	if prefix := d.owner.GetName() + "/"; name != "" {
-		order.Name = prefix + strings.TrimPrefix(name, prefix)
-	}
+	order.Name = machineName(d.owner, name)
 	return order, nil
 }
 
@@ -98,22 +95,19 @@ func (d Drafter) Fund(ctx context.Context, machine string, allowance uint64) (*p
 
 // ReplaceKey drafts the order that has another key sign for a machine.
 func (d Drafter) ReplaceKey(ctx context.Context, machine string, next NewKey) (*pb.OwnerOrder, error) {
-	key, err := d.keyOf(ctx, machine)
+	change, err := d.change(ctx, Change{Machine: machine, NewKey: &next})
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(next.Machine, key) {
-		return nil, fmt.Errorf("the new key was made for another machine than %q: for %x", machine, next.Machine)
-	}
-	order := d.about(key)
-	order.NewSigner = next.Signer
+	order := d.about(change.GetMachine())
+	order.NewSigner = change.GetNewSigner()
 	return order, nil
 }
 
 // ErrInDoubt means that an order came too long after its nonce was used to be recognised.
 var ErrInDoubt = errors.New("it may have been carried out, and cannot be any more: see `assay owner show` for what stands")
 
-// Send has a signed order carried out, and returns the machine's account afterwards.
+// Send has a signed order carried out, and returns the account of its machine afterwards, if it is about one.
 func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Account, error) {
 	_, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE {
@@ -122,6 +116,9 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 		if unread != nil || owner.GetNonce() >= order.GetNonce() {
 			return nil, fmt.Errorf("%w\n%w", err, ErrInDoubt)
 		}
+	}
+	if len(order.GetMachine()) == 0 {
+		return nil, err
 	}
 	if err == nil {
 		return Account(ctx, c, hex.EncodeToString(order.GetMachine()))
@@ -157,6 +154,9 @@ func holdsItsAllowance(machine *pb.Account) bool {
 
 // Describe says in sentences all that an order does, for whoever is about to sign it.
 func Describe(order *pb.OwnerOrder) string {
+	if len(order.GetMachine()) == 0 {
+		return describeFleetOrder(order)
+	}
 	text := fmt.Sprintf("Order %d is about machine %x.\n", order.GetNonce(), order.GetMachine())
 	if order.GetConsent() != nil {
 		text += "It adopts the machine for good.\n"

@@ -39,11 +39,12 @@ var batcherLimits = [...]struct {
 	// gap is the least time between two batches that are not full. A question in quiet times waits for nothing.
 	gap time.Duration
 }{
-	envelope.Poll:    {window: 4096, gap: 10 * time.Millisecond},
-	envelope.Post:    {window: 2048, gap: 10 * time.Millisecond},
-	envelope.Opening: {window: 512, gap: 20 * time.Millisecond},
-	envelope.Order:   {window: 1},
-	envelope.LookUp:  {window: 64, gap: time.Millisecond},
+	envelope.Poll:        {window: 4096, gap: 10 * time.Millisecond},
+	envelope.Post:        {window: 2048, gap: 10 * time.Millisecond},
+	envelope.Opening:     {window: 512, gap: 20 * time.Millisecond},
+	envelope.Order:       {window: 1},
+	envelope.Instruction: {window: 512, gap: 10 * time.Millisecond},
+	envelope.LookUp:      {window: 64, gap: time.Millisecond},
 }
 
 // batchers has two batchers for each kind. Known hosts' connections have their own, so that no flood can fill their window.

@@ -90,21 +90,23 @@ var (
 // limitsByPath has the calls that are no look-ups, apart from those that limitsOf finds by a prefix.
 func limitsByPath() map[string]*Limits {
 	return map[string]*Limits{
-		api.NodeServicePostBallotProcedure:    ballots,
-		api.NodeServicePostOpeningProcedure:   openings,
-		api.NodeServicePostClaimProcedure:     claims,
-		api.NodeServicePostGoodbyeProcedure:   claims,
-		api.NodeServicePostOrderProcedure:     orders,
-		api.NodeServiceWatchProcedure:         polls,
-		api.NodeServiceGetBriefsProcedure:     polls,
-		api.NodeServiceGetProgressProcedure:   polls,
-		api.OperatorServiceReshareProcedure:   deals,
-		api.OperatorServicePrepareProcedure:   deals,
-		api.OperatorServiceRenewProcedure:     deals,
-		api.AdminServiceVouchProcedure:        deals,
-		api.RecordServiceStreamFactsProcedure: subscriptions,
-		api.RecordServiceExportProcedure:      exports,
-		metricsPath:                           scrapes,
+		api.NodeServicePostBallotProcedure:      ballots,
+		api.NodeServicePostOpeningProcedure:     openings,
+		api.NodeServicePostClaimProcedure:       claims,
+		api.NodeServicePostGoodbyeProcedure:     claims,
+		api.NodeServicePostInstructionProcedure: claims,
+		api.NodeServicePostEnrolmentProcedure:   claims,
+		api.NodeServicePostOrderProcedure:       orders,
+		api.NodeServiceWatchProcedure:           polls,
+		api.NodeServiceGetBriefsProcedure:       polls,
+		api.NodeServiceGetProgressProcedure:     polls,
+		api.OperatorServiceReshareProcedure:     deals,
+		api.OperatorServicePrepareProcedure:     deals,
+		api.OperatorServiceRenewProcedure:       deals,
+		api.AdminServiceVouchProcedure:          deals,
+		api.RecordServiceStreamFactsProcedure:   subscriptions,
+		api.RecordServiceExportProcedure:        exports,
+		metricsPath:                             scrapes,
 	}
 }
 

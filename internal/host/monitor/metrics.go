@@ -41,6 +41,8 @@ var gauges = []struct {
 		func(s status) float64 { return flag(s.Behind) }},
 	{"key_elsewhere", "1 if another process used the key in this epoch or the last.",
 		func(s status) float64 { return flag(s.Twin) }},
+	{"address_changing", "1 while a new payout address waits.",
+		func(s status) float64 { return flag(s.Account.GetPayee().GetNextAddress() != "") }},
 	{"leaving", "1 from `assay host leave` until `assay host join`.",
 		func(s status) float64 { return flag(s.Leaving) }},
 	{"outdated", "1 while the network follows other rules than this program.",

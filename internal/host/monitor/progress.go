@@ -73,6 +73,7 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 	p.readSettlements(ctx, e.GetNumber())
 	log := p.log.With("epoch", e.GetNumber())
 	showLeaving(log, last, s)
+	showAddress(log, last, s)
 	if s.Gone {
 		return
 	}
@@ -150,6 +151,19 @@ func showLeaving(log *slog.Logger, last, s host.Status) {
 		log.Info("leaving: no new claim is made, and the key is free when this epoch settles")
 	case last.Leaving && !s.Leaving:
 		log.Info("taking part again")
+	}
+}
+
+// showAddress warns of a new payout address in every epoch for which it waits, since a thief may have signed it.
+func showAddress(log *slog.Logger, last, s host.Status) {
+	was, is := last.Account.GetPayee(), s.Account.GetPayee()
+	isNews := is.GetNextAddress() != was.GetNextAddress() || s.Epoch.GetNumber() != last.Epoch.GetNumber()
+	if is.GetNextAddress() != "" && isNews {
+		log.Warn("a new payout address waits", "address", is.GetNextAddress(),
+			"for", (time.Duration(is.GetNextWaitMs()) * time.Millisecond).Round(time.Second), "if_not_yours", "assay host close")
+	}
+	if is.GetAddress() != was.GetAddress() && is.GetAddress() != "" {
+		log.Info("payouts go to this address", "address", is.GetAddress())
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 		return nil, err
 	}
 	return &pb.GetSettingsResponse{
-		Index: view.Index(), Order: view.PastOrder(r.GetOrderId()),
+		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Order: view.PastOrder(r.GetOrderId()),
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
 		Grants: view.Grants(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),

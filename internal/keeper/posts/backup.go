@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // backupWait is how long an answer waits for the backups. It is short, since a relay passes on one order at a time.
@@ -26,7 +27,8 @@ func (p *post) needsBackup() bool {
 	case pb.Reason_REASON_MALFORMED, pb.Reason_REASON_BAD_SIGNATURE, pb.Reason_REASON_TOO_EARLY, pb.Reason_REASON_OVERLOADED, pb.Reason_REASON_UNAVAILABLE:
 		return false
 	}
-	return len(p.command.GetOrder().GetTransfers()) > 0 || p.command.GetOwnerOrder() != nil
+	c := p.command
+	return protocol.BearsOnFunds(c.GetOrder()) || c.GetOwnerOrder() != nil || c.GetInstruction() != nil || c.GetEnrolment() != nil
 }
 
 // withholdUnlessBackedUp replaces the results that need the backups, if those do not get their entries soon.

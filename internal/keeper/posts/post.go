@@ -210,6 +210,10 @@ func (s *Intake) signerOf(command *pb.Command) (key []byte, ok bool) {
 		return kind.Opening.GetHost(), true
 	case *pb.Command_Goodbye:
 		return kind.Goodbye.GetHost(), true
+	case *pb.Command_Instruction:
+		return kind.Instruction.GetHost(), true
+	case *pb.Command_Enrolment:
+		return kind.Enrolment.GetHost(), true
 	case *pb.Command_Ballot:
 		return kind.Ballot.GetValidator(), true
 	case *pb.Command_Order:

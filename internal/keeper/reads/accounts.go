@@ -61,6 +61,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for an owner's machines or for earnings, not both: a machine's earnings are its owner's")
 	case r.GetAll() && (r.GetOwner() != "" || r.GetWithEarnings()):
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for all accounts or for some, not both")
+	case r.GetWithAddress() && (r.GetAll() || r.GetOwner() != "" || r.GetWithEarnings()):
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "with_address goes with no other choice of accounts")
 	case r.GetOwner() != "":
 		if owner, err = s.parseHost(r.GetOwner()); err != nil {
 			return nil, err
@@ -81,6 +83,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		accounts = view.Earners(keys)
 	case r.GetAll():
 		accounts = view.AllAccounts(keys)
+	case r.GetWithAddress():
+		answer.PayoutDelayMs, accounts = view.PayoutDelayMs(), view.Payees(keys)
 	}
 	next, err := readInTurn(ctx, s, func() ([]byte, error) {
 		for a := range accounts {

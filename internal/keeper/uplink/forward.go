@@ -268,6 +268,14 @@ func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, err
 		r := new(pb.PostGoodbyeRequest)
 		err := decodeRequest(q.GetRequest(), r)
 		return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: r.GetGoodbye()}}, err
+	case api.NodeServicePostInstructionProcedure:
+		r := new(pb.PostInstructionRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Instruction{Instruction: r.GetInstruction()}}, err
+	case api.NodeServicePostEnrolmentProcedure:
+		r := new(pb.PostEnrolmentRequest)
+		err := decodeRequest(q.GetRequest(), r)
+		return &pb.Command{Kind: &pb.Command_Enrolment{Enrolment: r.GetEnrolment()}}, err
 	case api.NodeServicePostOrderProcedure:
 		if err := serve.HoldOrder(ctx, len(q.GetRequest())); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"crypto/ed25519"
 	"encoding/hex"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -18,7 +19,12 @@ type Owner struct {
 // NewOwner returns an owner to which the operator has given a name and funds.
 func (n *Net) NewOwner(name string, funds uint64) *Owner {
 	n.tb.Helper()
-	o := &Owner{Signer: protocol.Signer{Network: n.Operator.Network, Key: Key(name)}, net: n}
+	return n.fundOwner(Key(name), name, funds)
+}
+
+func (n *Net) fundOwner(key ed25519.PrivateKey, name string, funds uint64) *Owner {
+	n.tb.Helper()
+	o := &Owner{Signer: protocol.Signer{Network: n.Operator.Network, Key: key}, net: n}
 	n.must(n.Order(&pb.Order{Id: "fund " + name, Transfers: []*pb.Transfer{{Host: o.Public(), Name: name, Credit: funds}}}).Err)
 	return o
 }

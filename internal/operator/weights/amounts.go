@@ -22,6 +22,8 @@ type Amount struct {
 	Earnings bool
 	// Deposit is set, in all rows or none, if a debit leaves the earnings alone.
 	Deposit bool
+	// Address is set, in all rows or none, if a debit is a payout to the address that the account has signed.
+	Address string
 }
 
 // A file's amounts are earnings if it has the column EarningsColumn, with EarningsMark in every row.
@@ -30,9 +32,12 @@ const (
 	EarningsMark   = "yes"
 )
 
+// AddressColumn has each row's Address. An operator's own column of addresses is unlikely to have this title.
+const AddressColumn = "signed_address"
+
 var amountsLayout = layout{
 	kind: "a file of amounts", example: "name,amount", escaped: true, figures: []string{"amount"},
-	columns: []string{"name", "key", "amount", EarningsColumn}, required: [][]string{{"name", "key"}, {"amount"}},
+	columns: []string{"name", "key", "amount", EarningsColumn, AddressColumn}, required: [][]string{{"name", "key"}, {"amount"}},
 }
 
 // ReadAmounts returns the rows of a file with the columns amount, and name or
@@ -47,8 +52,11 @@ func ReadAmounts(r io.Reader, debit bool, totals Totals) (rows []Amount, ignored
 			err = cmp.Or(err, fmt.Errorf("name %.80q may also be %.80q, as Assay writes it for spreadsheets: give the account's key", record.name, plain))
 		}
 		row.noteTyped(record.untrimmed)
-		row.Earnings = record.earnings != ""
+		row.Earnings, row.Address = record.earnings != "", record.address
 		rows = append(rows, row)
+		if (row.Address == "") != (rows[0].Address == "") {
+			err = cmp.Or(err, fmt.Errorf("%s must be given in every row, or in none", AddressColumn))
+		}
 		if row.Earnings != rows[0].Earnings || row.Earnings && record.earnings != EarningsMark {
 			err = cmp.Or(err, fmt.Errorf("%s must be %q in every row, or empty in every row", EarningsColumn, EarningsMark))
 		}
@@ -80,8 +88,14 @@ func FormatAmounts(rows []Amount) []byte {
 	if len(rows) > 0 && rows[0].Earnings {
 		header, mark = header+","+EarningsColumn, ","+EarningsMark
 	}
+	if len(rows) > 0 && rows[0].Address != "" {
+		header += "," + AddressColumn
+	}
 	text := []byte(header + "\n")
 	for _, row := range rows {
+		if row.Address != "" {
+			mark = "," + row.Address
+		}
 		text = fmt.Appendf(text, "%x,%d%s\n", row.Key, row.Amount, mark)
 	}
 	return text
@@ -91,11 +105,14 @@ const amountsHeader = "key,amount"
 
 // ParseReceipt returns the rows from which FormatAmounts made a text, and false if it is no such text. There may be none.
 func ParseReceipt(text []byte) (rows []Amount, ok bool) {
-	for line := range strings.Lines(strings.TrimPrefix(string(text), amountsHeader+"\n")) {
+	_, lines, _ := strings.Cut(string(text), "\n")
+	for line := range strings.Lines(lines) {
 		var row Amount
-		if _, err := fmt.Sscanf(line, "%x,%d\n", &row.Key, &row.Amount); err != nil {
+		if _, err := fmt.Sscanf(line, "%x,%d", &row.Key, &row.Amount); err != nil {
 			return nil, false
 		}
+		_, afterKey, _ := strings.Cut(strings.TrimSpace(line), ",")
+		_, row.Address, _ = strings.Cut(afterKey, ",")
 		rows = append(rows, row)
 	}
 	return rows, bytes.Equal(FormatAmounts(rows), text)

@@ -28,6 +28,7 @@ var spellings = map[string]*regexp.Regexp{
 	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
 
 	EarningsColumn: regexp.MustCompile(`^onlyearnings$`),
+	AddressColumn:  regexp.MustCompile(`^signedaddress$`),
 }
 
 // punctuation leaves signs such as % and $ in a title, since they change what the column holds.

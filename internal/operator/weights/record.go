@@ -16,7 +16,7 @@ import (
 
 // A record is the text of one row's cells. A missing cell is empty.
 type record struct {
-	name, weight, key, balance, amount, earnings string
+	name, weight, key, balance, amount, earnings, address string
 	// untrimmed is the name's cell with its spaces.
 	untrimmed string
 }

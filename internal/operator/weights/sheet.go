@@ -178,7 +178,7 @@ func (s *sheet) next() (record, int, error) {
 		}
 		return record{
 			name: name, weight: cell("weight"), key: cell("key"), balance: cell("balance"),
-			amount: cell("amount"), earnings: cell(EarningsColumn), untrimmed: untrimmed,
+			amount: cell("amount"), earnings: cell(EarningsColumn), address: cell(AddressColumn), untrimmed: untrimmed,
 		}, line, nil
 	}
 }

@@ -75,7 +75,8 @@ func (r *replay) apply(entry *ledger.Reading) error {
 // isSigned reports whether a command has a signature of its own, as all do but keepers'.
 func isSigned(command *pb.Command) bool {
 	switch command.GetKind().(type) {
-	case *pb.Command_Claim, *pb.Command_Opening, *pb.Command_Ballot, *pb.Command_Goodbye, *pb.Command_Order, *pb.Command_OwnerOrder:
+	case *pb.Command_Claim, *pb.Command_Opening, *pb.Command_Ballot, *pb.Command_Goodbye, *pb.Command_Order, *pb.Command_OwnerOrder,
+		*pb.Command_Instruction, *pb.Command_Enrolment:
 		return true
 	}
 	return false
@@ -127,6 +128,10 @@ func describe(command *pb.Command) string {
 		return fmt.Sprintf("a ballot of validator %.32x", kind.Ballot.GetValidator())
 	case *pb.Command_Goodbye:
 		return fmt.Sprintf("the goodbye of host %.32x", kind.Goodbye.GetHost())
+	case *pb.Command_Instruction:
+		return fmt.Sprintf("an instruction of host %.32x", kind.Instruction.GetHost())
+	case *pb.Command_Enrolment:
+		return fmt.Sprintf("the enrolment of host %.32x", kind.Enrolment.GetHost())
 	case *pb.Command_Ruling:
 		return describeRuling(kind.Ruling)
 	case *pb.Command_Order:

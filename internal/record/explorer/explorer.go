@@ -73,6 +73,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		x.mux.Handle("GET "+pattern, x.handler(read))
 	}
 	x.mux.HandleFunc("GET /hosts/{host}/statement.csv", x.download)
+	x.mux.Handle("GET /network.json", networkFile(c))
 	x.mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
 	return x
 }

@@ -38,12 +38,14 @@ const (
 	Opening
 	// Order is a post that may be large, and far larger once decoded.
 	Order
+	// Instruction is a small post that also waits for the backups.
+	Instruction
 	// LookUp may wait for a quorum or a disk.
 	LookUp
 )
 
 func (k Kind) String() string {
-	return [...]string{"polls", "posts", "openings", "orders", "look-ups"}[k]
+	return [...]string{"polls", "posts", "openings", "orders", "instructions", "look-ups"}[k]
 }
 
 // rule is a procedure's kind, and its largest request.
@@ -61,6 +63,8 @@ var rules = map[string]rule{
 	api.NodeServicePostGoodbyeProcedure:      {Post, kib},
 	api.NodeServicePostBallotProcedure:       {Post, 64 * kib},
 	api.NodeServicePostOrderProcedure:        {Order, MaxRequest},
+	api.NodeServicePostInstructionProcedure:  {Instruction, kib},
+	api.NodeServicePostEnrolmentProcedure:    {Instruction, kib},
 	api.NodeServicePostOpeningProcedure:      {Opening, 256 * kib},
 	api.NodeServiceGetProgressProcedure:      lookUp,
 	api.RecordServiceGetStatusProcedure:      lookUp,

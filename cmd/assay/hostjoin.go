@@ -1,0 +1,151 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// joining holds the flags of `assay host join`.
+type joining struct {
+	*hostFlags
+	networkID, name, tokenFile string
+}
+
+func hostJoinCommand(f *hostFlags) *cobra.Command {
+	j := &joining{hostFlags: f}
+	cmd := &cobra.Command{
+		Use:   "join [URL]",
+		Short: "Join a market, or take part again after 'assay host leave'",
+		Long: `With the URL of a market's network file and its --network-id, this makes the host's key, and
+keeps the file in the host's folder. The host's commands then need no --network.
+
+With --name, it prints an application. Give that to the market with your deposit.
+With --token, the host becomes a machine of the token's owner instead, who funds it.
+
+It is safe to repeat. Given alone, it undoes "assay host leave".`,
+		Example: `  assay host join https://market.example/network.json --network-id HEX --name rig-7
+  assay host join https://market.example/network.json --network-id HEX --token fleet.token --name "$(hostname)"`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: j.run,
+	}
+	cmd.Flags().StringVar(&j.networkID, "network-id", "", "the network's ID in `hex`, which the market publishes")
+	cmd.Flags().StringVar(&j.name, "name", "", "the name to apply or enrol under")
+	cmd.Flags().StringVar(&j.tokenFile, "token", "", "enrol, for good, with the token in this `file` from assay owner token")
+	return cmd
+}
+
+func (j *joining) run(cmd *cobra.Command, args []string) error {
+	if (len(args) > 0) != (j.networkID != "") {
+		return errors.New("a URL and --network-id go together; the market publishes both")
+	}
+	if len(args) > 0 || j.name != "" || j.tokenFile != "" {
+		if _, _, err := j.initKey(cmd.Context(), ""); err != nil {
+			return err
+		}
+	}
+	if len(args) > 0 {
+		if err := j.fetchNetwork(cmd.Context(), args[0]); err != nil {
+			return err
+		}
+	}
+	if err := j.callLeavingOff(); err != nil {
+		return err
+	}
+	if j.name == "" && j.tokenFile == "" {
+		outcome := "Whenever `assay host` runs, it claims again. After a goodbye, that is from the next epoch."
+		if len(args) > 0 {
+			outcome = "The host has the network's file. If it has no account there yet, add --name or --token."
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), outcome)
+		return err
+	}
+	m, err := j.open()
+	if err != nil {
+		return err
+	}
+	defer m.client.Close()
+	switch {
+	case m.signer.For != nil:
+		return errors.New("this key stands in for a host that has an owner already")
+	case j.tokenFile != "":
+		return j.enrol(cmd, m)
+	}
+	if err := printApplication(cmd, m.signer, j.name); err != nil {
+		return err
+	}
+	cmd.PrintErrf("The secret key is %s. Back it up, and run it on one machine only.\n"+
+		"Give the market the line above with your deposit; `assay host test` says how much.\n"+
+		"Once that is credited, run `assay host address`, and start `assay host`.\n", j.keyPath())
+	return nil
+}
+
+func (j *joining) fetchNetwork(ctx context.Context, url string) error {
+	id, isID := protocol.ParseKey(j.networkID)
+	if !isID {
+		return fmt.Errorf("--network-id has 64 hex digits, which %.80q does not", j.networkID)
+	}
+	network, err := client.FetchNetwork(ctx, url, id[:])
+	if err != nil {
+		return err
+	}
+	text, err := protocol.FormatNetwork(network)
+	if err != nil {
+		return err
+	}
+	j.network.path = j.joinedNetwork()
+	return disk.Replace(j.network.path, text, 0o644)
+}
+
+func (j *joining) callLeavingOff() error {
+	if _, err := j.key(); err != nil {
+		return err
+	}
+	dir, err := disk.OS(j.dir)
+	if err != nil {
+		return err
+	}
+	return host.Join(dir)
+}
+
+func (j *joining) enrol(cmd *cobra.Command, m *machine) error {
+	text, unread := os.ReadFile(j.tokenFile)
+	token, malformed := owner.ParseToken(text)
+	if err := cmp.Or(unread, malformed); err != nil {
+		return fmt.Errorf("--token: %w", err)
+	}
+	if err := token.Enrol(cmd.Context(), m.client, m.signer, weights.Name(j.name)); err != nil {
+		return safeToRepeat(err)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Host %x is a machine of owner %x. Start `assay host`.\n", m.signer.Public(), token.Owner)
+	return err
+}
+
+// joinedNetwork is where `assay host join` keeps the network file.
+func (f *hostFlags) joinedNetwork() string { return setup.Layout(f.dir).Network() }
+
+// preferJoinedNetwork has a command and its subcommands use that file, if it exists and no flag, variable or setting names another.
+func (f *hostFlags) preferJoinedNetwork(top *cobra.Command) {
+	configure := top.PersistentPreRunE
+	top.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		if err := configure(cmd, args); err != nil {
+			return err
+		}
+		if _, err := os.Stat(f.joinedNetwork()); err == nil && !cmd.Flags().Changed("network") {
+			f.network.path = f.joinedNetwork()
+		}
+		return nil
+	}
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// fleetCommands are those of an owner's orders that are about no one machine.
+func (f *ownerFlags) fleetCommands() []*cobra.Command {
+	return []*cobra.Command{
+		ownerTokenCommand(f),
+		f.giveOrder(&cobra.Command{
+			Use: "revoke TOKEN-KEY", Short: "End a token, by the key that 'assay owner show' lists", Args: cobra.ExactArgs(1),
+		}, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+			return d.Revoke(args[0])
+		}),
+		f.giveOrder(&cobra.Command{
+			Use: "apply FILE", Short: "Set many machines' allowances, or replace their keys, with one order", Args: cobra.ExactArgs(1),
+			Long: `FILE is a CSV file with the columns machine, and allowance or new_key or both. They are as in
+"fund" and "replace", and an empty cell changes nothing. All of it happens, or none.
+It costs the fee of one claim for each 128 rows.`,
+		}, applyChanges),
+		f.giveOrder(&cobra.Command{
+			Use: "address ADDRESS", Short: "Sign the address at which the market pays this owner, from now on", Args: cobra.ExactArgs(1),
+		}, setOwnersAddress),
+		f.giveOrder(&cobra.Command{
+			Use: "withdraw (AMOUNT | all)", Short: "Ask for some or all of the deposit back", Args: cobra.ExactArgs(1),
+			Long: `Earnings are paid unasked. This asks for more, in place of any earlier request, so 0 calls
+one off. What machines hold is paid once it has returned to the owner.`,
+		}, withdrawForOwner),
+	}
+}
+
+func ownerTokenCommand(f *ownerFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "token FILE MACHINES ALLOWANCE", Short: "Make a token with which so many new machines enrol themselves",
+		Long: `Write a new token to FILE, for "assay host join --token". Each machine that enrols costs the
+fee of one claim, and gets ALLOWANCE from the owner's balance. So keep the file secret:
+a thief can burn that much, though it cannot be paid any of it.`,
+		Args: cobra.ExactArgs(3),
+	}
+	lasts := cmd.Flags().Duration("for", 7*24*time.Hour, "how long the token counts")
+	return f.giveOrder(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+		machines, err := strconv.ParseUint(args[1], 10, 32)
+		if err != nil || machines == 0 || machines > protocol.MaxMachines {
+			return nil, fmt.Errorf("a token enrols from 1 to %d machines, not %q", protocol.MaxMachines, args[1])
+		}
+		if *lasts <= 0 {
+			return nil, errors.New("--for must be above 0")
+		}
+		allowance, err := parseAllowance(args[2])
+		if err != nil {
+			return nil, err
+		}
+		key, err := writeToken(args[0], d.Owner())
+		order := d.Fleet()
+		order.Token = &pb.Token{Key: key, Machines: uint32(machines), Allowance: allowance, Until: uint64(time.Now().Add(*lasts).UnixMilli())}
+		return order, err
+	})
+}
+
+// writeToken returns the key of a new token. It never takes up an old one, which may have leaked or been used up.
+func writeToken(path string, account *pb.Account) ([]byte, error) {
+	_, secret, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	token := owner.Token{Owner: account.GetKey(), Secret: secret}
+	err = keys.WriteSecret(path, token.Text())
+	if errors.Is(err, fs.ErrExist) {
+		return nil, errTokenExists(path, account)
+	}
+	return token.Key(), err
+}
+
+func errTokenExists(path string, account *pb.Account) error {
+	text, unread := os.ReadFile(path)
+	token, malformed := owner.ParseToken(text)
+	for _, t := range account.GetTokens() {
+		if cmp.Or(unread, malformed) == nil && bytes.Equal(t.GetKey(), token.Key()) {
+			return fmt.Errorf("%s has a token already, which can %s", path, owner.DescribeToken(t))
+		}
+	}
+	return fmt.Errorf("%s exists, and has no token that is in force: give a new file", path)
+}
+
+func applyChanges(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+	rows, err := weights.ReadFleetFile(args[0])
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]owner.Change, len(rows))
+	for i, row := range rows {
+		changes[i] = owner.Change{Machine: row.Machine, Allowance: row.Allowance}
+		if row.NewKey == "" {
+			continue
+		}
+		key, err := owner.ParseNewKey(row.NewKey)
+		if err != nil {
+			return nil, fmt.Errorf("%s, machine %q: %w", args[0], row.Machine, err)
+		}
+		changes[i].NewKey = &key
+	}
+	return d.Apply(ctx, changes)
+}
+
+func setOwnersAddress(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+	order := d.Fleet()
+	order.Address = args[0]
+	return order, protocol.CheckAddress(args[0])
+}
+
+func withdrawForOwner(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+	deposit, err := d.Deposit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	amount, err := parseWithdrawal(args[0], deposit)
+	order := d.Fleet()
+	order.Withdrawal = &amount
+	return order, err
+}

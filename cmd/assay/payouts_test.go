@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/record/explorer"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{Keepers: 3}), t.TempDir()
+	site := httptest.NewServer(explorer.New(t.Context(), c.Client))
+	defer site.Close()
+	url, id := site.URL+"/network.json", fmt.Sprintf("%x", protocol.NetworkID(c.Network))
+	// A name, unlike an address, may lead anywhere.
+	byName := strings.Replace(url, "127.0.0.1", "localhost", 1)
+	detour := httptest.NewServer(http.RedirectHandler(byName, http.StatusFound))
+	defer detour.Close()
+	asHost := func(code int, text string, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(expectOn(t, c, hostCommand(), code, text, append(args, "--dir", filepath.Join(dir, "host"))...))
+	}
+	asHost(exitBadInput, "go together", "join", url)
+	asHost(exitBadInput, "has the network with the ID "+id, "join", url, "--network-id", strings.Repeat("0", len(id)))
+	asHost(exitBadInput, "must start with https", "join", byName, "--network-id", id)
+	asHost(exitBadInput, "must start with https", "join", detour.URL, "--network-id", id)
+	asHost(exitBadInput, "has a slash", "join", url, "--network-id", id, "--name", "acme/1")
+	application := asHost(0, "", "join", url, "--network-id", id, "--name", "rig")
+	// This one finds the network in the host's folder.
+	if _, err := outputOf(hostCommand(), "address", "home", "--dir", filepath.Join(dir, "host")); !strings.Contains(fmt.Sprint(err), "no account until") {
+		t.Errorf("before its deposit, the host is told: %v", err)
+	}
+	expectOn(t, c, applicantCommand(), exitBadAnswer, "has not applied", "rival", application)
+	expectOn(t, c, applicantCommand(), exitBadAnswer, "not an application", "rig", id)
+	key := strings.TrimSpace(expectOn(t, c, applicantCommand(), 0, "", "rig", application))
+
+	expectOn(t, c, payoutsCommand(), exitBadInput, "such as 72h", "delay", "0")
+	expectOn(t, c, payoutsCommand(), 0, "for 1s", "delay", "1s")
+	c.Play()
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "deposit", "--name", "rig", key, "1000")
+	asHost(exitBadInput, "ASCII", "address", "a,b")
+	asHost(0, "CHANGES  to typo", "address", "typo")
+	if out := asHost(0, "", "address", "--cancel"); strings.Contains(out, "CHANGES") {
+		t.Errorf("after --cancel: %s", out)
+	}
+	asHost(0, "held     1000", "address", "home")
+	asHost(exitBadInput, "the deposit is 1000", "withdraw", "1001")
+	asHost(0, "asked    400", "withdraw", "400")
+	list := func(code int, name string) {
+		expectOn(t, c, payoutsCommand(), code, "", "due", "--out", filepath.Join(dir, name))
+	}
+	take := func(name, want string) {
+		t.Helper()
+		path := filepath.Join(dir, name)
+		expectOn(t, c, debitCommand(), 0, "", "--id", name, "--csv", path, "--receipt", path+".paid")
+		if receipt, err := os.ReadFile(path + ".paid"); string(receipt) != want {
+			t.Errorf("the receipt of %s is %q (%v), not %q", name, receipt, err, want)
+		}
+	}
+	list(exitBadAnswer, "too soon")
+	c.Play()
+	list(0, "first")
+	list(0, "overtaken")
+	for range 2 {
+		take("first", "key,amount,signed_address\n"+key+",400,home\n")
+		take("overtaken", "key,amount\n")
+	}
+
+	asHost(0, "", "address", "thief")
+	expectOn(t, c, accountCommand(), 0, "CHANGES  to thief", "rig")
+	asHost(0, "due      600", "close")
+	c.Play()
+	list(0, "frozen")
+	expectOn(t, c, payoutsCommand(), 0, "not paid", "freeze", "rig")
+	take("frozen", "key,amount\n")
+	expectOn(t, c, payoutsCommand(), 0, "paid again", "thaw", "rig")
+	list(0, "last")
+	take("last", "key,amount,signed_address\n"+key+",600,home\n")
+}
+
+func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
+	in := func(name ...string) string { return filepath.Join(append([]string{dir}, name...)...) }
+	asOwner := func(code int, text string, args ...string) string {
+		t.Helper()
+		return strings.TrimSpace(expectOn(t, c, ownerCommand(), code, text, append(args, "--owner-key", in("owner.key"))...))
+	}
+	enrol := func(name string, code int, text string) {
+		t.Helper()
+		expectOn(t, c, hostCommand(), code, text, "join", "--token", in("token"), "--name", name, "--dir", in(name))
+	}
+	key := strings.TrimSpace(expectOn(t, c, applicantCommand(), 0, "", "acme", asOwner(0, "", "init", "--name", "acme")))
+	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "deposit", "--name", "acme", key, "1000000")
+	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "token", "--draft-for", "acme", in("token"), "6", "50000"))
+	enrol("new", exitBadInput, "never sent")
+	expectOn(t, c, ownerCommand(), 0, "carried out", "send", fileHolding(t, asOwner(0, "", "sign", draft)))
+	asOwner(exitBadInput, "has a token already", "token", in("token"), "6", "50000")
+	machines := map[string]*keepertest.Host{}
+	for _, name := range []string{"new", "new", "working", "failed", "missing", "stopped"} {
+		enrol(name, 0, "is a machine of owner "+key)
+		secret, err := keys.Load(in(name, keys.HostFile))
+		if err != nil {
+			t.Fatal(err)
+		}
+		machines[name] = c.NewHost(name)
+		machines[name].Key = secret
+	}
+	_, listed, _ := strings.Cut(asOwner(0, "can enrol 1 machines", "show"), "token ")
+	asOwner(0, "carried out", "revoke", strings.Fields(listed)[0])
+	enrol("late", exitBadInput, "revoked")
+
+	asOwner(exitBadInput, "wrong number of fields", "apply", fileHolding(t, "machine,allowance\nnew,60,000\n"))
+	asOwner(exitBadInput, "given twice", "apply", fileHolding(t, "machine,allowance\nnew,1\nacme/new,2\n"))
+	asOwner(0, "carried out", "apply", fileHolding(t, "machine,allowance\nnew,60 000\nstopped,0\n"))
+	founders := c.Hosts
+	c.Hosts = append(founders[:len(founders):len(founders)], machines["missing"])
+	c.Play()
+	e := c.Seal(machines["working"], machines["failed"])
+	c.Open(e, machines["working"])
+	c.RunTo(e.GetNumber()+1, pb.Phase_PHASE_WORK)
+	for state := range machines {
+		out := asOwner(0, "all 1 ", "show", "--state", state)
+		_, row, _ := strings.Cut(out, "acme/"+state)
+		score := map[string]uint64{"working": keepertest.Score, "failed": keepertest.Score}[state]
+		if cells := strings.Fields(row); len(cells) < 6 || cells[4] != state || cells[5] != fmt.Sprint(score) {
+			t.Errorf("the machines that are %s:\n%s", state, out)
+		}
+	}
+	asOwner(0, `"allowance": "60000"`, "show", "--json", "--state", "new")
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func checkInstructionShape(i *pb.Instruction) error {
+	if hasPart := i.Address != nil || i.Withdrawal != nil; hasPart == i.GetClose() {
+		return malformed("an instruction either closes, or has an address, a withdrawal or both")
+	}
+	return cmp.Or(checkKey(i.GetHost()), checkAnyAddress(i.GetAddress()))
+}
+
+// checkAnyAddress lets an empty one pass.
+func checkAnyAddress(address string) error {
+	if address == "" {
+		return nil
+	}
+	return protocol.CheckAddress(address)
+}
+
+func (s *state) planInstruction(i *pb.Instruction) (change, error) {
+	a := s.bank.of(i.GetHost())
+	h, hash := a.read(), protocol.InstructionHash(s.network, i)
+	if bytes.Equal(hash, h.payee.GetLastInstruction()) || i.GetClose() && h.payee.GetClosed() {
+		return nil, nil
+	}
+	if err := s.needEpoch(i.GetEpoch()); err != nil {
+		return nil, err
+	}
+	switch {
+	case a == nil:
+		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has no account until the market has credited it", i.GetHost())
+	case protocol.Tied(a.message(h)):
+		return nil, wrongKey("key %x is a machine's or an owner's, so only the owner's orders say how it is paid", i.GetHost())
+	case i.GetClose():
+		// A thief has the same key. So nothing that the key can do must be able to keep this out.
+		return func(l *Ledger) { l.closeAccount(a) }, nil
+	case h.payee.GetClosed():
+		return nil, errClosed
+	case !bytes.Equal(i.GetFollows(), h.payee.GetLastInstruction()):
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has given a later instruction; see `assay account` for what stands")
+	case h.instructions >= protocol.MaxInstructions:
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this key has given all %d instructions that it may in epoch %d; "+
+			"if they were not yours, run `assay host close`", h.instructions, s.number())
+	}
+	if err := s.needPayoutDelay(i.GetAddress()); err != nil {
+		return nil, err
+	}
+	return func(l *Ledger) { l.instruct(a, i, hash) }, nil
+}
+
+var errClosed = pb.Refuse(pb.Reason_REASON_CONFLICT, "this account is closed, so its address and its withdrawal cannot change")
+
+func (l *Ledger) closeAccount(a *account) {
+	l.remember(a)
+	a.changePayee(func(p *pb.Payee) {
+		p.Closed, p.Withdrawal = true, 0
+		p.NextAddress, p.NextWaitMs = "", 0
+	})
+}
+
+func (l *Ledger) instruct(a *account, i *pb.Instruction, hash []byte) {
+	l.remember(a)
+	a.change(func(h *holding) {
+		h.instructions++
+		h.payee = editedPayee(h.payee, func(p *pb.Payee) {
+			p.LastInstruction = hash
+			if i.Withdrawal != nil {
+				p.Withdrawal = min(i.GetWithdrawal(), maxSupply)
+			}
+			switch {
+			case i.Address == nil:
+			case i.GetAddress() == "" || i.GetAddress() == p.GetAddress():
+				p.NextAddress, p.NextWaitMs = "", 0
+			case i.GetAddress() != p.GetNextAddress():
+				p.NextAddress, p.NextWaitMs = i.GetAddress(), l.newWaitMs()
+			}
+		})
+	})
+}

@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A host's new address and every credit must wait before they lead to cash. journal/withdrawals.md has the reasons.
+
+const (
+	// maxHeld bounds an account's list of held credits.
+	maxHeld = 8
+	// An epoch counts towards a wait for so many periods at most. So no wait runs out in an outage, when nobody can object.
+	periodsCounted = 2
+)
+
+// editedPayee returns a changed copy, since Views and checkpoints share the original. An empty one is nil.
+func editedPayee(was *pb.Payee, edit func(*pb.Payee)) *pb.Payee {
+	p := proto.CloneOf(cmp.Or(was, new(pb.Payee)))
+	edit(p)
+	if proto.Size(p) == 0 {
+		return nil
+	}
+	return p
+}
+
+func (a *account) changePayee(edit func(*pb.Payee)) {
+	a.change(func(h *holding) { h.payee = editedPayee(h.payee, edit) })
+}
+
+// PayoutDelayMs returns how long a host's new address waits, and a credit is held.
+func (v *View) PayoutDelayMs() uint64 { return v.payoutDelayMs }
+
+// countedMs returns what the open epoch has counted towards a wait so far.
+func (s *state) countedMs() uint64 {
+	p := s.before.GetParams()
+	periodMs := max(p.GetPeriodMs(), p.GetWorkMs()+p.GetValidationMs()+p.GetEscalationMs())
+	return uint64(min(s.now-s.before.GetStamp(), periodsCounted*periodMs))
+}
+
+// newWaitMs returns a wait that begins now. The settlement will count the whole epoch off it, so it has the part that is over.
+func (s *state) newWaitMs() uint64 { return s.payoutDelayMs + s.countedMs() }
+
+// holdCredit keeps a credit from leaving as cash for a while. A machine's funds leave only through its owner, so that is held instead.
+func (l *Ledger) holdCredit(a *account, amount uint64) {
+	if amount == 0 || l.payoutDelayMs == 0 {
+		return
+	}
+	if owner := a.readTies().owner; len(owner) > 0 {
+		a = l.bank.of(owner)
+		l.remember(a)
+	}
+	a.changePayee(func(p *pb.Payee) { addHeld(p, amount, l.newWaitMs()) })
+}
+
+func addHeld(p *pb.Payee, amount, waitMs uint64) {
+	if n := len(p.GetHeld()); n == 0 || n < maxHeld && p.GetHeld()[n-1].GetWaitMs() != waitMs {
+		p.Held = append(p.Held, new(pb.Held))
+	}
+	last := p.GetHeld()[len(p.GetHeld())-1]
+	last.Amount = min(last.GetAmount()+min(amount, maxSupply), maxSupply)
+	last.WaitMs = max(last.GetWaitMs(), waitMs)
+}
+
+// passPayeeOn gives a new machine's held credits to its owner, who has its funds from now on.
+func passPayeeOn(owner, machine *account) {
+	for _, held := range machine.read().payee.GetHeld() {
+		owner.changePayee(func(p *pb.Payee) { addHeld(p, held.GetAmount(), held.GetWaitMs()) })
+	}
+	machine.change(func(h *holding) { h.payee = nil })
+}
+
+// countWaits counts the epoch off the waits of an account of the next checkpoint, and ends those that are over.
+func (s *state) countWaits(next *pb.Account) {
+	if next.GetPayee().GetNextAddress() == "" && len(next.GetPayee().GetHeld()) == 0 {
+		return
+	}
+	countedMs := s.countedMs()
+	next.Payee = editedPayee(next.GetPayee(), func(p *pb.Payee) {
+		for _, held := range p.GetHeld() {
+			held.WaitMs -= min(held.GetWaitMs(), countedMs)
+		}
+		p.Held = slices.DeleteFunc(p.Held, func(held *pb.Held) bool { return held.GetWaitMs() == 0 })
+		p.NextWaitMs -= min(p.GetNextWaitMs(), countedMs)
+		if p.GetNextAddress() != "" && p.GetNextWaitMs() == 0 {
+			p.Address, p.NextAddress = p.GetNextAddress(), ""
+		}
+	})
+}
+
+// funds returns as much of an account as says what can be paid out of it.
+func (h *holding) funds() *pb.Account {
+	return &pb.Account{Balance: h.balance, Earnings: h.earnings, Payee: h.payee}
+}
+
+// dueAt returns what a payout to an address may take of an account, and words for that.
+func dueAt(h *holding, address string) (amount uint64, what string) {
+	if address == h.payee.GetAddress() {
+		amount = protocol.Due(h.funds())
+	}
+	return amount, fmt.Sprintf("due at the address %q", address)
+}
+
+// payeeAfter returns an account's payee once a transfer is carried out. What a payout takes beyond the earnings serves the withdrawal.
+func payeeAfter(h *holding, t *pb.Transfer) *pb.Payee {
+	if t.GetAddress() == "" || t.GetDebit() <= h.earnings {
+		return h.payee
+	}
+	return editedPayee(h.payee, func(p *pb.Payee) { p.Withdrawal -= min(p.GetWithdrawal(), t.GetDebit()-h.earnings) })
+}
+
+// needPayoutDelay refuses a new address in a network whose operator does not pay by them.
+func (s *state) needPayoutDelay(address string) error {
+	if address != "" && s.payoutDelayMs == 0 {
+		return pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")
+	}
+	return nil
+}
+
+// checkPayee refuses a checkpoint's account whose payee or tokens the rules could not have made.
+func checkPayee(a *pb.Account) error {
+	p, tokens := a.GetPayee(), a.GetTokens()
+	for i, t := range tokens {
+		if i >= protocol.MaxTokens || a.GetNonce() == 0 || t.GetMachines() == 0 || i > 0 && tokenByKey(tokens[i-1], t.GetKey()) >= 0 {
+			return malformed("key %x is no owner, or its tokens are too many, used up or out of order", a.GetKey())
+		}
+	}
+	if p != nil && len(a.GetOwner()) > 0 || len(p.GetHeld()) > maxHeld || p.GetWithdrawal() > maxSupply {
+		return malformed("key %x is a machine with a payee, or has too many held credits or too large a withdrawal", a.GetKey())
+	}
+	return cmp.Or(checkAnyAddress(p.GetAddress()), checkAnyAddress(p.GetNextAddress()))
+}
