@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -259,7 +260,7 @@ func (m *market) replace(leave, join uint64) {
 func (m *market) replaceOperatorKey() {
 	file := filepath.Join(m.t.TempDir(), "operator.key")
 	next := setup.OperatorSigner(get(keys.Generate(file)), m.Network, nil)
-	m.Operator = get(m.AsOperator().HandOver(m.t.Context(), next)).Signer
+	m.Operator = get(m.AsOperator().HandOver(m.t.Context(), signing.AtHand(next.Key))).Signer
 	repeat := m.example("credit", "--operator-key", file, "--id", "invoice-1", m.key, fmt.Sprint(credit))
 	if output := m.run(repeat); output != "already credited\n" {
 		m.t.Errorf("the first credit, repeated with the new key, printed %q", output)

@@ -99,10 +99,7 @@ func signsJointly(key, hash, signature []byte) bool {
 	last := -1
 	for part := range slices.Chunk(signature[partsAt:], jointPartSize) {
 		member := int(part[0])
-		if member <= last { // guard: joint-distinct
-			return false
-		}
-		if member >= count || CheckSignature(members[member], MemberHash(key, hash), part[1:]) != nil {
+		if member <= last || member >= count || CheckSignature(members[member], MemberHash(key, hash), part[1:]) != nil {
 			return false
 		}
 		last = member

@@ -37,6 +37,12 @@ func PreparedHash(network []byte, r *pb.Roster) []byte {
 	return canon.New("prepared").Bytes(network).Bytes(RosterHash(r)).Sum()
 }
 
+// NeedsPrepared reports whether the signed order of a new roster needs the keepers' word that they hold its shares. Without it a thief could
+// ruin the group key before a recovery, and the members of a joint key cannot tell good commits from bad. A lone keeper cannot give it.
+func NeedsPrepared(o *pb.Order, inForce *pb.Roster, recovery *pb.Recovery) bool {
+	return (recovery != nil || IsJointSignature(o.GetSignature())) && !IsProposal(o.GetRoster()) && len(inForce.GetKeepers()) > 1
+}
+
 // CheckGroupSignature refuses a signature that is not the group key's.
 func CheckGroupSignature(network *pb.Network, hash, signature []byte) error {
 	if beacon.Verify(network.GetGroupKey(), hash, signature) != nil {

@@ -64,6 +64,14 @@ func RightName(r pb.Right) string {
 	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(r.String(), "RIGHT_"), "_", "-"))
 }
 
+// RightNames is RightName for each right.
+func RightNames(rights []pb.Right) (names []string) {
+	for _, right := range rights {
+		names = append(names, RightName(right))
+	}
+	return names
+}
+
 // FindGrant returns a key's grant, or nil. The payments key has one to debit, with no limit.
 func FindGrant(grants []*pb.Grant, paymentsKey, key []byte) *pb.Grant {
 	for _, g := range grants {

@@ -41,6 +41,11 @@ func OperatorKey(first []byte, chain []*pb.Succession) []byte {
 	return chain[len(chain)-1].GetKey()
 }
 
+// HasBeenOperators reports whether a key is the operator's first, or in a chain of successions.
+func HasBeenOperators(key, first []byte, chain []*pb.Succession) bool {
+	return bytes.Equal(key, first) || slices.ContainsFunc(chain, func(s *pb.Succession) bool { return bytes.Equal(s.GetKey(), key) })
+}
+
 // CheckSuccessions refuses a chain that does not lead from the network's first operator key, or that returns to a key.
 func CheckSuccessions(network *pb.Network, chain []*pb.Succession) error {
 	recoveries := Recoveries(chain)

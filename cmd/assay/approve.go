@@ -41,7 +41,10 @@ This prints the consent with your approval, for "assay owner add". It changes no
 				return fmt.Errorf("the consent is that of host %x to owner %x, and %q is %x", consent.GetHost(), consent.GetOwner(), args[i], key)
 			}
 		}
-		text, err := owner.FormatConsent(o.Signer.Approve(consent))
+		if err := o.Approve(cmd.Context(), consent); err != nil {
+			return err
+		}
+		text, err := owner.FormatConsent(consent)
 		if err == nil {
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 		}

@@ -36,7 +36,7 @@ func replaceAuthorityCommand(f *operating) *cobra.Command {
 		Long: `Makes a new authority, writes it over ca.key, ca.pem and the network file's ca_pem, and gives every
 keeper and relay a certificate from it. Nothing restarts, and hosts need no new file. Browsers, curl
 and Prometheus need the new ca.pem. If it is cut short, repeat it.`,
-		RunE: inTurn(f.authorityKeyPath, f.run(f.replaceAuthority)),
+		RunE: inTurn(f.authorityKeyPath, f.runAsOperator(f.replaceAuthority)),
 	}
 	f.authorityFlag(cmd)
 	return cmd

@@ -33,7 +33,7 @@ the same group key anew and updates the network file. It is safe to repeat.`,
 	f.authorityFlag(cmd)
 	cmd.PersistentFlags().StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	sub := func(use, short string, arguments int, act func(*cobra.Command, operator.Operator, []string) error) {
-		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.run(act)})
+		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.runAsOperator(act)})
 	}
 	sub("add INVITATION", "Add a keeper, or give a present one its files again", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, nil, &args[0])

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -95,7 +96,7 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	// The first replacement is cut short after its order, and the command finishes it.
 	next, err := keys.Generate(c.Layout.OperatorKey() + keys.NextSuffix)
 	noError(t, err)
-	_, err = old.HandOver(ctx, setup.OperatorSigner(next, c.Network, nil))
+	_, err = old.HandOver(ctx, signing.AtHand(next))
 	noError(t, err)
 	expectOn(t, c, keysCommand(), 0, fmt.Sprintf("is now %x", keys.Public(next)), "replace")
 	useFirstFile()

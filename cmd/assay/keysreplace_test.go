@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -31,7 +31,7 @@ func TestAReplacementRepeatedOnAnotherNetworkKeepsTheKeyInForce(t *testing.T) {
 	expectOn(t, other, keysCommand(), exitBadInput, "not the operator key", "replace", "--operator-key", path)
 	next, err := keys.Generate(path + ".next")
 	noError(t, err)
-	_, err = c.AsOperator().HandOver(t.Context(), setup.OperatorSigner(next, c.Network, nil))
+	_, err = c.AsOperator().HandOver(t.Context(), signing.AtHand(next))
 	noError(t, err)
 
 	expectOn(t, other, keysCommand(), exitBadInput, "may be in force", "replace", "--operator-key", path)
@@ -63,7 +63,7 @@ func TestARepeatedReplacementStillSaysThatAChangeOfKeepersIsCancelled(t *testing
 	next, err := file.Next()
 	noError(t, err)
 	// The first run ends right after its order.
-	_, err = c.AsOperator().HandOver(t.Context(), setup.OperatorSigner(next, c.Network, nil))
+	_, err = c.AsOperator().HandOver(t.Context(), signing.AtHand(next))
 	noError(t, err)
 	var said strings.Builder
 	cmd := keysCommand()

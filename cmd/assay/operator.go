@@ -10,14 +10,19 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // operating holds the flags of a command that needs the operator's key.
 type operating struct {
 	network                   *networkFile
 	keyFile, authorityKeyFile string
+	// draftFile takes what an offline key is to sign.
+	draftFile string
 	// paymentsKeyFile is set if a debit is to be signed with the payments key.
 	paymentsKeyFile string
 	// debitKeepers is 0, or how many keepers a debit is to wait for.
@@ -29,7 +34,9 @@ type operation func(*cobra.Command, operator.Operator, []string) error
 
 func operatorFlags(cmd *cobra.Command) *operating {
 	f := &operating{network: networkFlag(cmd)}
-	cmd.PersistentFlags().StringVar(&f.keyFile, "operator-key", "", "the operator's key `file` (default: operator.key beside the network file)")
+	cmd.PersistentFlags().StringVar(&f.keyFile, "operator-key", "",
+		"the `file` of the operator's key, a granted key or a joint key; or an offline public key (default: operator.key beside the network file)")
+	cmd.PersistentFlags().StringVar(&f.draftFile, "draft", "", "write what offline keys must sign to this `file`, for assay draft")
 	return f
 }
 
@@ -37,12 +44,22 @@ func (f *operating) keyPath() string {
 	return cmp.Or(f.paymentsKeyFile, f.keyFile, f.network.beside().OperatorKey())
 }
 
-// run returns a RunE that connects as the operator.
+// run returns a RunE that gives an order. The keepers say whether the key may, so a repeat is answered even after a revocation.
 func (f *operating) run(act operation) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return f.connect(cmd, f.keyPath(), false, func(o operator.Operator) error {
+			err := act(cmd, o, args)
+			if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY && f.paymentsKeyFile == "" && !o.IsOperatorBy(o.Client.Successions()) {
+				return fmt.Errorf("%w\n%w", err, f.notOperator(o))
+			}
+			return err
+		})
+	}
+}
+
+// runAsOperator returns a RunE for what no grant covers, and that calls the keepers one by one.
+func (f *operating) runAsOperator(act operation) func(*cobra.Command, []string) error {
 	return f.runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-		if f.paymentsKeyFile != "" {
-			return act(cmd, o, args)
-		}
 		o, err := f.confirmKey(cmd.Context(), o)
 		if err != nil {
 			return fmt.Errorf("only the operator's key can do this: %w", err)
@@ -53,11 +70,11 @@ func (f *operating) run(act operation) func(*cobra.Command, []string) error {
 
 // confirmKey refuses a key that is not the operator's. If the network file names another, the keepers may know of a later one.
 func (f *operating) confirmKey(ctx context.Context, o operator.Operator) (operator.Operator, error) {
-	if !o.Signer.IsOperator() {
+	if !o.IsOperatorBy(o.Signer.Successions) {
 		o.Client.Survey(ctx, statusTimeout)
 		o.Signer.Successions = o.Client.Successions()
 	}
-	if !o.Signer.IsOperator() {
+	if !o.IsOperatorBy(o.Signer.Successions) {
 		return o, f.notOperator(o)
 	}
 	return o, nil
@@ -74,21 +91,35 @@ func (f *operating) notOperator(o operator.Operator) error {
 		refusal, file.NextPath())
 }
 
-// runWithAnyKey is run, but leaves it to the keepers to say what the key may do.
+// runWithAnyKey is runAsOperator, but leaves it to the keepers to say what the key may do.
 func (f *operating) runWithAnyKey(act operation) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		// A payout service need not reach the keepers themselves.
-		c, err := f.network.connectWith(client.Options{Direct: f.paymentsKeyFile == "", DebitKeepers: int(f.debitKeepers)})
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		key, err := keys.Load(f.keyPath())
-		if err != nil {
-			return fmt.Errorf("only the operator's key can do this: %w", err)
-		}
-		return safeToRepeat(act(cmd, operator.Operator{Client: c, Signer: setup.OperatorSigner(key, c.Network(), c.Successions())}, args))
+		return f.connect(cmd, f.keyPath(), true, func(o operator.Operator) error { return act(cmd, o, args) })
 	}
+}
+
+// connect acts with a key. Unless direct is set, one that is not the operator's goes through any relays, as a web server's must.
+func (f *operating) connect(cmd *cobra.Command, keyText string, direct bool, act func(operator.Operator) error) error {
+	network, err := f.network.read()
+	if err != nil {
+		return err
+	}
+	key, err := signing.ReadKey(keyText)
+	if err != nil {
+		return fmt.Errorf("only the operator's key can do this: %w", err)
+	}
+	direct = direct || protocol.HasBeenOperators(key.Public, network.GetOperatorKey(), network.GetSuccessions())
+	c, err := f.network.connectWith(client.Options{Direct: direct, DebitKeepers: int(f.debitKeepers)})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	o := operator.Operator{Client: c, Signer: setup.OperatorSigner(nil, c.Network(), c.Successions()), Courier: f.courier(cmd)}
+	err = act(o.With(key))
+	if errors.Is(err, errDrafted) {
+		return nil
+	}
+	return safeToRepeat(err)
 }
 
 // safeToRepeat says so of an order that got no answer. It returns any other error as it is.

@@ -36,11 +36,11 @@ within half a minute, with no restart.`,
 		Use:   "add HOST:PORT...",
 		Short: "List new relays, and write their key folders beside the network file",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  f.run(f.add),
+		RunE:  f.runAsOperator(f.add),
 	}
 	f.authorityFlag(add)
 	cmd.AddCommand(add,
-		&cobra.Command{Use: "remove ID...", Short: "Remove relays, which need not be running", Args: cobra.MinimumNArgs(1), RunE: f.run(f.remove)},
+		&cobra.Command{Use: "remove ID...", Short: "Remove relays, which need not be running", Args: cobra.MinimumNArgs(1), RunE: f.runAsOperator(f.remove)},
 		&cobra.Command{Use: "list", Short: "Show each relay, and whether it serves", Args: cobra.NoArgs, RunE: f.list})
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 )
@@ -118,7 +119,7 @@ func TestAReplacementThatIsRepeatedWithAKeepersFileKeepsTheRelays(t *testing.T) 
 	expectOn(t, c, relaysCommand(), 0, "Relay 1 is listed", "add", address)
 	next, err := keys.Generate(c.Layout.OperatorKey() + keys.NextSuffix)
 	noError(t, err)
-	heir, err := c.AsOperator().HandOver(t.Context(), setup.OperatorSigner(next, c.Network, nil))
+	heir, err := c.AsOperator().HandOver(t.Context(), signing.AtHand(next))
 	noError(t, err)
 	keepersFile := proto.CloneOf(c.Network)
 	keepersFile.Successions = heir.Signer.Successions

@@ -78,6 +78,9 @@ lets it go on, though a leader that signs two histories could then have it paid 
 		}
 		// A debit with a receipt or by the payments key is a payout.
 		o.Cautious = !*force && *receipt == "" && f.paymentsKeyFile == ""
+		if *file != "" || *receipt != "" {
+			o.Courier = f.waitingCourier(cmd) // further parts, or the receipt, follow the order
+		}
 		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file), *receipt)
 		if err != nil {
 			return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // soundLag is how far a sound disk may end before another, when both stop at once.
@@ -59,8 +57,11 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 		if gap, lag := diskLag(status, disks); gap > soundLag && status.GetDiskIndex() > 0 && !*force {
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
-		signature := ed25519.Sign(o.Signer.Key, protocol.VouchHash(o.Signer.Network, id, status.GetStartId()))
-		_, err = target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: signature, Successions: c.Successions()})
+		vouch := &pb.Paper{Kind: &pb.Paper_Vouch{Vouch: &pb.KeeperStart{Keeper: id, StartId: status.GetStartId()}}}
+		if err := o.Sign(cmd.Context(), nil, vouch); err != nil {
+			return err
+		}
+		_, err = target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: vouch.GetSignature(), Successions: c.Successions()})
 		if pb.ReasonOf(err) == pb.Reason_REASON_BAD_SIGNATURE {
 			return fmt.Errorf("keeper %d refuses the key, unless it has just restarted: %w", id, f.notOperator(o))
 		}

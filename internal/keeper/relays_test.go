@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -66,7 +67,7 @@ func TestAKeeperIsReadyOnlyWithTheLatestListOfRelays(t *testing.T) {
 	whileDown("the loss of its disk", func() { c.SetDisk(3, memdisk.New()) })
 	whileDown("a new key that has signed no list", func() {
 		c.SetDisk(3, memdisk.New())
-		c.Operator = get(c.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), c.Network, nil))).Signer
+		c.Operator = get(c.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next")))).Signer
 	})
 
 	c.Change(0, 4)

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -31,7 +32,7 @@ func TestAKeeperTakesAListOfRelaysOnlyFromTheKeyThatTheLogHasInForce(t *testing.
 
 	c.Stop(3)
 	old := c.Operator
-	c.Operator = get(c.AsOperator().HandOver(t.Context(), setup.OperatorSigner(ledgertest.Key("next"), c.Network, nil))).Signer
+	c.Operator = get(c.AsOperator().HandOver(t.Context(), signing.AtHand(ledgertest.Key("next")))).Signer
 	c.Stop(1)
 	c.Stop(2)
 	c.Start(3)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -86,10 +85,9 @@ func (s *state) checkRecoverer(signer []byte, recovery *pb.Succession) error {
 // checkAppointment refuses a recovery key that could never take over.
 func (s *state) checkAppointment(step *pb.RecoveryStep) error {
 	key, chain := step.GetAppoint().GetKey(), s.roster.GetSuccessions()
-	isKey := func(earlier *pb.Succession) bool { return bytes.Equal(earlier.GetKey(), key) }
 	switch {
 	case len(key) == 0:
-	case bytes.Equal(key, s.firstOperator) || slices.ContainsFunc(chain, isKey):
+	case protocol.HasBeenOperators(key, s.firstOperator, chain):
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x is or was the operator's, and so cannot be its recovery key", key)
 	case protocol.Recoveries(chain) >= protocol.MaxRecoveries:
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key has been recovered all %d times that it can be", protocol.MaxRecoveries)
@@ -98,16 +96,14 @@ func (s *state) checkAppointment(step *pb.RecoveryStep) error {
 }
 
 // checkGuardedRoster keeps a thief from owning the keepers, or from ruining their shares, before a recovery key can take over.
-// The members of a joint key need the second check too, since they cannot tell good commits from bad.
 func (s *state) checkGuardedRoster(o *pb.Order) error {
 	r := o.GetRoster()
-	guarded := s.recovery != nil || protocol.IsJointSignature(o.GetSignature())
 	switch nextChange := s.recovery.GetKeepersAt() + s.recovery.GetKey().GetDelayMs(); {
 	case r == nil || r.GetGeneration() == s.roster.GetGeneration():
 	case s.recovery.GetKeepersAt() != 0 && s.now < nextChange: // guard: keepers-pace
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "the keepers change once in the recovery key's delay, so not before %s; "+
 			"to go on sooner, run `assay keys recovery` with --countersign", timeText(nextChange))
-	case guarded && !protocol.IsProposal(r) && len(s.roster.GetKeepers()) > 1 && len(o.GetPrepared()) == 0:
+	case protocol.NeedsPrepared(o, s.roster, s.recovery) && len(o.GetPrepared()) == 0:
 		return malformed("the order lacks the keepers' word that they hold their new shares")
 	}
 	return nil

@@ -165,8 +165,7 @@ func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
 		e := kind.Enrolment
 		return protocol.Signed{Key: e.GetHost(), Hash: protocol.EnrolmentHash(v.id, e), Signature: e.GetSignature()}, true
 	case *pb.Command_OwnerOrder:
-		o := kind.OwnerOrder
-		return protocol.Signed{Key: o.GetOwner(), Hash: protocol.OwnerOrderHash(v.id, o), Signature: o.GetSignature()}, true
+		return signedFor(kind.OwnerOrder.GetOwner(), protocol.OwnerOrderHash(v.id, kind.OwnerOrder), kind.OwnerOrder), true
 	}
 	return protocol.Signed{}, false
 }

@@ -3,40 +3,87 @@
 package operator
 
 import (
+	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Operator acts on a running network with the operator's key.
+// Operator acts on a running network with the operator's key, or with one that has a grant.
 type Operator struct {
 	Client *client.Client
 	Signer protocol.Signer
+	// Offline is the key that signs if Signer has none. Courier takes drafts to it.
+	Offline signing.Key
+	Courier signing.Courier
 	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
 	// Class is the one whose settings it changes and reviews.
 	Class string
 }
 
-func (o Operator) sign(hash []byte) []byte { return ed25519.Sign(o.Signer.Key, hash) }
+// With returns the operator that signs with a key.
+func (o Operator) With(key signing.Key) Operator {
+	o.Signer.Key, o.Offline = key.Private, key
+	return o
+}
+
+// Key returns the key that signs.
+func (o Operator) Key() signing.Key {
+	if o.Signer.Key == nil {
+		return o.Offline
+	}
+	return signing.AtHand(o.Signer.Key)
+}
+
+// IsOperatorBy reports whether successions lead to the key that signs.
+func (o Operator) IsOperatorBy(chain []*pb.Succession) bool {
+	return bytes.Equal(o.Key().Public, protocol.OperatorKey(o.Client.Network().GetOperatorKey(), chain))
+}
+
+// Sign has the key sign papers. others are any further keys that the papers name.
+func (o Operator) Sign(ctx context.Context, others []signing.Key, papers ...*pb.Paper) error {
+	for _, p := range papers {
+		p.Key = o.Key().Public
+	}
+	return signing.SignPapers(ctx, o.Signer.Network, append([]signing.Key{o.Key()}, others...), o.Courier, papers...)
+}
 
 func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error) {
 	return o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
 }
 
-// give signs an order and has it carried out. One with no ID gets a random one.
-// It is void if another order has set the same thing since now was read.
-func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
+// give signs an order and has it carried out. It is void if another order has set the same thing since now was read.
+func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order, others ...signing.Key) (*pb.PostOrderResponse, error) {
+	if err := o.Sign(ctx, others, o.paperOf(now, order)); err != nil {
+		return nil, err
+	}
+	return o.post(ctx, order)
+}
+
+// paperOf makes an order ready to be signed. One with no ID gets a random one.
+func (o Operator) paperOf(now *pb.GetSettingsResponse, order *pb.Order) *pb.Paper {
 	order.Epoch, order.SeenIndex = now.GetEpoch().GetNumber(), now.GetIndex()
 	if order.GetId() == "" {
 		order.Id = rand.Text()
 	}
-	return o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: o.Signer.Order(order)})
+	if !bytes.Equal(o.Key().Public, o.Signer.Public()) {
+		order.Signer = o.Key().Public
+	}
+	paper := &pb.Paper{Kind: &pb.Paper_Order{Order: order}}
+	if order.GetParams() != nil {
+		paper.Replaced = now.GetNextParams()
+	}
+	return paper
+}
+
+func (o Operator) post(ctx context.Context, order *pb.Order) (*pb.PostOrderResponse, error) {
+	return o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 }
 
 // Hold keeps an epoch and later ones from beginning, and returns the first

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -73,8 +72,7 @@ type relayChanger struct {
 }
 
 func (c *relayChanger) check() error {
-	inForce := protocol.OperatorKey(c.Client.Network().GetOperatorKey(), c.roster.GetSuccessions())
-	if !bytes.Equal(inForce, c.Signer.SigningKey()) {
+	if !c.IsOperatorBy(c.roster.GetSuccessions()) {
 		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "this key has been replaced, and can change no relays")
 	}
 	if err := setup.CheckRelayAddresses(c.Add, c.roster.GetKeepers()); err != nil {
@@ -102,8 +100,11 @@ func (c *relayChanger) try(ctx context.Context) (*pb.RelayList, error) {
 	if err != nil {
 		return nil, err
 	}
-	signature := c.Signer.Sign(protocol.ReservationHash(c.Signer.Network, last))
-	answers, err = c.ask(ctx, keepersOf(answers), &pb.OfferRelaysRequest{Reserve: last, Signature: signature})
+	reservation := &pb.Paper{Kind: &pb.Paper_Reservation{Reservation: last}}
+	if err := c.Sign(ctx, nil, reservation); err != nil {
+		return nil, err
+	}
+	answers, err = c.ask(ctx, keepersOf(answers), &pb.OfferRelaysRequest{Reserve: last, Signature: reservation.GetSignature()})
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +113,9 @@ func (c *relayChanger) try(ctx context.Context) (*pb.RelayList, error) {
 	}
 	next, err := c.next(c.latestOf(answers), first, last)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.Sign(ctx, nil, &pb.Paper{Kind: &pb.Paper_Relays{Relays: next}}); err != nil {
 		return nil, err
 	}
 	answers, err = c.ask(ctx, keepersOf(answers), &pb.OfferRelaysRequest{Relays: next})
@@ -149,7 +153,7 @@ func (c *relayChanger) freeGenerations(answers []relayAnswer, latest *pb.RelayLi
 	return last - count + 1, last, nil
 }
 
-// next returns the changed list, signed with one of the reserved generations.
+// next returns the changed list, unsigned, with one of the reserved generations.
 func (c *relayChanger) next(latest *pb.RelayList, first, last uint64) (*pb.RelayList, error) {
 	added := uint64(len(setup.UnlistedAddresses(latest, c.Add)))
 	if latest.GetGeneration() >= first || first+added > last+1 {
@@ -157,7 +161,7 @@ func (c *relayChanger) next(latest *pb.RelayList, first, last uint64) (*pb.Relay
 	}
 	staying := slices.DeleteFunc(slices.Clone(latest.GetRelays()), func(r *pb.Relay) bool { return slices.Contains(c.Remove, r.GetId()) })
 	if added == 0 {
-		return c.Signer.Relays(&pb.RelayList{Generation: first, Relays: staying}), nil
+		return &pb.RelayList{Generation: first, Relays: staying, Successions: c.Signer.Successions}, nil
 	}
 	for id := range added {
 		c.made = append(c.made, first+id)

@@ -2,13 +2,14 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // surveyTimeout is how long a keeper has to say which roster it knows.
@@ -26,47 +27,73 @@ func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64
 			keepers = append(keepers, &pb.Keeper{Id: report.GetKeeper(), Address: report.GetAddress()})
 		}
 	}
-	return setup.AskEach(keepers, func(k *pb.Keeper) (uint64, error) {
-		keeper := o.Client.At(k.GetId())
-		old, err := keeper.GetCertificate(ctx, new(pb.GetCertificateRequest))
+	papers := papersFor(keepers)
+	asked, unreached := setup.AskEach(keepers, func(k *pb.Keeper) (*pb.Keeper, error) {
+		old, err := o.Client.At(k.GetId()).GetCertificate(ctx, new(pb.GetCertificateRequest))
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		request, err := o.renewal(authority, old, pki.KeeperName(k.GetId()), k.GetAddress())
-		if err != nil {
-			return 0, err
-		}
-		_, err = keeper.Renew(ctx, request)
+		return k, writeRenewal(papers[k.GetId()], authority, old, pki.KeeperName(k.GetId()), k.GetAddress())
+	})
+	if err := o.signRenewals(ctx, papers); err != nil {
+		return nil, err
+	}
+	renewed, failures := setup.AskEach(asked, func(k *pb.Keeper) (uint64, error) {
+		_, err := o.Client.At(k.GetId()).Renew(ctx, o.renewRequest(papers[k.GetId()]))
 		return k.GetId(), err
 	})
+	return renewed, errors.Join(unreached, failures)
 }
 
 // RenewRelays is Renew for the relays.
 func (o Operator) RenewRelays(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
-	return setup.AskEachRelay(o.knownRelays(ctx), func(relay *pb.Relay) (uint64, error) {
+	relays := o.knownRelays(ctx)
+	papers := papersFor(relays)
+	asked, unreached := setup.AskEachRelay(relays, func(relay *pb.Relay) (*pb.Relay, error) {
 		old, err := o.Client.GetRelayCertificate(ctx, relay, new(pb.GetCertificateRequest))
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		request, err := o.renewal(authority, old, pki.RelayName(relay.GetId()), relay.GetAddress())
-		if err != nil {
-			return 0, err
-		}
-		_, err = o.Client.RenewRelay(ctx, relay, request)
+		return relay, writeRenewal(papers[relay.GetId()], authority, old, pki.RelayName(relay.GetId()), relay.GetAddress())
+	})
+	if err := o.signRenewals(ctx, papers); err != nil {
+		return nil, err
+	}
+	renewed, failures := setup.AskEachRelay(asked, func(relay *pb.Relay) (uint64, error) {
+		_, err := o.Client.RenewRelay(ctx, relay, o.renewRequest(papers[relay.GetId()]))
 		return relay.GetId(), err
 	})
+	return renewed, errors.Join(unreached, failures)
 }
 
-// renewal returns the signed request that replaces a certificate with one from the authority.
-func (o Operator) renewal(authority *pki.Authority, old *pb.GetCertificateResponse, name, address string) (*pb.RenewRequest, error) {
+// papersFor returns an empty paper for each server, by its ID.
+func papersFor[S interface{ GetId() uint64 }](servers []S) map[uint64]*pb.Paper {
+	papers := map[uint64]*pb.Paper{}
+	for _, server := range servers {
+		papers[server.GetId()] = new(pb.Paper)
+	}
+	return papers
+}
+
+// writeRenewal puts in a paper the certificate from the authority that is to replace a server's.
+func writeRenewal(paper *pb.Paper, authority *pki.Authority, old *pb.GetCertificateResponse, name, address string) error {
 	hosts, err := setup.Addresses{API: address}.Hosts()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	fresh, err := authority.Renew([]byte(old.GetCertificatePem()), name, hosts)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		paper.Kind = &pb.Paper_Renewal{Renewal: string(fresh)}
 	}
-	signature := o.sign(protocol.RenewalHash(o.Signer.Network, string(fresh)))
-	return &pb.RenewRequest{CertificatePem: string(fresh), Signature: signature, Successions: o.Signer.Successions}, nil
+	return err
+}
+
+// signRenewals has all that were written signed together, so that offline keys get one draft.
+func (o Operator) signRenewals(ctx context.Context, papers map[uint64]*pb.Paper) error {
+	empty := func(p *pb.Paper) bool { return p.GetKind() == nil }
+	return o.Sign(ctx, nil, slices.DeleteFunc(slices.Collect(maps.Values(papers)), empty)...)
+}
+
+func (o Operator) renewRequest(signed *pb.Paper) *pb.RenewRequest {
+	return &pb.RenewRequest{CertificatePem: signed.GetRenewal(), Signature: signed.GetSignature(), Successions: o.Signer.Successions}
 }

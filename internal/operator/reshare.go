@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/setup"
@@ -23,21 +26,56 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	if err := errors.Join(protocol.CheckChange(current.GetKeepers(), keepers), setup.CheckAddresses(keepers)); err != nil {
 		return nil, err
 	}
-	proposal := &pb.Order{Roster: &pb.Roster{Generation: protocol.NextGeneration(current, now.GetNextRoster()), Keepers: keepers}}
-	if _, err := o.give(ctx, now, proposal); err != nil {
+	proposed := &pb.Roster{Generation: protocol.NextGeneration(current, now.GetNextRoster()), Keepers: keepers, Successions: o.Signer.Successions}
+	proposal, err := o.signRoster(ctx, now, proposed)
+	if err != nil {
 		return nil, err
 	}
-	handover, failure := o.reshare(ctx, current, proposal)
+	if _, err := o.post(ctx, proposal.order); err != nil {
+		return nil, err
+	}
+	change, failure := o.reshare(ctx, now, proposal)
 	// Keepers refuse a proposal that another change has overtaken, so the record says what a failure means.
-	now, err := o.settings(ctx)
+	now, err = o.settings(ctx)
 	if err != nil {
 		return nil, cmp.Or(failure, err)
 	}
-	if err := cmp.Or(checkNotOvertaken(now, current, proposal.GetRoster()), failure); err != nil {
+	if err := cmp.Or(checkNotOvertaken(now, current, proposed), failure); err != nil {
 		return nil, err
 	}
-	_, err = o.give(ctx, now, &pb.Order{Roster: handover.GetRoster()})
-	return handover.GetRoster(), err
+	if protocol.NeedsPrepared(change.order, current, now.GetRecovery()) {
+		if err := change.showPrepared(o.Signer.Network); err != nil {
+			return nil, err
+		}
+	}
+	_, err = o.post(ctx, change.order)
+	return change.order.GetRoster(), err
+}
+
+// signedRoster is a roster's order, with the signature for the step that keepers take beside it. Offline keys give both at once.
+type signedRoster struct {
+	order     *pb.Order
+	signature []byte
+
+	mu sync.Mutex
+	// prepared has each keeper's part of Order.prepared.
+	prepared map[uint64][]byte
+}
+
+func (o Operator) signRoster(ctx context.Context, now *pb.GetSettingsResponse, roster *pb.Roster) (*signedRoster, error) {
+	// The order has a copy, so that no keeper sees the roster signed before it is ordered.
+	order, step := &pb.Order{Roster: proto.CloneOf(roster)}, &pb.Paper{Kind: &pb.Paper_Proposal{Proposal: roster}}
+	err := o.Sign(ctx, nil, o.paperOf(now, order), step)
+	return &signedRoster{order: order, signature: step.GetSignature(), prepared: map[uint64][]byte{}}, err
+}
+
+func (s *signedRoster) showPrepared(network []byte) (err error) {
+	roster := s.order.GetRoster()
+	s.order.Prepared, err = beacon.Group{Commits: roster.GetCommits()}.Combine(protocol.PreparedHash(network, roster), s.prepared)
+	if err != nil {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "nothing was changed: too few keepers have shown their new shares: %v", err)
+	}
+	return nil
 }
 
 // checkNotOvertaken refuses a proposed roster if another has been ordered, or has come into force, since it was based on one.
@@ -49,22 +87,41 @@ func checkNotOvertaken(now *pb.GetSettingsResponse, basis, proposed *pb.Roster) 
 	return pb.Refuse(pb.Reason_REASON_CONFLICT, "nothing was changed: the keepers have just become %v", setup.IDs(protocol.OrderedRoster(inForce, next).GetKeepers()))
 }
 
-// reshare has the keepers deal their shares for a proposal, and confirm their new ones.
-func (o Operator) reshare(ctx context.Context, current *pb.Roster, proposal *pb.Order) (*pb.Handover, error) {
+// reshare has the keepers deal their shares for a proposal, and confirm their new ones. It returns the roster with those.
+func (o Operator) reshare(ctx context.Context, now *pb.GetSettingsResponse, proposal *signedRoster) (*signedRoster, error) {
 	var deals [][]byte
 	err := throughAnElection(ctx, func() (err error) {
-		deals, err = o.collectDeals(ctx, current, proposal)
+		deals, err = o.collectDeals(ctx, now.GetRoster(), proposal)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	sign := oncePerHandover(func(h *pb.Handover) (*signedRoster, error) { return o.signRoster(ctx, now, h.GetRoster()) })
 	var handover *pb.Handover
 	err = throughAnElection(ctx, func() (err error) {
-		handover, err = chooseHandover(current, proposal.GetRoster(), deals, func(k *pb.Keeper, h *pb.Handover) error { return o.prepare(ctx, k, h) })
+		handover, err = chooseHandover(now.GetRoster(), proposal.order.GetRoster(), deals, func(k *pb.Keeper, h *pb.Handover) error {
+			signed, err := sign(h)
+			if err != nil {
+				return err
+			}
+			return o.prepare(ctx, k, h, signed)
+		})
 		return err
 	})
-	return handover, err
+	if err != nil {
+		return nil, err
+	}
+	return sign(handover)
+}
+
+func oncePerHandover(sign func(*pb.Handover) (*signedRoster, error)) func(*pb.Handover) (*signedRoster, error) {
+	var byRoster sync.Map
+	return func(h *pb.Handover) (*signedRoster, error) {
+		once := sync.OnceValues(func() (*signedRoster, error) { return sign(h) })
+		first, _ := byRoster.LoadOrStore(string(protocol.RosterHash(h.GetRoster())), once)
+		return first.(func() (*signedRoster, error))()
+	}
 }
 
 // throughAnElection repeats a step for a few seconds while too few keepers take it, since one that is between leaders refuses it.
@@ -81,10 +138,10 @@ func throughAnElection(ctx context.Context, step func() error) error {
 }
 
 // collectDeals returns the deals of all keepers that answer. One that leaves comes last, since it may be leaving for a fault.
-func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *pb.Order) ([][]byte, error) {
-	next := proposal.GetRoster()
+func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *signedRoster) ([][]byte, error) {
+	next := proposal.order.GetRoster()
 	dealers := slices.Concat(stayingKeepers(current, next), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
-	request := &pb.ReshareRequest{Roster: next, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next)), Proposal: proposal}
+	request := &pb.ReshareRequest{Roster: next, Signature: proposal.signature, Proposal: proposal.order}
 	deals, failures := setup.AskEach(dealers, func(k *pb.Keeper) ([]byte, error) {
 		answer, err := o.Client.At(k.GetId()).Reshare(ctx, request)
 		if err == nil {
@@ -149,13 +206,16 @@ func choicesOfDeals(deals [][]byte, threshold int) [][][]byte {
 }
 
 // prepare returns nil once a keeper has stored a handover, and has confirmed its new share.
-func (o Operator) prepare(ctx context.Context, k *pb.Keeper, handover *pb.Handover) error {
+func (o Operator) prepare(ctx context.Context, k *pb.Keeper, handover *pb.Handover, signed *signedRoster) error {
 	next := handover.GetRoster()
-	request := &pb.PrepareRequest{Handover: handover, Signature: o.sign(protocol.ProposalHash(o.Signer.Network, next))}
+	request := &pb.PrepareRequest{Handover: handover, Signature: signed.signature}
 	answer, err := o.Client.At(k.GetId()).Prepare(ctx, request)
 	if err != nil {
 		return err
 	}
+	signed.mu.Lock()
+	signed.prepared[k.GetId()] = answer.GetPrepared()
+	signed.mu.Unlock()
 	return beacon.Group{Commits: next.GetCommits()}.CheckConfirmation(k.GetId(), answer.GetConfirmation())
 }
 

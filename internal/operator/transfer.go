@@ -117,18 +117,28 @@ func isOwnRefusal(err error) bool {
 // voidTries makes a refusal final that no keeper has seen, by having one refuse an order under the ID.
 // It reports whether an earlier try was carried out first.
 func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ error) {
+	if o.Key().Private == nil {
+		return false, nil // nobody should have to sign for a refusal
+	}
 	now, err := o.settings(ctx)
 	if err != nil {
 		return false, err
 	}
-	// No balance covers this, and the payments key may ask for it too.
-	impossible := &pb.Transfer{Host: make([]byte, len(protocol.Key{})), Debit: math.MaxUint64}
-	_, err = o.give(ctx, now, &pb.Order{Id: id, Transfers: []*pb.Transfer{impossible}})
-	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNFUNDED && reason != pb.Reason_REASON_CONFLICT {
+	_, err = o.give(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
+	if !slices.Contains([]pb.Reason{pb.Reason_REASON_UNFUNDED, pb.Reason_REASON_LIMIT, pb.Reason_REASON_CONFLICT}, pb.ReasonOf(err)) {
 		return false, err
 	}
 	now, err = o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
 	return now.GetOrder() != nil, err
+}
+
+// impossibleOrder returns one that no balance allows, of a kind that a grant does. Only a usable key can be credited.
+func impossibleOrder(id string, grant *pb.Grant, usableKey []byte) *pb.Order {
+	if grant == nil || slices.Contains(grant.GetRights(), pb.Right_RIGHT_DEBIT) {
+		return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: make([]byte, len(protocol.Key{})), Debit: math.MaxUint64}}}
+	}
+	earnings := !slices.Contains(grant.GetRights(), pb.Right_RIGHT_DEPOSIT)
+	return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: usableKey, Credit: math.MaxUint64}}, Earnings: earnings}
 }
 
 func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {

@@ -6,9 +6,9 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
-	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -49,7 +49,7 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 	n.Change(3, 0)
 	n.Stop(3)
 
-	n.Operator = get(old.HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil))).Signer
+	n.Operator = get(old.HandOver(ctx, signing.AtHand(ledgertest.Key("next")))).Signer
 	forged := old.Signer.Relays(&pb.RelayList{Generation: 99})
 	if _, err := old.Client.OfferRelays(ctx, &pb.OfferRelaysRequest{Relays: forged}); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 		t.Errorf("the old key's list gives %v", err)
@@ -77,7 +77,7 @@ func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T
 	}
 	n.Change(3, 4)
 	n.Until("the relay follows the change", func() bool { return !reachesThird() })
-	get(n.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	get(n.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
 	n.Until("it calls keeper 3 again", reachesThird)
 }
 
@@ -93,6 +93,6 @@ func TestAClientBehindARelayLearnsThatANewKeyHasCancelledAChange(t *testing.T) {
 	}
 	n.Change(3, 4)
 	n.Until("it follows the change", follows(4))
-	get(n.AsOperator().HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	get(n.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
 	n.Until("it takes keeper 3's word again", follows(3))
 }

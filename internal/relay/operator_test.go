@@ -8,8 +8,8 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/relay"
-	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -49,7 +49,7 @@ func TestARelayThatMissedANewKeyTakesNoRenewalFromTheOld(t *testing.T) {
 		_, err := n.Client.ProbeRelay(ctx, n.list.GetRelays()[0])
 		return err != nil
 	})
-	get(old.HandOver(ctx, setup.OperatorSigner(ledgertest.Key("next"), n.Network, nil)))
+	get(old.HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
 	if renewed, err := old.RenewRelays(ctx, n.Authority); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || stored() != before {
 		t.Errorf("the old key renewed %v: %v", renewed, err)
 	}

@@ -86,6 +86,7 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 		if err != nil {
 			return nil, err
 		}
+		dealt.Operator.Relays(dealt.Network.GetRelays())
 	}
 	return dealt, layout.Publish(dealt.Network, dealt.Genesis)
 }

@@ -20,10 +20,10 @@ func (l Layout) HasRelay(id uint64) bool {
 	return err == nil
 }
 
-// AddRelays writes the key folders of new relays, and returns the signed list that follows from a given one.
+// AddRelays writes the key folders of new relays, and returns the unsigned list that follows from a given one.
 // A relay's ID is the generation that it adds, so no ID is ever used twice. An address that is listed keeps its relay.
 func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, list *pb.RelayList, addresses []string) (*pb.RelayList, error) {
-	next := &pb.RelayList{Generation: list.GetGeneration(), Relays: slices.Clone(list.GetRelays())}
+	next := &pb.RelayList{Generation: list.GetGeneration(), Relays: slices.Clone(list.GetRelays()), Successions: operator.Successions}
 	for _, address := range UnlistedAddresses(list, addresses) {
 		if len(next.GetRelays()) == protocol.MaxRelays {
 			return nil, fmt.Errorf("a network has at most %d relays", protocol.MaxRelays)
@@ -44,7 +44,7 @@ func (l Layout) AddRelays(operator protocol.Signer, authority *pki.Authority, li
 		relay.Address = address
 		next.Relays = append(next.Relays, relay)
 	}
-	return operator.Relays(next), nil
+	return next, nil
 }
 
 // CheckRelayAddresses refuses addresses at which no relay can serve.

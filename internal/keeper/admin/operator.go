@@ -125,7 +125,7 @@ func (s *Service) ConfirmTakeover(ctx context.Context, _ *pb.ConfirmTakeoverRequ
 	place := len(view.Roster().GetSuccessions()) + 1
 	partial, err := s.Shares.Sign(view.Roster(), protocol.RecoveredHash(protocol.NetworkID(s.Network), place, view.Recovery().GetKey().GetKey()))
 	if err != nil {
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this keeper has no seed share to sign with: %v", err)
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper has no seed share to sign with: %v", err)
 	}
 	return &pb.ConfirmTakeoverResponse{Partial: partial}, nil
 }

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+)
+
+// newKeyFile makes a key, and returns its file and its public half.
+func newKeyFile(t *testing.T, c *keepertest.Cluster) (path, public string) {
+	t.Helper()
+	path = filepath.Join(t.TempDir(), "some.key")
+	return path, strings.TrimSpace(expectOn(t, c, keysCommand(), 0, "", "new", path))
+}
+
+func TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	file, public := newKeyFile(t, c)
+	with := func(args ...string) []string { return append(args, "--operator-key", file) }
+	expectOn(t, c, keysCommand(), exitBadInput, "has no grant", "revoke", public)
+	expectOn(t, c, keysCommand(), 0, "may deposit, moving up to 100 a day", "grant", public, "--may", "deposit", "--limit", "100/day")
+	expectOn(t, c, creditCommand(), 0, "1 credited now", with("--id", "a", "host-0", "60")...)
+	expectOn(t, c, creditCommand(), exitBadInput, "has moved 60", with("--id", "b", "host-0", "41")...)
+	expectOn(t, c, creditCommand(), exitBadInput, "nobody", with("--id", "c", "nobody", "1")...)
+	expectOn(t, c, creditCommand(), exitBadInput, `lacks the right "reward"`, with("--id", "d", "host-0", "1", "--earnings", "--force")...)
+	expectOn(t, c, debitCommand(), exitBadInput, `lacks the right "debit"`, with("--id", "e", "host-0", "1")...)
+	expectOn(t, c, holdCommand(), exitBadInput, `lacks the right "hold"`, with()...)
+	expectOn(t, c, keysCommand(), exitBadInput, "only the operator's key", with("grant", public, "--may", "hold")...)
+	expectOn(t, c, relaysCommand(), exitBadInput, "only the operator's key", with("add", notARelay(t))...)
+	expectOn(t, c, keysCommand(), 0, "has moved 60", "list")
+	expectOn(t, c, keysCommand(), 0, `"spent": 60`, "list", "--json")
+
+	expectOn(t, c, keysCommand(), 0, "may do nothing", "revoke", public)
+	expectOn(t, c, creditCommand(), exitBadInput, "has no grant", with("--id", "f", "host-0", "1")...)
+	expectOn(t, c, creditCommand(), 0, "1 already before", with("--id", "a", "host-0", "60")...)
+}
+
+func TestTermsOfAGrantThatAreMistypedAreRefused(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	for want, terms := range map[string]grantFlags{
+		"--may takes":       {rights: []string{"deposit", "keys"}, limit: "1"},
+		"needs --limit":     {rights: []string{"debit"}},
+		`not "1,000"`:       {rights: []string{"debit"}, limit: "1,000"},
+		"--limit goes only": {rights: []string{"hold"}, limit: "1"},
+		`not "2029-12-31"`:  {rights: []string{"hold"}, until: "2029-12-31"},
+		`not "soon"`:        {rights: []string{"hold"}, until: "soon"},
+	} {
+		if _, err := terms.parse(now); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%+v gives %v, want %q", terms, err, want)
+		}
+	}
+	for _, until := range []string{"2030-01-02", "2030-01-02T01:00:00+01:00", "24h"} {
+		grant, err := grantFlags{rights: []string{"hold"}, until: until}.parse(now)
+		if err != nil || grant.GetUntil() != now.AddDate(0, 0, 1).UnixMilli() {
+			t.Errorf("--until %s gives %v (%v)", until, grant, err)
+		}
+	}
+}

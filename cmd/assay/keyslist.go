@@ -1,0 +1,76 @@
+package main
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator/signing"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func listKeysCommand(network *networkFile) *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Show the public keys that may give orders", Args: cobra.NoArgs}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		settings, err := c.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
+		if err != nil {
+			return err
+		}
+		list := keyList{settings, protocol.OperatorKey(c.Network().GetOperatorKey(), c.Successions()), len(c.Successions()), time.Now().UnixMilli()}
+		if *asJSON {
+			return printJSON(cmd, list.object())
+		}
+		_, err = fmt.Fprint(cmd.OutOrStdout(), list.text())
+		return err
+	}
+	return cmd
+}
+
+type keyList struct {
+	*pb.GetSettingsResponse
+	operatorKey  []byte
+	replacements int
+	now          int64
+}
+
+func (l keyList) text() string {
+	text := fmt.Sprintf("operator  %x (replacements so far: %d)\npayments  %s\n%s",
+		l.operatorKey, l.replacements, cmp.Or(hex.EncodeToString(l.GetPaymentsKey()), "none"), recoveryText(l.GetRecovery()))
+	for _, g := range l.GetGrants() {
+		text += fmt.Sprintf("granted   %x %s", g.GetKey(), signing.DescribeGrant(g))
+		if protocol.GrantEnded(g, l.now) {
+			text += "; ENDED"
+		} else if g.GetLimit() > 0 {
+			text += fmt.Sprintf("; has moved %d", protocol.Spent(g, l.now))
+		}
+		text += "\n"
+	}
+	return text
+}
+
+func (l keyList) object() map[string]any {
+	grants := []map[string]any{}
+	for _, g := range l.GetGrants() {
+		grants = append(grants, map[string]any{
+			"key": hex.EncodeToString(g.GetKey()), "rights": protocol.RightNames(g.GetRights()),
+			"limit": g.GetLimit(), "spent": protocol.Spent(g, l.now), "until": g.GetUntil(),
+		})
+	}
+	r := l.GetRecovery()
+	return map[string]any{
+		"operator_key": hex.EncodeToString(l.operatorKey), "replacements": l.replacements,
+		"payments_key": hex.EncodeToString(l.GetPaymentsKey()), "grants": grants,
+		"recovery_key": hex.EncodeToString(r.GetKey().GetKey()), "recovery_delay_ms": r.GetKey().GetDelayMs(), "takeover_at": r.GetTakeoverAt(),
+		"next_recovery_key": hex.EncodeToString(r.GetNext().GetKey()), "next_recovery_at": r.GetNextAt(),
+	}
+}

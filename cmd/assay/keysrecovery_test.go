@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// useUpSuccessions replaces the operator's key as often as it can be, each time with a joint key whose signatures are the longest.
+func useUpSuccessions(t *testing.T, thief operator.Operator) operator.Operator {
+	t.Helper()
+	var members []signing.Key
+	thief.Courier = func(_ context.Context, d *pb.Draft) error {
+		for _, member := range members[max(len(members)-protocol.MaxMembers-1, 0):] {
+			signing.Sign(d, member.Private)
+		}
+		return nil
+	}
+	var publics [][]byte
+	for len(thief.Signer.Successions) < protocol.MaxSuccessions {
+		key := ledgertest.Key(fmt.Sprint("thief ", len(members)))
+		members, publics = append(members, signing.AtHand(key)), append(publics, keys.Public(key))
+		if len(publics) >= protocol.MaxMembers {
+			next, err := signing.WriteJointKey(filepath.Join(t.TempDir(), "joint"), protocol.MaxMembers, publics[len(publics)-protocol.MaxMembers:])
+			noError(t, err)
+			thief, err = thief.HandOver(t.Context(), next)
+			noError(t, err)
+		}
+	}
+	return thief
+}
+
+func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
+	firstFile := textOf(t, c.Layout.Network())
+	recovery, public := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), exitBadInput, "not the recovery key", "recover", recovery)
+	expectOn(t, c, keysCommand(), exitBadInput, "--force", "recovery", public, "--delay", "59m")
+	expectOn(t, c, keysCommand(), 0, "delay of 1h0m0s", "recovery", public, "--delay", "1h")
+
+	thief := useUpSuccessions(t, c.AsOperator())
+	_, _, err := thief.ChangeKeepers(ctx, operator.Change{Leave: 3})
+	noError(t, err)
+	if _, _, err := thief.ChangeKeepers(ctx, operator.Change{Leave: 2}); pb.ReasonOf(err) != pb.Reason_REASON_LIMIT {
+		t.Errorf("the thief's second change of keepers gives %v", err)
+	}
+	c.Stop(3)
+	accomplice := signing.AtHand(ledgertest.Key("accomplice"))
+	noError(t, thief.Grant(ctx, &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_HOLD}}, accomplice))
+	_, err = thief.Appoint(ctx, signing.Key{}, 0, signing.Key{})
+	noError(t, err)
+	expectOn(t, c, keysCommand(), 0, "IS REPLACED", "list")
+
+	expectOn(t, c, keysCommand(), 0, "is frozen", "recover", recovery)
+	expectOn(t, c, keysCommand(), 0, "is frozen", "recover", recovery)
+	for _, o := range []operator.Operator{thief, thief.With(accomplice)} {
+		if err := o.Release(ctx); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+			t.Errorf("an order of the thief's gives %v", err)
+		}
+	}
+	c.Advance(2 * shortestUsualDelay)
+	c.Until("the takeover is due", func() bool {
+		_, err := c.Client.ConfirmTakeover(ctx, new(pb.ConfirmTakeoverRequest))
+		return err == nil
+	})
+	expectOn(t, c, keysCommand(), 0, "is now "+public, "recover", recovery)
+	expectOn(t, c, keysCommand(), 0, "is now "+public, "recover", recovery)
+	expectOn(t, c, keysCommand(), 0, "is now", "replace", "--operator-key", recovery)
+	expectOn(t, c, keepersCommand(), 0, "now [1]", "remove", "2", "--operator-key", recovery)
+	if old, _ := settingsByFile(t, firstFile); len(old.Keepers()) != 1 || len(old.Successions()) != protocol.MaxSuccessions+2 {
+		t.Errorf("a client with the first file follows keepers %v, and %d successions", old.Keepers(), len(old.Successions()))
+	}
+}
