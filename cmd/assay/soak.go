@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 
@@ -43,11 +44,15 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
 	badDays := cmd.Flags().Bool("bad-days", false, "play schedules in which only keepers and relays fail, and judge honest hosts' pay too")
+	earlier := cmd.Flags().String("upgrade-from", "", "in each schedule, also upgrade from the release before this one, whose program is this `file`")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Generate = scenario.Generate
 		if *badDays {
 			config.Generate = scenario.GenerateBadDay
+		}
+		if err := addRollout(&config, *earlier); err != nil {
+			return err
 		}
 		if !*printOnly {
 			return playSoak(cmd, config, *asJSON)
@@ -60,6 +65,20 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	}
 	cmd.AddCommand(spinCommand())
 	return cmd
+}
+
+func addRollout(config *soak.Config, earlier string) error {
+	if earlier == "" {
+		return nil
+	}
+	path, err := filepath.Abs(earlier)
+	generate := config.Generate
+	config.Generate = func(seed int64) *scenario.Scenario {
+		s := generate(seed)
+		s.AddRollout(path)
+		return s
+	}
+	return err
 }
 
 // spinCommand is the process that --load starts.

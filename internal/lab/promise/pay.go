@@ -248,7 +248,7 @@ func checkRewards(r *run, rec *record, result *Result) {
 			forChecks = ratio{done, owed}.of(forChecks)
 		}
 		result.Checked++
-		switch due, fee := (4*rate*pace+forChecks)/5, rec.fee(h.GetClaim()); {
+		switch due, fee := (4*rate*pace+forChecks)/5, rec.fee(h.GetClaim()); { // guard: judged-fee
 		case payout.GetWrongVotes() != wrongVotes:
 			result.broken(rec.Number, "%s is said to have cast %d wrong votes, and cast %d", r.label(h.GetKey()), payout.GetWrongVotes(), wrongVotes)
 		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:

@@ -140,6 +140,7 @@ func (a *auditor) extend(e replica.Entry) {
 	case e.Stamp < before.Now():
 		a.w.fail("time", "the stamp of entry %d falls", e.Index)
 	}
+	a.w.followRollout(entry, applied)
 	after := cmp.Or[ledger.Record](applied.Settled, a.ledger.View())
 	for i, command := range entry.GetBatch().GetCommands() {
 		if !applied.Results[i].Changes {

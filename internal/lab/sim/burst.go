@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -39,6 +38,6 @@ func (w *world) burst() {
 // proposeLarge proposes a batch unlike any other. The rules refuse its one command, so only the log is affected.
 func (p *process) proposeLarge() {
 	call := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Keeper: p.id, Claims: make([]uint32, largeBytes)}}}
-	data := p.encode(&pb.Batch{Version: protocol.Version, Keeper: p.id, Nonce: p.w.rand.Uint64(), Commands: []*pb.Command{call}})
+	data := p.encode(&pb.Batch{Version: p.core.View().Rules(), Keeper: p.id, Nonce: p.w.rand.Uint64(), Commands: []*pb.Command{call}})
 	_ = p.propose(data) // with no leader the batch is lost, and nobody waits for it
 }

@@ -46,6 +46,7 @@ func (w *world) found(window time.Duration) (err error) {
 	if w.genesis, err = ledger.Genesis(params, roster, w.populate(), 0); err != nil {
 		return err
 	}
+	w.planRollout()
 	w.operator = operator{key: ledgertest.Key("operator"), members: w.founders, smallest: len(w.founders)}
 	w.network = &pb.Network{
 		Version: protocol.Version, Name: "sim", Keepers: roster.GetKeepers(),

@@ -30,6 +30,7 @@ func (w *world) planFaults() {
 		}
 	}
 	faults = append(faults, pick(w, w.crash, w.partition, w.rollBackOneOfMajority))
+	faults = append(faults, w.releaseFaults()...)
 	if w.chance(0.1) {
 		faults = append(faults, w.runAhead)
 	}

@@ -32,6 +32,8 @@ type keeper struct {
 	// inUse is false until a keeper joins, and once it is switched off for good.
 	inUse   bool
 	process *process // nil while it is down
+	// newestRules is as in core.Config.
+	newestRules uint32
 
 	disk    *memdisk.Disk
 	log     *wal.Log // as last opened
@@ -107,7 +109,7 @@ func (p *process) open() error {
 	}
 	p.core, err = core.New(core.Config{
 		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
-		Signer: p.signer(), Skipped: p.checkBlame,
+		Signer: p.signer(), Skipped: p.checkBlame, NewestRules: p.newestRules,
 		Combine: ledgertest.Combine, Sign: sign, Prepared: func(*pb.Roster) bool { return true }, FirstNonce: w.rand.Uint64(),
 	})
 	if err != nil {
@@ -154,7 +156,7 @@ func (k *keeper) stop(powerCut bool, downtime time.Duration) {
 
 // halt is a process giving up, which only a failing disk excuses.
 func (p *process) halt(reason error) {
-	if p.process != p {
+	if p.process != p || p.haltsAsOutdated(reason) {
 		return
 	}
 	if !p.failing {

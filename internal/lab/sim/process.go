@@ -159,6 +159,7 @@ func (p *process) archiveSettled() {
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
 	p.w.checkAccused(p, now.Faulty)
+	p.checkRelease()
 	if now.Leader == 0 && !now.Lagging && (!now.Recovering || p.clockShowsRecordTime()) {
 		p.leaderlessAt = now.Record
 	}
@@ -260,6 +261,10 @@ func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) err
 	}
 	checkpoint, err := core.DecodeSnapshot(snapshot)
 	if err != nil {
+		return err
+	}
+	if err := p.core.CheckRules(checkpoint); err != nil {
+		p.halt(err)
 		return err
 	}
 	p.w.note("snapshot transfer", p.id, "from", from)

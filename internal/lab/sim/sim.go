@@ -91,6 +91,7 @@ type world struct {
 	net      network
 	auditor  auditor
 	operator operator
+	rollout  rollout
 	calm     bool
 	// forger is the keeper that proposes false batches, or 0.
 	forger uint64

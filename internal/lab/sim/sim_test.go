@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/protocol"
 )
 
 var (
@@ -93,12 +95,16 @@ func TestSchedules(t *testing.T) {
 		return
 	}
 	// A simulation in which these never happen would pass for the wrong reason.
-	for _, kind := range []string{
+	kinds := []string{
 		"rollback", "wipe", "halt", "skew", "all clocks ahead", "burst", "snapshot transfer", "keepers changed", "await newcomers", "undo the change", "quorum read",
 		"vote acknowledged", "proof exported", "second committee", "proofs handed over",
 		"forgery skipped", "crippled", "flipped message taken", "slow link", "jammed link", "hung disk", "all stop applying", "all stop storing proofs",
 		"stall", "slow syncs", "FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
-	} {
+	}
+	if earlierRules >= protocol.Version5 {
+		kinds = append(kinds, "new rules", "new rules while keepers change", "outdated keeper halts", "false readiness")
+	}
+	for _, kind := range kinds {
 		if total.counts[kind] == 0 {
 			t.Errorf("no schedule had any %s", kind)
 		}

@@ -69,6 +69,9 @@ func (n *Node) Ready(ctx context.Context) error {
 	n.mu.Lock()
 	p := n.process
 	n.mu.Unlock()
+	if p == nil {
+		return fmt.Errorf("%s is down", n.Name)
+	}
 	if err := p.Ready(ctx); err != nil {
 		return fmt.Errorf("%s: %w", n.Name, err)
 	}

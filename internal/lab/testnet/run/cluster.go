@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -42,6 +43,8 @@ type cluster struct {
 	keepers, relays, hosts []*fault.Member
 	relayAddresses         []string
 	pipes                  closers
+	// binaries has the path of each node's program, by its name.
+	binaries sync.Map
 	// weightShares has each host process's part of the weight.
 	weightShares []float64
 }
@@ -63,7 +66,7 @@ func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) err
 func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) error {
 	spec := c.spec(pki.RelayName(id), args, 0)
 	spec.Env = shareOfCores(1 / float64(c.Scenario.Relays))
-	node, err := process.StartNode(pki.RelayName(id), spec, c.fail)
+	node, err := c.startNode(pki.RelayName(id), spec)
 	if err != nil {
 		return err
 	}
@@ -125,8 +128,18 @@ func (c *cluster) start(ctx context.Context, m *fault.Member, name string, args 
 		share := max(1/float64(s.Swarms), c.weightShares[len(c.hosts)])
 		spec.Env = append(shareOfCores(share), shareOfMemory(s.Swarms))
 	}
-	m.Node, err = process.StartNode(name, spec, c.fail)
+	m.Node, err = c.startNode(name, spec)
 	return err
+}
+
+// startNode starts a node, each time on the program that it then has.
+func (c *cluster) startNode(name string, spec process.Spec) (*process.Node, error) {
+	c.binaries.Store(name, cmp.Or(c.Scenario.UpgradeFrom, spec.Binary))
+	return process.LaunchNode(name, func() (process.Program, error) {
+		binary, _ := c.binaries.Load(name)
+		spec.Binary = binary.(string)
+		return process.Start(spec)
+	}, c.fail)
 }
 
 // shareOfCores gives one of several like processes twice its share of the machine.

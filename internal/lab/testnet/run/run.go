@@ -174,7 +174,13 @@ func (r *runner) play(ctx context.Context) error {
 		}
 		observer.CloseInput()
 	}()
-	if err := r.Release(ctx, r.client); err != nil {
+	if r.Scenario.UpgradeFrom != "" {
+		go func() {
+			if err := r.rollOut(ctx); err != nil {
+				r.fail(err)
+			}
+		}()
+	} else if err := r.Release(ctx, r.client); err != nil {
 		return err
 	}
 	if r.Begun != nil {

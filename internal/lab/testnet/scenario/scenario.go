@@ -61,6 +61,8 @@ type Scenario struct {
 	Relays int `toml:"relays,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
 	SteadyWork bool `toml:"steady_work,omitempty"`
+	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.
+	UpgradeFrom string `toml:"upgrade_from,omitempty"`
 
 	rows    []weights.Row         // the content of Hosts.WeightsFile
 	modules map[string]moduleFile // by the names that the scenario gives their files

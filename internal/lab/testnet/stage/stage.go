@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Stage is a prepared folder.
@@ -39,6 +40,9 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 	if len(relays) != s.Relays {
 		return nil, fmt.Errorf("the scenario has %d relays, but %d were given", s.Relays, len(relays))
 	}
+	if s.UpgradeFrom != "" && protocol.Version == protocol.Version5 {
+		return nil, errors.New("upgrade_from needs a program with later rules than 5, since no earlier release runs beside those")
+	}
 	if empty, err := disk.IsEmpty(dir); err != nil {
 		return nil, err
 	} else if !empty {
@@ -54,6 +58,9 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 				return nil, err
 			}
 			genesis.Module = s.ModuleIn(1)
+			if s.UpgradeFrom != "" {
+				genesis.Version--
+			}
 			return genesis, nil
 		},
 	})
@@ -139,10 +146,24 @@ const leadIn = 8 * time.Second
 
 // Release lets epoch 1 begin, and holds the one after the scenario's last. It is safe to repeat.
 func (st *Stage) Release(ctx context.Context, c *client.Client) error {
+	return st.release(ctx, c, "release", st.Scenario.Epochs)
+}
+
+// ReleaseOne lets an epoch begin, and holds the next.
+func (st *Stage) ReleaseOne(ctx context.Context, c *client.Client, epoch uint64) error {
+	return st.release(ctx, c, fmt.Sprint("release-", epoch), epoch)
+}
+
+// Activate orders this program's rules, in a scenario that starts from an earlier release.
+func (st *Stage) Activate(ctx context.Context, c *client.Client) error {
+	return st.order(ctx, c, &pb.Order{Id: "activate", Upgrade: &pb.Upgrade{Version: protocol.Version, Epoch: scenario.RolloutEpochs}})
+}
+
+func (st *Stage) release(ctx context.Context, c *client.Client, id string, last uint64) error {
 	if st.Scenario.SteadyWork {
 		wake.Sleep(ctx, leadIn, nil)
 	}
-	return st.order(ctx, c, &pb.Order{Id: "release", Epoch: 1, HoldEpoch: new(st.Scenario.Epochs + 1)})
+	return st.order(ctx, c, &pb.Order{Id: id, Epoch: 1, HoldEpoch: new(last + 1)})
 }
 
 // Prolong lets epochs go on after the scenario's last.

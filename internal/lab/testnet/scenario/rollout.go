@@ -1,0 +1,29 @@
+package scenario
+
+import (
+	"fmt"
+	"path/filepath"
+)
+
+// RolloutEpochs is the first epoch under the new rules, in a scenario with UpgradeFrom.
+const RolloutEpochs = 5
+
+func (s *Scenario) checkRollout(dir string) (err error) {
+	switch {
+	case s.UpgradeFrom == "":
+	case s.Epochs < RolloutEpochs:
+		return fmt.Errorf("upgrade_from needs at least %d epochs", RolloutEpochs)
+	case !filepath.IsAbs(s.UpgradeFrom):
+		s.UpgradeFrom, err = filepath.Abs(filepath.Join(dir, s.UpgradeFrom))
+	}
+	return err
+}
+
+// AddRollout makes a generated schedule an upgrade from a program. The seed decides which steps of that its faults meet.
+func (s *Scenario) AddRollout(from string) {
+	later := s.Random("rollout", 0).Uint64N(RolloutEpochs - s.Epochs + 1)
+	for i := range s.Faults {
+		s.Faults[i].Epoch += later
+	}
+	s.UpgradeFrom, s.Epochs = from, RolloutEpochs
+}
