@@ -56,6 +56,14 @@ var bugs = map[string][]bt.Mutation{
 	"end a refill before the log is applied":    {bt.Never("refill-after-log")},
 	"count on a keeper that never started":      {bt.Never("await-newcomer")},
 	"drop keepers with no handover":             {bt.Always("handover-done")},
+	"change the rules with no order":            inNextRelease(bt.Rewrite("activate", "$ordered && $ready", "$ready")),
+	"run rules that the release lacks":          inNextRelease(bt.Never("halt-if-outdated")),
+	"write a release's own version at once":     inNextRelease(bt.Rewrite("batch-version", "$outbox.rules", "protocol.Version")),
+	"never say that a keeper is ready":          inNextRelease(bt.Always("say-readiness")),
+}
+
+func inNextRelease(bug bt.Mutation) []bt.Mutation {
+	return append([]bt.Mutation{bug}, bt.NextRelease...)
 }
 
 func TestEveryBugFitsTheCode(t *testing.T) {

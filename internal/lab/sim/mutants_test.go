@@ -4,6 +4,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"os/exec"
 	"regexp"
 	"testing"
@@ -39,5 +40,19 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			t.Logf("%s", caught)
 		})
+	}
+}
+
+// TestAPlantedReleaseIsRolledOut plays the schedules in a build with later rules, where each is also an upgrade.
+func TestAPlantedReleaseIsRolledOut(t *testing.T) {
+	overlay, err := buildtest.Overlay(t.TempDir(), buildtest.NextRelease...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "TestSchedules",
+		"-schedules", fmt.Sprint(*schedules), "-first", fmt.Sprint(*firstSeed), "-replay", fmt.Sprint(*replay)).CombinedOutput()
+	t.Logf("%s", out)
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -45,7 +45,7 @@ func foundMarket(t *testing.T, program string) *market {
 	m := &market{t, ctx, setup.Layout(t.TempDir()), map[string][]string{}, map[string]*process.Process{}}
 	hosts := filepath.Join(t.TempDir(), "hosts.csv")
 	check(t, os.WriteFile(hosts, []byte("name,weight\nprompt,768\nlate,256\n"), 0o600))
-	founding := fmt.Sprintf("init --deal --dir . --hosts %s --cost 1 --min-score 256 --work 4s --validation 4s --escalation 4s --period 1s", hosts)
+	founding := fmt.Sprintf("init --deal --dir . --hosts %s --cost 1 --min-score 256 --work 6s --validation 6s --escalation 4s --period 1s", hosts)
 	for id := uint64(1); id <= 5; id++ {
 		founding += fmt.Sprintf(" %s,%s", m.address(), m.address())
 		m.args[fmt.Sprint("keeper-", id)] = []string{"keeper", "--keys", string(m.layout.Keys(id)), "--data", m.layout.Data(id)}
@@ -166,10 +166,11 @@ func (r releases) leaveSomeBehind(t *testing.T) {
 
 	m.install(r.next, "keeper-5", "relay-2", "late")
 	m.expect(r.next, "status --wait 2m", 0)
+	check(t, m.running["relay-2"].Ready(m.ctx))
 	m.running["relay-1"].Kill()
 	m.play(r.next, 3, nextRules)
-	m.expect(r.next, "verdict --epoch 3 late", 0, "passed")
-	m.expect(r.next, "verdict --epoch 3 prompt", 0, "passed")
+	m.expect(r.next, "verdict --epoch 3 --host late", 0, "passed")
+	m.expect(r.next, "verdict --epoch 3 --host prompt", 0, "passed")
 	m.running["keeper-1"].Stop(m.ctx)
 	m.expectRefounding(r.next, nextRules)
 }
