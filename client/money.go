@@ -15,14 +15,15 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// PostOrder carries out the operator's or an owner's order. For one about funds, grants or a recovery key it returns no one keeper's word:
+// PostOrder carries out the operator's or an owner's order. For one about funds, grants, a recovery key or the rules it returns no one keeper's word:
 // a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
 	transfers := r.GetOrder().GetTransfers()
 	movesFunds := protocol.BearsOnFunds(r.GetOrder()) || r.GetOwnerOrder() != nil // guard: owners-order
 	setsKeys := len(r.GetOrder().GetGrants()) > 0 || r.GetOrder().GetRecovery() != nil
-	if !movesFunds && !setsKeys || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
+	setsRules := r.GetOrder().GetUpgrade() != nil
+	if !movesFunds && !setsRules && !setsKeys || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
 		return first, firstErr
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.

@@ -69,6 +69,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Versioned rules](versioned-rules.md) | One ledger ran rules 1 and 2, and upgraded in the middle of an epoch. |
 | [Version 4](version-4.md) | It changes nothing for hosts, so they need no upgrade. |
 | [Rules 5](rules-5.md) | Signed batches, stripes, a clock of heartbeats and pay for late votes: the drafts that lost, and the room left. |
+| [Rolling upgrades](rolling-upgrades.md) | A release runs the rules in force. They change at a settlement, on the operator's order and enough keepers' word. |
 | [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |
 | [What its fixes cost](cost-of-version-4.md) | Verdicts come as fast as before, and receipts somewhat later. |

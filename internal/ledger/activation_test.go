@@ -108,7 +108,8 @@ func TestACancellationEndsAnActivationAndVoidsOneOnItsWay(t *testing.T) {
 	sayKnown(n, nextRules, 1, 2, 3, 4, 5)
 	accept(t, orderRules(n, nextRules, 2))
 	late := n.Operator.Order(&pb.Order{Id: "late", Epoch: 1, SeenIndex: n.Open().Index(), Upgrade: &pb.Upgrade{Version: nextRules, Epoch: 2}})
-	accept(t, orderRules(n, protocol.Version, 2))
+	backdated := n.Operator.Order(&pb.Order{Id: "cancel", Epoch: 1, Upgrade: &pb.Upgrade{Version: protocol.Version, Epoch: 2}})
+	accept(t, n.Post(&pb.Command{Kind: &pb.Command_Order{Order: backdated}}))
 	wantRefusal(t, n.Post(&pb.Command{Kind: &pb.Command_Order{Order: late}}), pb.Reason_REASON_CONFLICT)
 	settleInto(t, n, protocol.Version)
 }

@@ -71,7 +71,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.GetPayoutDelayMs() > 0 {
 		subjects = append(subjects, payoutDelaySubject)
 	}
-	if o.GetUpgrade() != nil {
+	if o.GetUpgrade().GetVersion() > s.rules() {
 		subjects = append(subjects, rulesSubject)
 	}
 	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
@@ -109,7 +109,11 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 }
 
 // subjectsDisturbedBy returns the subjects that an order cuts off when it is carried out, though they cannot void it.
-func subjectsDisturbedBy(o *pb.Order) (subjects []string) {
+func (s *state) subjectsDisturbedBy(o *pb.Order) (subjects []string) {
+	// A keeper that gave a cancellation too early a date could otherwise force the upgrade.
+	if o.GetUpgrade().GetVersion() == s.rules() {
+		subjects = append(subjects, rulesSubject)
+	}
 	// This may end a takeover, and what was refused of the frozen key must stay so.
 	if len(o.GetRecovery().GetCountersigner()) > 0 {
 		subjects = append(subjects, operatorSubject)

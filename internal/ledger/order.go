@@ -47,7 +47,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		l.carryOut(o, done)
 		l.spend(grant, o, short)
 		l.cutOff(sets...)
-		l.cutOff(subjectsDisturbedBy(o)...)
+		l.cutOff(l.subjectsDisturbedBy(o)...)
 	}, nil
 }
 

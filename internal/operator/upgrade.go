@@ -33,6 +33,8 @@ type Readiness struct {
 	WeightEpoch uint64 `json:"weight_epoch"`
 	ReadyWeight uint64 `json:"ready_weight"`
 	TotalWeight uint64 `json:"total_weight"`
+
+	settings *pb.GetSettingsResponse
 }
 
 // Server is a keeper or a relay. A keeper is ready by its last word on the record, and a relay by its answer.
@@ -44,40 +46,18 @@ type Server struct {
 
 // SurveyReadiness reads the record, and gives each server the timeout to answer.
 func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duration) (Readiness, error) {
-	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	record, err := c.ConfirmReadiness(ctx)
 	if err != nil {
 		return Readiness{}, err
 	}
-	return surveyReadiness(ctx, c, now, timeout)
-}
-
-func surveyReadiness(ctx context.Context, c *client.Client, now *pb.GetSettingsResponse, timeout time.Duration) (Readiness, error) {
-	open := now.GetEpoch()
-	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch()}
-	if err := r.weigh(ctx, c, open); err != nil {
-		return r, err
-	}
-	// This brings the client the latest list of relays.
-	if _, err := c.Watch(ctx, new(pb.WatchRequest)); err != nil {
-		return r, err
+	open, sealed := record.GetEpoch(), record.Sealed
+	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch(), settings: record.GetSettingsResponse}
+	if sealed != nil && protocol.RulesOf(sealed) == r.Rules {
+		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), sealed.GetReadyWeight(), sealed.GetSeal().GetTotalWeight()
 	}
 	r.askRelays(ctx, c, timeout)
-	r.countKeepers(now, c.Survey(ctx, timeout))
+	r.countKeepers(r.settings, c.Survey(ctx, timeout))
 	return r, ctx.Err()
-}
-
-func (r *Readiness) weigh(ctx context.Context, c *client.Client, e *pb.Epoch) error {
-	if e.GetSeal() == nil && e.GetNumber() > 1 {
-		last, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: e.GetNumber() - 1})
-		if err != nil {
-			return err
-		}
-		e = last.GetEpoch()
-	}
-	if e.GetSeal() != nil && protocol.RulesOf(e) == r.Rules {
-		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = e.GetNumber(), e.GetReadyWeight(), e.GetSeal().GetTotalWeight()
-	}
-	return nil
 }
 
 func (r *Readiness) askRelays(ctx context.Context, c *client.Client, timeout time.Duration) {
@@ -167,17 +147,12 @@ func (r Readiness) unready(role string, servers []Server) (risks []string) {
 // after the open one. It returns what is ordered, whose epoch is 0 if those rules are in force already.
 // If the operator is Cautious, it fails with ErrNeedsForce on any of the Risks.
 func (o Operator) Activate(ctx context.Context, epoch uint64, timeout time.Duration) (*pb.Upgrade, error) {
-	now, err := o.settings(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if protocol.RulesOf(now.GetEpoch()) == protocol.Version {
-		return &pb.Upgrade{Version: protocol.Version}, nil
-	}
-	r, err := surveyReadiness(ctx, o.Client, now, timeout)
+	r, err := SurveyReadiness(ctx, o.Client, timeout)
 	switch {
 	case err != nil:
 		return nil, err
+	case r.Rules == protocol.Version:
+		return &pb.Upgrade{Version: r.Rules}, nil
 	case r.Obstacle() != nil:
 		return nil, r.Obstacle()
 	case epoch != 0 && epoch <= r.Epoch:
@@ -186,18 +161,18 @@ func (o Operator) Activate(ctx context.Context, epoch uint64, timeout time.Durat
 		return nil, fmt.Errorf("%s; %w", strings.Join(r.Risks(), "; "), ErrNeedsForce)
 	}
 	upgrade := &pb.Upgrade{Version: r.Rules + 1, Epoch: max(epoch, r.Epoch+1)}
-	_, err = o.give(ctx, now, &pb.Order{Upgrade: upgrade})
+	_, err = o.give(ctx, r.settings, &pb.Order{Upgrade: upgrade})
 	return upgrade, err
 }
 
 // CancelUpgrade keeps the rules in force, and returns their version. It also voids any activation that is signed and not yet logged.
 func (o Operator) CancelUpgrade(ctx context.Context) (uint32, error) {
-	now, err := o.settings(ctx)
+	now, err := o.Client.ConfirmReadiness(ctx)
 	if err != nil {
 		return 0, err
 	}
 	rules := protocol.RulesOf(now.GetEpoch())
-	_, err = o.give(ctx, now, &pb.Order{Upgrade: &pb.Upgrade{Version: rules, Epoch: now.GetEpoch().GetNumber() + 1}})
+	_, err = o.give(ctx, now.GetSettingsResponse, &pb.Order{Upgrade: &pb.Upgrade{Version: rules, Epoch: now.GetEpoch().GetNumber() + 1}})
 	if err == nil && rules >= protocol.Version && now.GetEpoch().GetUpgradeEpoch() == 0 {
 		// A script that takes this for success would go on to put back a release that cannot run.
 		err = fmt.Errorf("rules %d are in force and no later ones are ordered, so there is nothing to cancel: no release that lacks them can run", rules)
