@@ -229,7 +229,7 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 }
 
 func (m *mock) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	return new(pb.GetSettingsResponse), nil
+	return cmp.Or(m.books.settings, new(pb.GetSettingsResponse)), nil
 }
 
 func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRelaysResponse, error) {

@@ -16,6 +16,7 @@ type books struct {
 	// conflicts makes it say that an order's nonce is taken.
 	conflicts bool
 	payee     *pb.Account
+	settings  *pb.GetSettingsResponse
 }
 
 func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {

@@ -71,7 +71,7 @@ type loggedRuling struct {
 func (rec *record) readLog(log *history.Log) *recount {
 	l := &recount{
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
-		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}, work: newWorkClock(rec.summary, log)},
+		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
 		claimedAt: map[claimPost]claimTime{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}

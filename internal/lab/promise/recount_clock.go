@@ -39,6 +39,8 @@ func (m *milestone) makeUpFor(outage span, windowAt int64) int64 {
 type serviceClock struct {
 	summary *pb.Epoch
 	spans   map[uint64][]span
+	// seeders has, by generation, the keepers that have logged a share of the seed.
+	seeders map[uint64][]uint64
 	// servedUntil is 0 until the snapshot is frozen.
 	servedUntil, windowAt int64
 	times                 [milestones]milestone
@@ -73,7 +75,9 @@ func (c *serviceClock) moveTo(stamp int64) {
 // hear takes an entry's heartbeats, which come after all its other commands.
 func (c *serviceClock) hear(entry *pb.Entry, keepers []uint64) {
 	stamp, keeper, counted := entry.GetStamp(), entry.GetBatch().GetKeeper(), false
-	if stamp == c.summary.GetSeedAt() && c.servedUntil != 0 && c.windowAt == 0 {
+	// Entries ahead of the seed may have its stamp.
+	hasSeed := 2*c.countSeeders(entry) > len(keepers)
+	if hasSeed && stamp == c.summary.GetSeedAt() && c.servedUntil != 0 && c.windowAt == 0 {
 		window := c.summary.GetParams().GetValidationMs()
 		c.windowAt = stamp
 		c.set(midpoint, stamp+window/2, stamp)
@@ -90,6 +94,22 @@ func (c *serviceClock) hear(entry *pb.Entry, keepers []uint64) {
 	for _, served := range c.served(keepers) {
 		c.serve(served, stamp)
 	}
+}
+
+// countSeeders notes an entry's share of the seed, and returns how many its generation then has. That is 0 if it has none.
+func (c *serviceClock) countSeeders(entry *pb.Entry) (count int) {
+	for _, command := range entry.GetBatch().GetCommands() {
+		share := command.GetShare()
+		if share.GetPurpose() != pb.Purpose_PURPOSE_SEED || share.GetEpoch() != c.summary.GetNumber() {
+			continue
+		}
+		generation := share.GetGeneration()
+		if !slices.Contains(c.seeders[generation], share.GetKeeper()) {
+			c.seeders[generation] = append(c.seeders[generation], share.GetKeeper())
+		}
+		count = len(c.seeders[generation])
+	}
+	return count
 }
 
 // add reports whether a keeper's span has anything new.
