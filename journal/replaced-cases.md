@@ -426,3 +426,7 @@ Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_c
 ## An export of 75,000 accounts under the race detector
 
 `TestAnExportOf75000AccountsFitsGRPCsDefaultLimit` failed once: the archive took 36 s, and the export was refused as not ready. The test is about the size of messages. Its two exports have changed places, and the first waits for the archive. The race detector's tests of whole keepers now have the machine to themselves, which is less load than before. No second reader has seen these two changes.
+
+## The judge opened the window too early
+
+In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up to a second before the record's. Five entries had the seed's stamp. The judge opened the window at the first, and so counted a heartbeat that came before the seed. The rules open it at the fifth, which completed the seed. The judge now also wants a majority's shares in the log, and compares the times as exactly as before. That seed then passed, unchanged. No second reader has seen this change.
