@@ -45,9 +45,10 @@ groups:
           max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
           or on() (assay:work_rate and on() up{job="assay-keeper"})
       - record: assay:upheld_ratio
-        # An upheld claim is a sound one that was undecided. Fakes and unopened claims play no part.
+        # An upheld claim is a sound one that was undecided. Fakes, unopened claims and small classes play no part.
         expr: >-
-          max(assay_keeper_settled_counts{of="upheld"} / ignoring(of) assay_keeper_settled_counts{of="accepted"}
+          max((assay_keeper_settled_counts{of="upheld"} - ignoring(of) assay_keeper_settled_counts{of="accepted_small"}
+          or ignoring(of) assay_keeper_settled_counts{of="upheld"}) / ignoring(of) assay_keeper_settled_counts{of="accepted"}
           and assay_keeper_ready == 1) or (assay:upheld_ratio and on() up{job="assay-keeper"})
       - alert: AssayWeightUnbacked
         expr: assay:unbacked_weight_ratio > 0.05

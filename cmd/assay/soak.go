@@ -44,12 +44,18 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
 	badDays := cmd.Flags().Bool("bad-days", false, "play schedules in which only keepers and relays fail, and judge honest hosts' pay too")
+	classes := cmd.Flags().Bool("classes", false, "play schedules with three classes of machine, which begin and end among the faults")
 	earlier := cmd.Flags().String("upgrade-from", "", "in each schedule, also upgrade from the release before this one, whose program is this `file`")
+	cmd.MarkFlagsMutuallyExclusive("classes", "bad-days")
+	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Generate = scenario.Generate
 		if *badDays {
 			config.Generate = scenario.GenerateBadDay
+		}
+		if *classes {
+			config.Generate = scenario.GenerateWithClasses
 		}
 		if err := addRollout(&config, *earlier); err != nil {
 			return err

@@ -50,7 +50,7 @@ The scenario's faults, changes and network conditions are left for you to cause.
 		if err != nil {
 			return err
 		}
-		if len(s.Faults)+len(s.Changes) > 0 || s.Network != (scenario.Network{}) {
+		if len(s.Faults)+len(s.Changes) > 0 || s.OrdersClasses() || s.Network != (scenario.Network{}) {
 			fmt.Fprintln(cmd.ErrOrStderr(),
 				"These commands do not cause the scenario's faults, changes or network conditions.")
 		}

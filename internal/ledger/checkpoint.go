@@ -29,6 +29,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetBond()+from.GetUnpaid(), 0, 0, 0, 0
 		c.Totals.Credited += a.Balance
 		if a.Weight > 0 {
+			params := cmp.Or(protocol.FindClass(classes, a.GetClass()).GetParams(), params)
 			a.Bond, a.WeightedEpoch = min(a.Balance, cmp.Or(from.GetBond(), protocol.Bond(params, a.Weight))), 1
 			a.Balance -= a.Bond
 		} else if protocol.IsMarkedHost(from) || a.GetAbsence().GetExcusedWeight() > 0 {

@@ -262,12 +262,13 @@ func (e stored) Seats() (*Seats, error) {
 		return s.seats, nil
 	}
 	var rows []committee.Row
-	var names []string
+	names := map[string]string{}
 	for r, err := range scan[pb.Account](e, []byte{sectionSeats}) {
 		if err != nil {
 			return nil, err
 		}
-		rows, names = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight(), Class: r.value.GetClass()}), append(names, r.value.GetName())
+		names[string(r.key)] = r.value.GetName()
+		rows = append(rows, committee.Row{ID: r.key, Weight: r.value.GetWeight(), Class: r.value.GetClass()})
 	}
 	table, err := committee.NewTableOrEmpty(rows)
 	if err == nil && table.Total() != protocol.SealedWeight(e.summary.GetSeal()) {
@@ -276,6 +277,6 @@ func (e stored) Seats() (*Seats, error) {
 	if err != nil {
 		return nil, e.damaged(archive.Index, err)
 	}
-	s.seatsEpoch, s.seats = e.number, &Seats{Table: table, Name: func(row int) string { return names[row] }}
+	s.seatsEpoch, s.seats = e.number, &Seats{Table: table, Name: func(row int) string { return names[string(table.Row(row).ID)] }}
 	return s.seats, nil
 }

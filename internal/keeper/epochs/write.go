@@ -1,15 +1,18 @@
 package epochs
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -35,7 +38,7 @@ const (
 	sectionLineNames = 'm' // a name that only lines have: HostRecord with only the key
 	sectionNames     = 'n' // host name: HostRecord with only the key
 	sectionPrevious  = 'p' // from rules 4 on, one row: the Checkpoint before, with only its stamp and previous hash
-	sectionSeats     = 's' // host key: Account with only the name and weight
+	sectionSeats     = 's' // host key: Account with only the name, weight and class
 )
 
 // The versions of the index's layout. An epoch of rules 1 or 2 is always stored without lines.
@@ -160,8 +163,12 @@ func (w *writer) index(epoch ledger.Record) {
 		w.put([]byte{sectionPrevious}, &pb.Checkpoint{Stamp: before.GetStamp(), PreviousHash: before.GetPreviousHash()})
 	}
 	table := epoch.Table()
-	for i := range table.Len() {
-		row := table.Row(i)
+	rows := make([]committee.Row, table.Len())
+	for i := range rows {
+		rows[i] = table.Row(i)
+	}
+	slices.SortFunc(rows, func(a, b committee.Row) int { return bytes.Compare(a.ID, b.ID) })
+	for _, row := range rows {
 		w.put(textKey(sectionSeats, row.ID), &pb.Account{Name: epoch.Name(row.ID), Weight: row.Weight, Class: row.Class})
 	}
 }

@@ -35,7 +35,7 @@ type epochCollector struct {
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts} {
 		to <- desc
 	}
 }
@@ -52,12 +52,7 @@ func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
 		return
 	}
 	collectCounts(to, settledCounts, settled.GetCounts())
-	staying, params := settled.GetStayingWeight(), settled.GetParams()
-	unbacked := float64(staying-settled.GetBackedWeight()) / float64(max(staying, 1))
-	to <- prometheus.MustNewConstMetric(unbackedRatio, prometheus.GaugeValue, unbacked)
-	// The ledger converts weights by the same ratios when the cost or the work phase changes.
-	rate := float64(settled.GetTotalPace()) * float64(params.GetCost()) / seconds(params.GetWorkMs())
-	to <- prometheus.MustNewConstMetric(workRate, prometheus.GaugeValue, rate, params.GetPuzzle())
+	collectClasses(to, settled)
 }
 
 // collectCounts sends a series for each number in counts.

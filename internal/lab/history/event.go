@@ -1,6 +1,8 @@
 package history
 
 import (
+	"slices"
+
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -51,6 +53,9 @@ const (
 
 // BehaviourIn returns what the host does in an epoch.
 func (x *Role) BehaviourIn(epoch uint64) scenario.Behaviour {
+	if slices.Contains(x.GetEpochsWithoutClass(), epoch) {
+		return scenario.Offline
+	}
 	var h scenario.Host
 	if x.GetBehaviour() != "" {
 		h.Group = &scenario.Group{Behaviour: scenario.Behaviour(x.GetBehaviour()), Epochs: x.GetEpochs()}

@@ -1180,9 +1180,11 @@ type Role struct {
 	// Present if it does them at an even rate, and not at once.
 	Steady *SteadyWork `protobuf:"bytes,61,opt,name=steady,proto3" json:"steady,omitempty"`
 	// The epochs in which the scenario's faults may stop it or cut it off.
-	EpochsOut     []uint64 `protobuf:"varint,62,rep,packed,name=epochs_out,json=epochsOut,proto3" json:"epochs_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochsOut []uint64 `protobuf:"varint,62,rep,packed,name=epochs_out,json=epochsOut,proto3" json:"epochs_out,omitempty"`
+	// The epochs that lack its class. It is offline in those.
+	EpochsWithoutClass []uint64 `protobuf:"varint,140,rep,packed,name=epochs_without_class,json=epochsWithoutClass,proto3" json:"epochs_without_class,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Role) Reset() {
@@ -1274,6 +1276,13 @@ func (x *Role) GetSteady() *SteadyWork {
 func (x *Role) GetEpochsOut() []uint64 {
 	if x != nil {
 		return x.EpochsOut
+	}
+	return nil
+}
+
+func (x *Role) GetEpochsWithoutClass() []uint64 {
+	if x != nil {
+		return x.EpochsWithoutClass
 	}
 	return nil
 }
@@ -2523,7 +2532,7 @@ const file_history_proto_rawDesc = "" +
 	"\x06cpu_us\x18\x02 \x01(\x03R\x05cpuUs\x12\x1d\n" +
 	"\n" +
 	"bytes_sent\x18< \x01(\x04R\tbytesSent\x12%\n" +
-	"\x0ebytes_received\x18= \x01(\x04R\rbytesReceived\"\xeb\x02\n" +
+	"\x0ebytes_received\x18= \x01(\x04R\rbytesReceived\"\x9e\x03\n" +
 	"\x04Role\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -2534,7 +2543,8 @@ const file_history_proto_rawDesc = "" +
 	"\x06scores\x18< \x03(\v2\".assay.history.v1.Role.ScoresEntryR\x06scores\x124\n" +
 	"\x06steady\x18= \x01(\v2\x1c.assay.history.v1.SteadyWorkR\x06steady\x12\x1d\n" +
 	"\n" +
-	"epochs_out\x18> \x03(\x04R\tepochsOut\x1a9\n" +
+	"epochs_out\x18> \x03(\x04R\tepochsOut\x121\n" +
+	"\x14epochs_without_class\x18\x8c\x01 \x03(\x04R\x12epochsWithoutClass\x1a9\n" +
 	"\vScoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\b\n" +

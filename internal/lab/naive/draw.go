@@ -18,15 +18,20 @@ const (
 var slotsOf = map[uint32]uint64{1: firstSlots, 2: secondSlots}
 
 // Draw returns a function that gives the table row in each slot of a claim's committee.
-func (e Epoch) Draw(round uint32, weights []uint64) func(claim uint64) []uint32 {
+// It takes one class's claims and weights, and counts claims and rows from that class's first.
+func (e Epoch) Draw(round uint32, firstClaim, claims uint64, weights []uint64) func(claim uint64) []uint32 {
 	var ends []uint64
 	var total uint64
 	for _, weight := range weights {
 		total += weight
 		ends = append(ends, total)
 	}
-	claims, size := uint64(e.GetSeal().GetClaims()), slotsOf[round]
-	encrypt := drawCipher(hash("draw", e.GetSeal().GetId(), uint64(round), claims, size, total))
+	size := slotsOf[round]
+	fields := []any{e.GetSeal().GetId(), uint64(round), claims, size, total}
+	if firstClaim > 0 {
+		fields = append(fields, firstClaim)
+	}
+	encrypt := drawCipher(hash("draw", fields...))
 	word := func(i uint64) uint64 { return encrypt(0, i/2)[i%2] }
 	return func(claim uint64) (rows []uint32) {
 		for slot := range size {

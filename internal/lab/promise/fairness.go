@@ -28,7 +28,7 @@ func checkPlacesAndPay(r *run, rec *record, result *Result) {
 	for index := range uint32(len(r.Roles)) {
 		role := r.Roles[index]
 		behaviour, h := role.BehaviourIn(rec.Number), rec.hosts[string(role.GetKey())]
-		if !slices.Contains(claimsInTime, behaviour) {
+		if !slices.Contains(claimsInTime, behaviour) || r.endsWeights(rec.classes[h.GetClass()]) {
 			continue
 		}
 		result.Checked++

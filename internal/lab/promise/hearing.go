@@ -29,7 +29,7 @@ type sitting struct {
 	// marked says that the committee sat, so that its votes were compared with the opening.
 	marked bool
 	listed vote.Samples
-	// rows has each slot's holder, and marks the record's vote for it. Marks may be empty.
+	// rows has each slot's holder, unless the class is small, and marks the record's vote for it. Marks may be empty.
 	rows  []uint32
 	marks []byte
 	votes []cast
@@ -69,6 +69,7 @@ func (s *sitting) mark(slot int) byte {
 // turnTo makes the hearing that of a claim.
 func (h *hearing) turnTo(index int) {
 	h.host, h.claim, h.outputs = h.claims[index].GetKey(), h.claims[index].GetClaim(), h.opened[index]
+	h.record = h.classes[h.claims[index].GetClass()]
 	c, first, second := h.claim, &h.room[0], &h.room[1]
 	first.marks, first.listed, first.marked = c.GetFirstVotes(), vote.All(), h.hasFirstCommittee(c)
 	h.sittings = append(h.sittings[:0], first)
@@ -90,7 +91,7 @@ func (h *hearing) seat(s *sitting, r *round, index int) {
 		if item < len(from.fates) {
 			v.fate = pb.Fate(from.fates[item])
 		}
-		v.holder = from.row == int32(s.rows[v.Slot])
+		v.holder = s.rows != nil && from.row == int32(s.rows[v.Slot])
 		v.due = h.dueMark(s, v.key, v.Vote)
 		s.votes = append(s.votes, v)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // modulesStayAndHarmNobody checks that each epoch runs on the last settings and module that were
@@ -41,7 +42,7 @@ func modulesStayAndHarmNobody(r *run, result *Result) {
 func checkLastOrderHolds(r *run, rec *record, result *Result) {
 	var last *pb.Order
 	for _, o := range r.carriedOut(rec) {
-		if o.GetParams() != nil {
+		if o.GetParams() != nil && o.GetClass() == protocol.MainClass {
 			last = o
 		}
 	}
@@ -57,7 +58,7 @@ func checkLastOrderHolds(r *run, rec *record, result *Result) {
 // checkSettingsRead requires that the next settings are never shown as they were before an order of others was confirmed.
 // The checkpoints show only each epoch's last such order.
 func checkSettingsRead(r *run, result *Result) {
-	changes := slices.DeleteFunc(slices.Collect(maps.Values(r.orders)), func(o *order) bool { return o.GetParams() == nil })
+	changes := slices.DeleteFunc(slices.Collect(maps.Values(r.orders)), func(o *order) bool { return o.GetParams() == nil || o.GetClass() != protocol.MainClass })
 	for _, c := range r.Calls {
 		answer, ok := c.Response.(*pb.GetSettingsResponse)
 		if !ok {

@@ -19,6 +19,7 @@ func sameCommittees(r *run, result *Result) {
 	claims, compared := 0, 0
 	for rec := range r.settled(result) {
 		checkSeal(r, rec, result)
+		checkParts(r, rec, result)
 		checkDraw(rec, result)
 		checkWeights(r, rec, result)
 		checkCheckpointWeights(r, rec, result)
@@ -35,14 +36,16 @@ func checkSeal(r *run, rec *record, result *Result) {
 	seal := rec.summary.GetSeal()
 	claims := make([]*pb.Claim, len(rec.claims))
 	for i, h := range rec.claims {
-		claims[i] = &pb.Claim{Host: h.GetKey(), Score: h.GetClaim().GetScore(), Root: h.GetClaim().GetRoot()}
+		claims[i] = &pb.Claim{Host: h.GetKey(), Score: h.GetClaim().GetScore(), Root: h.GetClaim().GetRoot(), Class: h.GetClass()}
 	}
+	resealed := proto.CloneOf(seal)
+	protocol.SealList(resealed, protocol.ClaimsHash(claims))
 	for _, hash := range []struct {
 		of          string
 		sealed, own []byte
 	}{
 		{"table", seal.GetTableHash(), rec.table.Hash()},
-		{"claim list", seal.GetClaimsHash(), protocol.ClaimsHash(claims)},
+		{"claim list", seal.GetClaimsHash(), resealed.GetClaimsHash()},
 		{"settings", seal.GetParamsHash(), protocol.ParamsHash(rec.summary.GetParams())},
 		{"snapshot and seed", seal.GetId(), protocol.SealID(r.network, seal)},
 	} {
@@ -58,10 +61,6 @@ const naiveDraws = 4096
 
 // checkDraw holds the draw and the windows, which the checkers take from the product for their speed, to the protocol's text.
 func checkDraw(rec *record, result *Result) {
-	weights := make([]uint64, rec.table.Len())
-	for row := range weights {
-		weights[row] = rec.table.Row(row).Weight
-	}
 	for _, r := range rec.rounds {
 		if r == nil {
 			continue
@@ -71,12 +70,26 @@ func checkDraw(rec *record, result *Result) {
 				result.broken(rec.Number, "slot %d of round %d has another window than the protocol gives", slot, r.Number)
 			}
 		}
-		draw := rec.naive.Draw(r.Number, weights)
-		for claim := 0; claim < len(rec.claims); claim += 1 + len(rec.claims)/naiveDraws {
-			sat := r.Number == protocol.FirstRound || rec.claims[claim].GetClaim().GetCalledAt() != 0
-			if sat && !slices.Equal(draw(uint64(claim)), r.Committee(rec.table, claim)) {
-				result.broken(rec.Number, "claim %d has another committee in round %d than the protocol gives", claim, r.Number)
+		for part := range protocol.Parts(rec.summary.GetSeal()) {
+			if !part.Small {
+				checkClassDraw(rec, r, part, result)
 			}
+		}
+	}
+}
+
+func checkClassDraw(rec *record, r *round, part protocol.Part, result *Result) {
+	firstRow, rows, _ := rec.table.Class(part.Class)
+	weights := make([]uint64, rows)
+	for row := range weights {
+		weights[row] = rec.table.Row(firstRow + row).Weight
+	}
+	draw := rec.naive.Draw(r.Number, uint64(part.FirstClaim), uint64(part.Claims), weights)
+	sameRow := func(inClass, inTable uint32) bool { return uint32(firstRow)+inClass == inTable }
+	for claim := part.FirstClaim; part.Has(claim); claim += 1 + part.Claims/naiveDraws {
+		sat := r.Number == protocol.FirstRound || rec.claims[claim].GetClaim().GetCalledAt() != 0
+		if sat && !slices.EqualFunc(draw(uint64(claim-part.FirstClaim)), r.Committee(rec.table, int(claim)), sameRow) {
+			result.broken(rec.Number, "claim %d has another committee in round %d than the protocol gives", claim, r.Number)
 		}
 	}
 }

@@ -52,7 +52,7 @@ func risksBond(role *history.Role, epoch uint64) bool {
 func checkPayout(rec *record, role *history.Role, h *pb.HostRecord, before uint64, result *Result) {
 	result.Checked++
 	p, name := h.GetPayout(), role.GetName()
-	fee := rec.fee(h.GetClaim())
+	fee := rec.classes[h.GetClass()].fee(h.GetClaim())
 	switch after := p.GetBalance() + p.GetBond(); {
 	case p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
 		result.broken(rec.Number, "honest %s had %d burnt for %v (its claim: %v)",

@@ -105,8 +105,8 @@ func checkDeadlineStays(rec *record, read *history.Event, deadline func(*pb.Epoc
 func checkVotesProper(r *run, h *hearing, result *Result) {
 	byLog := r.Terms.GetPostsMissing()
 	for _, s := range h.sittings {
-		if len(s.marks) != 0 && len(s.marks) != s.Size() {
-			result.broken(h.Number, "%v: the record holds %d votes for %d slots", s, len(s.marks), s.Size())
+		if len(s.marks) != 0 && len(s.marks) != len(s.rows) {
+			result.broken(h.Number, "%v: the record holds %d votes for %d slots", s, len(s.marks), len(s.rows))
 		}
 		if h.log != nil {
 			checkMarksLogged(h, s, result)

@@ -73,6 +73,8 @@ func (h *hearing) requirement(fact *pb.Fact, told tally) (needs string, has bool
 		_, bare := h.uncoveredAt(fact.GetStamp())
 		return "a failed sample, every sample covered and no acceptance",
 			h.openedAFailedUnit(c) && !bare && !c.GetRuledFalse() && !protocol.Accepted(outcome)
+	case fact.GetBasis() == pb.Basis_BASIS_SMALL_CLASS:
+		return "to be undecided in a small class", outcome == pb.Outcome_OUTCOME_UNDECIDED && h.sittings[0].rows == nil
 	case outcome == pb.Outcome_OUTCOME_PASSED && !overTwoThirds(told.valid):
 		return "over two thirds valid", false
 	case protocol.Accepted(outcome) && c.GetRuledFalse():
@@ -115,9 +117,9 @@ func failedSamples(outputs []byte) (failed int) {
 
 // givenUp reports whether the claim was left undecided for good.
 func (h *hearing) givenUp() bool {
-	// Under a module, the rules give up a claim with a failed sample that is not covered in time.
+	// The rules give up a claim with a failed sample, or of a trial, that is not covered in time.
 	ended := h.claim.GetResolution()
-	byRules := h.openedAFailedUnit(h.claim) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
+	byRules := (h.openedAFailedUnit(h.claim) || h.isTrial()) && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED &&
 		ended.GetBasis() == pb.Basis_BASIS_RULING && ended.GetStamp() >= h.summary.GetSecondDeadline()
 	byUpgrade := h.closedOut() && ended.GetOutcome() == pb.Outcome_OUTCOME_ABANDONED && ended.GetStamp() >= h.summary.GetClosedOutAt()
 	return byRules || byUpgrade || h.keepersGaveUp()

@@ -45,10 +45,12 @@ func rightOutcomes(r *run, result *Result) {
 		result.unproven("hosts were to claim, and no claim was sealed")
 	}
 	for rec := range r.settled(new(Result)) {
-		checkNextTable(r, rec, result)
-		checkOffences(r, rec, result)
 		checkOvertime(r, rec, result)
-		checkRewards(r, rec, result)
+		for _, class := range rec.classes {
+			checkNextTable(r, class, result)
+			checkOffences(r, class, result)
+			checkRewards(r, class, result)
+		}
 	}
 	checkSecrecy(r, result)
 }
@@ -75,7 +77,7 @@ func checkAgainstWork(r *run, h *hearing, result *Result) {
 	checkHonestTags(r, h, result)
 	opened, works := c.GetOpenedAt() != 0 && h.outputs != nil, r.roles[string(h.host)].Works(h.Number)
 	checkedOut := history.Accepted(c) || spoilt(c) && 2*failedSamples(h.right[index]) <= puzzle.Samples
-	if checkedOut != (opened && works) || opened && h.openedWrongly(index) == works {
+	if checkedOut != (opened && works && (!h.isTrial() || !h.givenUp())) || opened && h.openedWrongly(index) == works {
 		result.broken(h.Number, "the claim of %s, opened at %d, has %v", r.label(h.host), c.GetOpenedAt(), history.Closing(c).GetOutcome())
 	}
 	for _, ruling := range logged.rulings {

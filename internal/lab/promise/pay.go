@@ -166,8 +166,11 @@ func (h *hearing) noteBackers(s *sitting) {
 	}
 }
 
-// bonded reports whether a sample can burn a bond. From rules 5, only the first two of a module can.
+// bonded reports whether a sample can burn a bond. From rules 5, only the first two of a module can, and none in a trial.
 func (rec *record) bonded(sample int) bool {
+	if rec.isTrial() {
+		return false
+	}
 	return sample <= 1 || rec.summary.GetVersion() < protocol.Version5 || !strings.HasPrefix(rec.summary.GetParams().GetPuzzle(), "wasm:")
 }
 
@@ -236,6 +239,9 @@ func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
 // checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.
 func checkRewards(r *run, rec *record, result *Result) {
 	rate := rec.summary.GetParams().GetRewardPerUnit()
+	if rec.isTrial() {
+		rate = 0
+	}
 	for _, h := range rec.hosts {
 		payout, pace := h.GetPayout(), rec.pace(h)
 		var owed, done, wrongVotes uint64
@@ -266,11 +272,11 @@ func checkRewards(r *run, rec *record, result *Result) {
 // fee returns what a claim costs its host. The claim may be nil.
 func (rec *record) fee(c *pb.ClaimRecord) uint64 {
 	const unopenedDivisor = 10
-	if c == nil || spoilt(c) || rec.closedOut() && !history.Accepted(c) && !c.GetRuledFalse() {
+	if c == nil || spoilt(c) || rec.isTrial() || rec.closedOut() && !history.Accepted(c) && !c.GetRuledFalse() {
 		return 0
 	}
 	params := rec.summary.GetParams()
-	unchecked := !rec.hasFirstCommittee(c) && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
+	unchecked := !rec.openedInTime(c) && c.GetResolution().GetOutcome() == pb.Outcome_OUTCOME_ABANDONED
 	if c.GetOpenedAt() == 0 || rec.falseWithoutBond(c) || unchecked && rec.openedAFailedUnit(c) {
 		staked := c.GetScore()
 		if rec.hasServiceClock() {

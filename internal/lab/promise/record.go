@@ -37,6 +37,10 @@ type record struct {
 	// unusable says why the fields below could not be filled in.
 	unusable error
 
+	// classes has the record of each class. In those, class is its name.
+	classes map[string]*record
+	class   string
+
 	summary *pb.Epoch
 	naive   naive.Epoch
 	// founders are the keepers of the network file. Only a log shows a change of keepers.
@@ -76,6 +80,7 @@ func newRun(h *history.History) *run {
 		if log := e.Log(); log != nil {
 			rec.log = rec.readLog(log)
 		}
+		rec.splitByClass()
 	}
 	return r
 }
@@ -120,12 +125,15 @@ func (rec *record) index() error {
 	var rows []committee.Row
 	for _, h := range hosts {
 		rec.hosts[string(h.GetKey())] = h
+		if protocol.ClassParams(summary, h.GetClass()) == nil {
+			return fmt.Errorf("it lacks the class %q of a host", h.GetClass())
+		}
 		if weight := h.GetSeat().GetWeight(); weight > 0 {
-			rows = append(rows, committee.Row{ID: h.GetKey(), Weight: weight})
+			rows = append(rows, committee.Row{ID: h.GetKey(), Weight: weight, Class: h.GetClass()})
 		}
 	}
 	var err error
-	if rec.table, err = committee.NewTable(rows); err != nil {
+	if rec.table, err = committee.NewTableOrEmpty(rows); err != nil {
 		return err
 	}
 	if rec.table.Total() != protocol.SealedWeight(seal) {
@@ -171,8 +179,12 @@ func (rec *record) addRoles(roles map[uint32]*history.Role) {
 // closedOut reports whether the upgrade to rules 5 cut the epoch short.
 func (rec *record) closedOut() bool { return rec.summary.GetClosedOutAt() != 0 }
 
-// hasFirstCommittee reports whether a claim was opened in time for one.
+// hasFirstCommittee reports whether a claim was opened in time for one, in a class that has any.
 func (rec *record) hasFirstCommittee(c *pb.ClaimRecord) bool {
+	return rec.openedInTime(c) && !protocol.PartWith(rec.summary.GetSeal(), c.GetIndex()).Small
+}
+
+func (rec *record) openedInTime(c *pb.ClaimRecord) bool {
 	return c.GetOpenedAt() != 0 && c.GetOpenedAt() <= rec.summary.GetMidpoint()
 }
 

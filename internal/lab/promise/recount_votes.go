@@ -2,6 +2,7 @@ package promise
 
 import (
 	"bytes"
+	"math"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -31,6 +32,9 @@ func (l *recount) slot(r *round, v vote.Vote) *loggedSlot {
 	slots := &l.claims[v.Claim].slots[r.Number-1]
 	if *slots == nil {
 		*slots = make([]loggedSlot, r.Size())
+		for i := range *slots {
+			(*slots)[i].row = math.MaxUint32 // in a small class, nobody holds it
+		}
 		for i, row := range r.Committee(l.rec.table, int(v.Claim)) {
 			(*slots)[i].row = row
 		}

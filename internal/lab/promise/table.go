@@ -23,7 +23,7 @@ const (
 // checkNextTable works out the weight that each host is owed.
 func checkNextTable(r *run, rec *record, result *Result) {
 	for key, h := range rec.hosts {
-		if b := r.roles[key].BehaviourIn(rec.Number); h.GetPayout().GetLeft() && b != scenario.Leave && b != history.MayLeave {
+		if b := r.roles[key].BehaviourIn(rec.Number); h.GetPayout().GetLeft() && b != scenario.Leave && b != scenario.Move && b != history.MayLeave {
 			result.broken(rec.Number, "%s was punished: it is said to have left, and did not", r.label(h.GetKey()))
 		}
 	}
@@ -41,6 +41,7 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			result.broken(rec.Number, "the table was made by %v, from weights measured on %q", rec.summary.GetTableRule(), was.GetPuzzle())
 		}
 	}
+	endsWeights := r.endsWeights(rec)
 	for _, h := range rec.hosts {
 		name, payout := r.label(h.GetKey()), h.GetPayout()
 		weight, pace, next := payout.GetWeight(), rec.pace(h), payout.GetNextWeight()
@@ -50,7 +51,11 @@ func checkNextTable(r *run, rec *record, result *Result) {
 		if pace == 0 && rec.closedOut() {
 			pace = weight
 		}
-		switch due := rec.nextWeight(weight, pace); {
+		due := rec.nextWeight(weight, pace)
+		if endsWeights {
+			due = 0
+		}
+		switch {
 		case payout.GetLeft() && next > 0:
 			result.broken(rec.Number, "%s left, and still has weight %d", name, next)
 		case convert != nil && weight != convert(h.GetSeat().GetWeight()):
@@ -94,8 +99,14 @@ func (rec *record) blendsShares() bool {
 
 // checkTableStands requires that nobody who stays has a score, and that no such host's weight moves.
 func checkTableStands(r *run, rec *record, result *Result) {
+	endsWeights := r.endsWeights(rec)
 	for _, h := range rec.hosts {
-		if payout := h.GetPayout(); stays(payout) && (rec.pace(h) > 0 || payout.GetNextWeight() != payout.GetWeight()) {
+		payout := h.GetPayout()
+		due := payout.GetWeight()
+		if endsWeights {
+			due = 0
+		}
+		if stays(payout) && (rec.pace(h) > 0 || payout.GetNextWeight() != due) {
 			result.broken(rec.Number, "%s was punished: the table stands, and weight %d and pace %d made weight %d",
 				r.label(h.GetKey()), payout.GetWeight(), rec.pace(h), payout.GetNextWeight())
 		}
@@ -105,10 +116,13 @@ func checkTableStands(r *run, rec *record, result *Result) {
 // unitsOf returns the settings under which an epoch's weights were measured, which a genesis lacks.
 // Without the log they are not known after an epoch that was not seen, or that had no score.
 func (r *run) unitsOf(rec *record) (was *pb.Params, known bool) {
+	if rows, _ := rec.seats(); rows == 0 {
+		return rec.summary.GetParams(), true
+	}
 	if rec.Number == 1 {
 		return nil, true
 	}
-	if before := r.records[rec.Number-2]; before.unusable == nil && !before.stands() && before.summary.GetTotalPace() > 0 {
+	if before := r.records[rec.Number-2].classes[rec.class]; before != nil && !before.stands() && before.summary.GetTotalPace() > 0 {
 		return before.summary.GetParams(), true
 	}
 	if rec.log == nil {
@@ -125,8 +139,9 @@ func (rec *record) capsPaces() bool {
 			staying, pace = staying+h.GetSeat().GetWeight(), pace+rec.pace(h)
 		}
 	}
+	_, total := rec.seats()
 	return rec.summary.GetVersion() >= protocol.Version4 && rec.blendsShares() &&
-		rec.summary.GetCarriedEpochs() == 0 && pace > 0 && 2*staying > rec.table.Total()
+		rec.summary.GetCarriedEpochs() == 0 && pace > 0 && 2*staying > total
 }
 
 // ratio is a fraction.
@@ -157,7 +172,8 @@ func (rec *record) conversion(was *pb.Params) func(uint64) uint64 {
 		return func(w uint64) uint64 { return bounded(w, length.of(cost.of(w))) }
 	}
 	scale, floor := rec.firstScale()
-	toLeastMean := ratio{now.GetMinScore() * uint64(rec.table.Len()), rec.table.Total()}
+	rows, total := rec.seats()
+	toLeastMean := ratio{now.GetMinScore() * rows, total}
 	return func(w uint64) uint64 {
 		return bounded(w, max(scale.of(w), ratio{4, 5}.of(floor.of(w)), toLeastMean.of(w)))
 	}
@@ -167,7 +183,8 @@ func (rec *record) conversion(was *pb.Params) func(uint64) uint64 {
 func (rec *record) firstScale() (scale, floor ratio) {
 	var scorers []ratio
 	var pace, scored uint64
-	capped, total := rec.summary.GetPacesCapped(), rec.table.Total()
+	capped := rec.summary.GetPacesCapped()
+	_, total := rec.seats()
 	for _, h := range rec.hosts {
 		if own := (ratio{rec.pace(h), h.GetSeat().GetWeight()}); own.over > 0 && (own.under > 0 || !capped) {
 			scorers = append(scorers, own)

@@ -17,19 +17,16 @@ import (
 // sealedEpoch is what follows from an epoch's seal. Hosts and the auditor share it, to compute it once.
 type sealedEpoch struct {
 	rounds  [2]*vote.Round
-	checker *vote.Checker
+	network []byte
+	summary *pb.Epoch
 	right   map[uint32]*vote.Outputs
 	tagger  vote.Tagger
 }
 
 func (w *world) sealedEpoch(e ledger.Record) *sealedEpoch {
 	if w.sealed[e.Number()] == nil {
-		checker, err := vote.NewChecker(w.id, e.Summary())
-		if err != nil {
-			panic(err) // the ledger accepted these parameters
-		}
 		w.sealed[e.Number()] = &sealedEpoch{
-			checker: checker, right: map[uint32]*vote.Outputs{},
+			network: w.id, summary: e.Summary(), right: map[uint32]*vote.Outputs{},
 			rounds: [2]*vote.Round{vote.NewRound(e.Summary(), protocol.FirstRound), vote.NewRound(e.Summary(), protocol.SecondRound)},
 		}
 	}
@@ -43,7 +40,11 @@ func (s *sealedEpoch) rightOutputs(b vote.Brief) *vote.Outputs {
 	if s.right[b.Claim] == nil {
 		s.right[b.Claim] = new(vote.Outputs)
 		check := vote.Check{Host: b.Host, Score: b.Score, Samples: vote.All(), Into: s.right[b.Claim]}
-		_ = s.checker.Run(context.Background(), []vote.Check{check}) // it fails only if the context ends
+		checker, err := vote.NewChecker(s.network, protocol.InClass(s.summary, protocol.PartWith(s.summary.GetSeal(), b.Claim).Class))
+		if err != nil {
+			panic(err) // the ledger accepted these parameters
+		}
+		_ = checker.Run(context.Background(), []vote.Check{check}) // it fails only if the context ends
 	}
 	return s.right[b.Claim]
 }

@@ -33,8 +33,11 @@ type charter struct {
 
 func (w *world) trueMs() int64 { return startMs + w.now.Milliseconds() }
 
+// addition adds hosts to a network that is being founded, and returns their accounts and classes.
+type addition func(*world, *pb.Params) ([]*pb.Account, []*pb.Class)
+
 // found draws a network and starts its keepers and clients.
-func (w *world) found(window time.Duration) (err error) {
+func (w *world) found(window time.Duration, additions []addition) (err error) {
 	for id := range pick[uint64](w, 1, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 7) {
 		w.founders = append(w.founders, id+1)
 	}
@@ -43,7 +46,13 @@ func (w *world) found(window time.Duration) (err error) {
 	params.Fee = protocol.DefaultFee(params)
 	params.WorkMs, params.ValidationMs, params.EscalationMs = window.Milliseconds(), window.Milliseconds(), window.Milliseconds()
 	roster := newRoster(1, w.founders)
-	if w.genesis, err = ledger.Genesis(params, roster, w.populate(), 0); err != nil {
+	accounts := w.populate()
+	var classes []*pb.Class
+	for _, add := range additions {
+		moreAccounts, moreClasses := add(w, params)
+		accounts, classes = append(accounts, moreAccounts...), append(classes, moreClasses...)
+	}
+	if w.genesis, err = ledger.Genesis(params, roster, accounts, 0, classes...); err != nil {
 		return err
 	}
 	w.planRollout()

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-var behaviours = map[manner]scenario.Behaviour{tardy: scenario.Slow, rogue: scenario.Rogue, silent: scenario.Silent, fake: scenario.Fake}
+var behaviours = map[manner]scenario.Behaviour{tardy: scenario.Slow, rogue: scenario.Rogue, silent: scenario.Silent, fake: scenario.Fake, mover: scenario.Move}
 
 func (w *world) trueTime() time.Time { return time.UnixMilli(startMs).Add(w.now) }
 
@@ -94,6 +94,9 @@ func (w *world) recordSettled(e ledger.Record) {
 			continue
 		}
 		w.counts[claim.GetVerdict().GetOutcome().String()]++
+		if claim.GetVerdict().GetBasis() == pb.Basis_BASIS_SMALL_CLASS {
+			w.counts["claim in a small class"]++
+		}
 		if len(claim.GetSecondVotes()) > 0 {
 			w.counts["second committee"]++
 		}

@@ -25,7 +25,8 @@ const (
 	tardy         // votes within moments of the deadline, before or after
 	rogue         // also contradicts its votes, and votes on slots that it lacks and claims that do not exist
 	silent
-	fake // has no weight and does no work
+	fake  // has no weight and does no work
+	mover // leaves the class of its weight for its own
 )
 
 // host asks the next keeper at every poll, and does whatever that keeper's
@@ -35,6 +36,7 @@ type host struct {
 	name   string
 	key    ed25519.PrivateKey
 	manner manner
+	class  string
 	score  uint64
 	next   int // the keeper to ask
 	// lateMs is when a tardy host votes, counted from the deadline.
@@ -45,20 +47,26 @@ type host struct {
 }
 
 func (w *world) populate() (accounts []*pb.Account) {
-	for i, manner := range []manner{prompt, prompt, rogue, tardy, pick(w, prompt, silent), fake} {
-		h := &host{
-			w: w, name: fmt.Sprint("host-", i), manner: manner, score: 128 + w.rand.Uint64N(256),
-			next: i, lateMs: w.rand.Int64N(1200) - 800,
-			trees: map[string]*puzzle.Tree{}, signed: map[string]ledger.Verified{},
-		}
-		h.key = ledgertest.Key(h.name)
-		account := &pb.Account{Key: h.public(), Name: h.name, Balance: 1 << 30}
-		if manner != fake {
-			account.Weight = h.score
-		}
-		w.hosts, accounts = append(w.hosts, h), append(accounts, account)
+	for _, manner := range []manner{prompt, prompt, rogue, tardy, pick(w, prompt, silent), fake} {
+		_, account := w.addHost(manner)
+		accounts = append(accounts, account)
 	}
 	return accounts
+}
+
+func (w *world) addHost(manner manner) (*host, *pb.Account) {
+	h := &host{
+		w: w, name: fmt.Sprint("host-", len(w.hosts)), manner: manner, score: 128 + w.rand.Uint64N(256),
+		next: len(w.hosts), lateMs: w.rand.Int64N(1200) - 800,
+		trees: map[string]*puzzle.Tree{}, signed: map[string]ledger.Verified{},
+	}
+	h.key = ledgertest.Key(h.name)
+	account := &pb.Account{Key: h.public(), Name: h.name, Balance: 1 << 30}
+	if manner != fake {
+		account.Weight = h.score
+	}
+	w.hosts = append(w.hosts, h)
+	return h, account
 }
 
 func (h *host) public() []byte { return h.key[ed25519.SeedSize:] }
@@ -84,12 +92,15 @@ func (h *host) plan(view *ledger.View) (commands []ledger.Verified) {
 	switch view.Phase() {
 	case pb.Phase_PHASE_WORK:
 		if standing.GetScore() == 0 {
-			commands = append(commands, h.claim(view.Summary()))
+			commands = append(commands, h.claim(view.Summary(), h.classIn(view.Summary(), standing.GetAccount())))
 		}
 	case pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
 		epoch := view.Summary()
 		if standing.GetScore() > 0 && !standing.GetOpened() {
 			commands = append(commands, h.opening(epoch))
+		}
+		if h.manner == mover && standing.GetAccount().GetClass() != h.class && !standing.GetLeaving() {
+			commands = append(commands, h.move(epoch.GetNumber()))
 		}
 		waits := h.manner == tardy && h.w.trueMs() < epoch.GetDeadline()+h.lateMs
 		if standing.GetSeat() == nil || h.manner == silent || waits {
@@ -123,10 +134,10 @@ func (h *host) puzzle(epoch *pb.Epoch, owner []byte) (puzzle.Puzzle, puzzle.Job)
 	return work, puzzle.NewJob(h.w.id, epoch.GetNumber(), epoch.GetChallenge(), owner)
 }
 
-func (h *host) claim(epoch *pb.Epoch) ledger.Verified {
+func (h *host) claim(epoch *pb.Epoch, class string) ledger.Verified {
 	return h.once("claim"+string(epoch.GetChallenge()), func() *pb.Command {
 		outputs := make([]byte, h.score*puzzle.OutputSize)
-		if work, job := h.puzzle(epoch, h.public()); h.manner != fake {
+		if work, job := h.puzzle(protocol.InClass(epoch, class), h.public()); h.manner != fake {
 			for i := range h.score {
 				output := work.Unit(job, i)
 				copy(outputs[i*puzzle.OutputSize:], output[:])
@@ -134,7 +145,7 @@ func (h *host) claim(epoch *pb.Epoch) ledger.Verified {
 		}
 		tree := protocol.Layout(epoch).NewTree(puzzle.NewSalt(h.w.id, epoch.GetNumber(), h.public()), outputs)
 		h.trees[string(epoch.GetChallenge())] = tree
-		claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: h.score, Root: tree.Root()}
+		claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: h.score, Root: tree.Root(), Class: class}
 		return &pb.Command{Kind: &pb.Command_Claim{Claim: h.signer().Claim(claim)}}
 	})
 }

@@ -51,10 +51,10 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 }
 
 // run plays some faults on a network whose windows each have the given length.
-func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world)) (Result, error) {
+func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world), additions ...addition) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
 	w.parts = &history.Parts{Write: w.record}
-	if err := w.found(window); err != nil {
+	if err := w.found(window, additions); err != nil {
 		return Result{}, err
 	}
 	plan(w)

@@ -20,7 +20,7 @@ var (
 )
 
 func (p *player) claim(e *pb.Epoch) *pb.Command {
-	c := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Host: p.Public(), Score: p.score, Root: anyRoot}
+	c := &pb.Claim{Epoch: e.GetNumber(), Challenge: e.GetChallenge(), Host: p.Public(), Score: p.score, Root: anyRoot, Class: p.Class}
 	return &pb.Command{Kind: &pb.Command_Claim{Claim: c}}
 }
 

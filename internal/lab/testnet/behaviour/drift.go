@@ -33,9 +33,10 @@ func (d *drifter) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 	if seat.GetWeight() == 0 || !d.group.Active(epoch.GetNumber()) || d.noticed >= epoch.GetNumber() {
 		return response, err
 	}
-	d.wrong = &pb.Seat{Offset: seat.GetOffset() - min(seat.GetOffset(), seat.GetWeight()), Weight: seat.GetWeight()}
-	if seat.GetOffset() == 0 {
-		d.wrong.Offset = min(seat.GetWeight(), protocol.SealedWeight(epoch.GetSeal())-seat.GetWeight())
+	stretch := protocol.PartOf(epoch.GetSeal(), response.GetStanding().GetAccount().GetClass()).Stretch
+	d.wrong = &pb.Seat{Offset: seat.GetOffset() - min(seat.GetOffset()-stretch.Offset, seat.GetWeight()), Weight: seat.GetWeight()}
+	if seat.GetOffset() == stretch.Offset {
+		d.wrong.Offset += min(seat.GetWeight(), stretch.Weight-seat.GetWeight())
 	}
 	if d.wrong.GetOffset() == seat.GetOffset() { // it is alone in the table
 		d.wrong = nil

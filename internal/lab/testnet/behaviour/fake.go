@@ -142,7 +142,7 @@ func (c *Crowd) claim(ctx context.Context, p Player, epoch *pb.Epoch) error {
 	if opens(p) {
 		root = c.tree(p, epoch).Root()
 	}
-	claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: p.Score, Root: root}
+	claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: p.Score, Root: root, Class: p.Class}
 	_, err := p.Line.PostClaim(ctx, &pb.PostClaimRequest{Claim: p.Signer.Claim(claim)})
 	return err
 }

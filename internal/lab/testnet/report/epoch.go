@@ -180,17 +180,21 @@ func (s settled) colludes(h *pb.HostRecord) bool {
 	return s.roles[string(h.GetKey())].GetBehaviour() == string(scenario.Collude)
 }
 
-// share returns the share of the weight that is held by the chosen hosts.
+// share returns the share of the weight that is held by the chosen hosts, in the class where that is largest.
 func (s settled) share(chosen func(*pb.HostRecord) bool) WeightShare {
 	of := func(weight func(*pb.HostRecord) uint64) float64 {
-		var held, total float64
+		held, total := map[string]float64{}, map[string]float64{}
 		for _, h := range s.hosts {
-			total += float64(weight(h))
+			total[h.GetClass()] += float64(weight(h))
 			if chosen(h) {
-				held += float64(weight(h))
+				held[h.GetClass()] += float64(weight(h))
 			}
 		}
-		return held / max(total, 1)
+		var largest float64
+		for class := range held {
+			largest = max(largest, held[class]/max(total[class], 1))
+		}
+		return largest
 	}
 	return WeightShare{
 		Before: of(func(h *pb.HostRecord) uint64 { return h.GetSeat().GetWeight() }),

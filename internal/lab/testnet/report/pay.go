@@ -69,6 +69,10 @@ func (s settled) pay() Pay {
 			continue
 		}
 		record := records[string(role.GetKey())]
+		s := s.inClass(record.GetClass())
+		if s.summary.GetParams().GetTrial() {
+			continue
+		}
 		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestBefore(posts[index], record.GetClaim().GetScore()))
 		calm := s.calmReward(role, calmPace, payout) - int64(s.summary.GetParams().GetFee())
 		reward, costs := int64(payout.GetReward()), int64(payout.GetFee()+payout.GetBurnt())
@@ -86,12 +90,17 @@ func (s settled) pay() Pay {
 	return total
 }
 
+func (s settled) inClass(class string) settled {
+	s.summary = protocol.InClass(s.summary, class)
+	return s
+}
+
 // calmReward returns what a host is paid at a pace if all epochs have been calm. So weight
 // that it lost in an earlier epoch counts as a loss, unless the scenario took it.
 func (s settled) calmReward(role *history.Role, pace uint64, payout *pb.Payout) int64 {
 	weight := pace
 	for epoch := uint64(1); epoch < s.events.Number; epoch++ {
-		if !covers(role, epoch) {
+		if !covers(role, epoch) || role.BehaviourIn(epoch) == scenario.Move {
 			weight = payout.GetWeight()
 		}
 	}

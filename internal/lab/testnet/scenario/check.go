@@ -35,7 +35,7 @@ func (s *Scenario) check(dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkHosts(dir), s.locateRunners(dir), s.checkRollout(dir), s.checkChanges()); err != nil {
+	if err := cmp.Or(s.checkHosts(dir), s.locateRunners(dir), s.checkRollout(dir), s.checkChanges(), s.checkClasses()); err != nil {
 		return err
 	}
 	for i := range s.Groups {

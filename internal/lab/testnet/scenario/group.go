@@ -33,10 +33,12 @@ const (
 	Leave Behaviour = "leave"
 	// Runner is honest, and leaves its own work to an external program, which may be wrong.
 	Runner Behaviour = "runner"
+	// Move is honest, and is told to work in another class than that of its weight.
+	Move Behaviour = "move"
 )
 
 var behaviours = []Behaviour{
-	Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave, Runner,
+	Silent, Offline, Slow, Lazy, Collude, Inflate, Fake, Rogue, Drift, CannotClaim, CannotOpen, Leave, Runner, Move,
 }
 
 // What colluders do on claims that they do not back.
@@ -57,6 +59,7 @@ const (
 // Group is a set of hosts with one behaviour.
 type Group struct {
 	Behaviour   Behaviour `toml:"behaviour"`
+	Class       string    `toml:"class,omitempty"`
 	Count       int       `toml:"count,omitempty"`
 	WeightShare float64   `toml:"weight_share,omitempty"`
 	Pick        string    `toml:"pick,omitempty"`
@@ -69,6 +72,7 @@ type Group struct {
 	Funded      *bool     `toml:"funded,omitempty"`      // Fake; read Host.Funded instead
 	Zeros       bool      `toml:"zeros,omitempty"`       // Fake
 	Serves      string    `toml:"serves,omitempty"`      // Runner
+	To          string    `toml:"to,omitempty"`          // Move
 }
 
 // Active reports whether the group shows its behaviour in an epoch.
@@ -88,6 +92,7 @@ func (g *Group) check(s *Scenario) error {
 	b := g.Behaviour
 	err := cmp.Or(
 		oneOf("behaviour", b, behaviours...),
+		g.checkClasses(s),
 		onlyIf(b == Slow, "check_delay", g.CheckDelay.Duration != 0, b),
 		onlyIf(b == Collude, "on_honest", g.OnHonest != "", b),
 		onlyIf(b == Inflate, "factor", g.Factor != 0, b),
@@ -138,7 +143,8 @@ func (g *Group) checkOwnKeys(s *Scenario) error {
 		}
 		return within("factor", g.Factor, 1, maxFactor)
 	case Fake:
-		return within("score", cmp.Or(g.Score, s.Rules.MinScore), s.Rules.MinScore, puzzle.MaxScore)
+		least := s.ClassParams(g.Class).GetMinScore()
+		return within("score", cmp.Or(g.Score, least), least, puzzle.MaxScore)
 	}
 	return nil
 }

@@ -24,6 +24,9 @@ func (s *Scenario) puzzleNames() []*string {
 	for i := range s.Changes {
 		names = append(names, &s.Changes[i].Kind)
 	}
+	for i := range s.Classes {
+		names = append(names, &s.Classes[i].Kind)
+	}
 	for i := range s.Groups {
 		names = append(names, &s.Groups[i].Serves)
 	}
@@ -81,7 +84,7 @@ func (s *Scenario) ModuleIn(epoch uint64) []byte {
 
 // saveModules copies a scenario's modules into the folder, and makes it name the copies.
 func (f Folder) saveModules(s *Scenario) error {
-	s.Changes, s.Groups = slices.Clone(s.Changes), slices.Clone(s.Groups)
+	s.Changes, s.Groups, s.Classes = slices.Clone(s.Changes), slices.Clone(s.Groups), slices.Clone(s.Classes)
 	for _, name := range s.puzzleNames() {
 		file, isModule := s.modules[*name]
 		if !isModule {

@@ -31,6 +31,7 @@ const (
 type Host struct {
 	Index    int // hosts with weight come first, then fakes
 	Name     string
+	Class    string // its first
 	Weight   uint64 // its first weight; 0 for a fake
 	Score    uint64 // the units that it works to at the first cost, or that a fake claims
 	Funded   bool
@@ -64,7 +65,7 @@ func (h Host) Behaviour(epoch uint64) Behaviour {
 // In returns the host as it is in an epoch. Its machine stays the same, so its score falls as the cost rises.
 // Under another puzzle it starts from its first score again.
 func (h Host) In(epoch uint64) Host {
-	if s := h.scenario; h.Weight > 0 && len(s.Changes) > 0 {
+	if s := h.scenario; h.Weight > 0 && h.Class == protocol.MainClass && len(s.Changes) > 0 {
 		now, firstCost := s.puzzleIn(epoch)
 		score := float64(h.Score) * float64(firstCost) / float64(now.Cost)
 		h.Score = max(uint64(min(score, puzzle.MaxScore)), s.Rules.MinScore)
@@ -99,7 +100,8 @@ func (h Host) Funds() uint64 {
 	if s.SteadyWork {
 		score *= longestWorkPhases
 	}
-	stake, stakes := protocol.Stake(s.Params(), score), s.Epochs+1
+	stake := max(protocol.Stake(s.ClassParams(h.Class), score), protocol.Stake(s.ClassParams(h.WantedClass()), score))
+	stakes := s.Epochs + 1
 	// Capped, so that absurd settings meet the ledger's limit on funds instead of wrapping round.
 	return min(stake, math.MaxUint64/stakes) * stakes
 }
@@ -120,6 +122,8 @@ type Population struct {
 	groups   []*Group // of each host with weight
 	total    uint64
 	fakes    int
+	// inMain is how many of the first hosts are in the main class.
+	inMain int
 }
 
 // Populate derives the hosts of a scenario that Load or Parse returned.
@@ -145,6 +149,7 @@ func (s *Scenario) populate() (*Population, error) {
 	if h := s.Hosts; s.rows == nil {
 		p.weights = h.Weights.weights(s.Random("weights", 0), h.Count, h.MeanScore, s.Rules.MinScore)
 	}
+	p.addClasses()
 	for _, weight := range p.weights {
 		p.total += weight
 	}
@@ -166,7 +171,7 @@ func (p *Population) fill(g *Group, rng *rand.Rand) error {
 		p.fakes += g.Count
 		return nil
 	}
-	free := p.ungrouped(g.Pick, rng)
+	free := slices.DeleteFunc(p.ungrouped(g.Pick, rng), func(i int) bool { return p.classOf(i) != g.Class })
 	if g.Count > len(free) {
 		return fmt.Errorf("count is %d, but only %d hosts are in no earlier group", g.Count, len(free))
 	}
@@ -174,7 +179,8 @@ func (p *Population) fill(g *Group, rng *rand.Rand) error {
 		p.groups[i] = g
 	}
 	var taken uint64
-	share := func(weight uint64) float64 { return float64(weight) / float64(p.total) }
+	total := p.weightOf(g.Class)
+	share := func(weight uint64) float64 { return float64(weight) / float64(max(total, 1)) }
 	passedOver := false
 	for _, i := range free {
 		switch {
@@ -236,7 +242,8 @@ func (p *Population) Host(i int) Host {
 	h := Host{Index: i, Funded: true, Process: p.processOf(i), scenario: s}
 	if i < len(p.weights) {
 		h.Name, h.Weight, h.Group = fmt.Sprintf("host-%d", i+1), p.weights[i], p.groups[i]
-		h.Score = max(h.Weight, s.Rules.MinScore)
+		h.Class = p.classOf(i)
+		h.Score = max(h.Weight, s.minScoreOf(h.Class), s.minScoreOf(h.WantedClass()))
 		if s.rows != nil {
 			h.Name = s.rows[i].Name
 		}
@@ -245,6 +252,9 @@ func (p *Population) Host(i int) Host {
 	fake := i - len(p.weights)
 	h.Name, h.Group = fmt.Sprintf("fake-%d", fake+1), p.fakeGroup(fake)
 	h.Score = cmp.Or(h.Group.Score, s.Hosts.MeanScore, max(p.total/uint64(len(p.weights)), s.Rules.MinScore))
+	if c := s.class(h.Group.Class); c != nil {
+		h.Class, h.Score = c.Name, cmp.Or(h.Group.Score, c.MeanScore)
+	}
 	h.Funded = h.Group.Funded == nil || *h.Group.Funded
 	return h
 }
@@ -301,7 +311,7 @@ func (p *Population) Accounts() []*pb.Account {
 	var accounts []*pb.Account
 	for i, key := range p.PublicKeys(p.Len()) {
 		if h := p.Host(i); h.Funded {
-			accounts = append(accounts, &pb.Account{Key: key[:], Name: h.Name, Weight: h.Weight, Balance: h.Funds()})
+			accounts = append(accounts, h.account(key[:]))
 		}
 	}
 	return accounts

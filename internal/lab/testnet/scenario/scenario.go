@@ -49,6 +49,7 @@ type Scenario struct {
 	Rules   Rules    `toml:"params"`
 	Network Network  `toml:"network,omitempty"`
 	Hosts   Hosts    `toml:"hosts"`
+	Classes []Class  `toml:"class,omitempty"`
 	Groups  []Group  `toml:"group,omitempty"`
 	Faults  []Fault  `toml:"fault,omitempty"`
 	Changes []Change `toml:"change,omitempty"`
@@ -92,6 +93,7 @@ type Rules struct {
 	Fee             *uint64 `toml:"fee"` // nil only until the scenario is checked
 	BondFixed       uint64  `toml:"bond_fixed"`
 	BondPerUnit     uint64  `toml:"bond_per_unit"`
+	SmallBelow      uint32  `toml:"small_below,omitempty"`
 	RewardPerUnit   uint64  `toml:"reward_per_unit"`
 }
 
@@ -227,7 +229,7 @@ func (s *Scenario) Params() *pb.Params {
 		ValidationMs: s.Timing.Validation.Milliseconds(),
 		EscalationMs: s.Timing.Escalation.Milliseconds(),
 		PeriodMs:     s.Timing.Period.Milliseconds(),
-		MinScore:     r.MinScore, MaxClaims: r.MaxClaims, EscalationSlots: r.EscalationSlots,
+		MinScore:     r.MinScore, MaxClaims: r.MaxClaims, SmallBelow: r.SmallBelow, EscalationSlots: r.EscalationSlots,
 		BondFixed: r.BondFixed, BondPerUnit: r.BondPerUnit, RewardPerUnit: r.RewardPerUnit,
 	}
 	p.Fee = *cmp.Or(r.Fee, new(protocol.DefaultFee(p)))

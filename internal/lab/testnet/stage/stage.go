@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
@@ -53,7 +55,7 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 		Keepers: keepers,
 		Relays:  relays,
 		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
-			genesis, err := ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1)
+			genesis, err := ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1, s.ClassesIn(1)...)
 			if err != nil {
 				return nil, err
 			}
@@ -173,9 +175,19 @@ func (st *Stage) Prolong(ctx context.Context, c *client.Client) error {
 
 // OrderChanges orders each change as soon as the epoch before it is open.
 func (st *Stage) OrderChanges(ctx context.Context, c *client.Client, status *monitor.Monitor, ordered func(scenario.Change)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return st.orderClasses(ctx, c, status) })
+	group.Go(func() error { return st.orderPuzzles(ctx, c, status, ordered) })
+	return group.Wait()
+}
+
+func awaitEpochBefore(ctx context.Context, status *monitor.Monitor, epoch uint64) error {
+	return status.Await(ctx, func(view monitor.View) bool { return view.Open.GetNumber() >= epoch-1 })
+}
+
+func (st *Stage) orderPuzzles(ctx context.Context, c *client.Client, status *monitor.Monitor, ordered func(scenario.Change)) error {
 	for _, change := range st.Scenario.Changes {
-		due := func(view monitor.View) bool { return view.Open.GetNumber() >= change.Epoch-1 }
-		if err := status.Await(ctx, due); err != nil {
+		if err := awaitEpochBefore(ctx, status, change.Epoch); err != nil {
 			return err
 		}
 		if err := st.Change(ctx, c, change.Epoch); err != nil {

@@ -134,7 +134,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 		config := host.Config{
 			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
 			// The scenario says who claims, whether or not its fee makes that pay.
-			MaxLoss: s.Scenario.Rules.Fee, Log: s.Log.With("host", member.Name),
+			MaxLoss: new(uint64(protocol.MaxFixedAmount)), Class: new(member.WantedClass()), Log: s.Log.With("host", member.Name),
 			Plan: func(epoch uint64) host.Plan {
 				plan := script.Plan(epoch)
 				plan.Counters = s.record.counters(epoch)
@@ -188,7 +188,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 // newPlayer gives a host its key and its client, and enters it in the history.
 func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections *client.Client) behaviour.Player {
 	signer := protocol.Signer{Network: s.record.network, Key: member.Key()}
-	role := &history.Role{Key: signer.Public(), Name: member.Name}
+	role := &history.Role{Key: signer.Public(), Name: member.Name, EpochsWithoutClass: member.EpochsWithoutClass()}
 	if member.Weight > 0 {
 		role.Funds, role.Scores, role.EpochsOut = new(member.Funds()), member.Scores(), s.epochsOut
 	}

@@ -1,0 +1,47 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+var classCounts = prometheus.NewDesc("class_counts", "Each class's part in the last settled epoch, if that had several.", []string{"class", "of"}, nil)
+
+// collectClasses sends the figures of a settled epoch that each class has in units of its own.
+func collectClasses(to chan<- prometheus.Metric, settled *pb.Epoch) {
+	var unbacked float64
+	rates := map[string]float64{}
+	for _, class := range protocol.Classes(settled) {
+		e := protocol.InClass(settled, class)
+		staying, params := e.GetStayingWeight(), e.GetParams()
+		ofValidators := float64(protocol.Validators(e, class)) / float64(max(e.GetCounts().GetValidators(), 1))
+		unbacked += ofValidators * float64(staying-e.GetBackedWeight()) / float64(max(staying, 1))
+		if !params.GetTrial() {
+			// The ledger converts weights by the same ratios when the cost or the work phase changes.
+			rates[params.GetPuzzle()] += float64(e.GetTotalPace()) * float64(params.GetCost()) / seconds(params.GetWorkMs())
+		}
+		if len(e.GetClasses()) > 0 {
+			collectClass(to, e, class)
+		}
+	}
+	to <- prometheus.MustNewConstMetric(unbackedRatio, prometheus.GaugeValue, unbacked)
+	for puzzle, rate := range rates {
+		to <- prometheus.MustNewConstMetric(workRate, prometheus.GaugeValue, rate, puzzle)
+	}
+}
+
+func collectClass(to chan<- prometheus.Metric, e *pb.Epoch, class string) {
+	part := protocol.PartOf(e.GetSeal(), class)
+	counts := map[string]uint64{
+		"claims": uint64(part.Claims), "validators": uint64(protocol.Validators(e, class)), "small": 0,
+		"total_pace": e.GetTotalPace(), "staying_weight": e.GetStayingWeight(), "backed_weight": e.GetBackedWeight(),
+	}
+	if part.Small {
+		counts["small"] = 1
+	}
+	for of, count := range counts {
+		to <- prometheus.MustNewConstMetric(classCounts, prometheus.GaugeValue, float64(count), protocol.ClassName(class), of)
+	}
+}
