@@ -173,6 +173,10 @@ groups:
         expr: assay_host_address_changing == 1
         labels: {severity: page}
         annotations: {summary: "A new payout address waits for host {{ $labels.instance }}. If it is not yours, run assay host close."}
+      - alert: AssayHostOwnerChanging
+        expr: assay_host_owner_changing == 1
+        labels: {severity: page}
+        annotations: {summary: "A key of the owner of host {{ $labels.instance }} is about to be replaced. Run assay owner show."}
       - alert: AssayHostBehind
         expr: assay_host_behind == 1
         for: 1m
@@ -229,6 +233,22 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "A backup is not up to date. Run assay status."}
+      - alert: AssayKeysChanged
+        expr: changes(max(assay_keeper_keys_checksum and assay_keeper_ready == 1)[1h:1m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "A key, a grant or the keepers have changed. If that was not you, run assay keys recover."}
+      - alert: AssayRecoveryWaits
+        expr: max(assay_keeper_recovery_due_seconds and assay_keeper_ready == 1) > 0
+        labels: {severity: page}
+        annotations: {summary: "The recovery key is about to take over, or to be replaced. Run assay keys list."}
+      - alert: AssayGrantNearLimit
+        expr: max(assay_keeper_grant_used_ratio and assay_keeper_ready == 1) > 0.8
+        labels: {severity: page}
+        annotations: {summary: "A key has moved most of its daily limit, and may be stolen. Run assay keys list."}
+      - alert: AssayGrantEnding
+        expr: min((assay_keeper_grant_expiry_seconds > 0) - assay_keeper_record_time_seconds and assay_keeper_ready == 1) < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A grant ends within a week, or has ended. Grant it again, or revoke it."}
       - alert: AssayAuditFailed
         expr: assay_auditor_failed_epochs > 0
         labels: {severity: page}

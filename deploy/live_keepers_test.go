@@ -201,7 +201,7 @@ func TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved(t *testing.T) {
 		n.await(stays, "assay_keeper_listed", 3)
 	}
 	n.awaitKeepers()
-	p.scrape(16).wantFiring("AssayKeeperRemoved")
+	p.scrape(16).wantFiring("AssayKeeperRemoved", "AssayKeysChanged")
 	n.Start(4)
 	n.await(n.nodes[3], "assay_keeper_id", 4)
 	n.prometheus().scrape(16).wantFiring("AssayKeeperRemoved")

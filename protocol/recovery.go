@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// MinRecoveryDelayMs and MaxRecoveryDelayMs bound the delay of a recovery key.
-	MinRecoveryDelayMs, MaxRecoveryDelayMs = 1000, 366 * hoursADay * hourMs
+	// MinRecoveryDelayMs is the shortest delay of a recovery key.
+	MinRecoveryDelayMs = 1000
+	// MaxRecoveryDelayMs is the longest.
+	MaxRecoveryDelayMs = 366 * hoursADay * hourMs
 	// MaxRecoveries is how often a recovery key can take the operator's place.
 	MaxRecoveries = 4
 	// successionsARecovery is how many successions each recovery adds to MaxSuccessions, which a thief may have used up.

@@ -24,6 +24,8 @@ import (
 type ownerFlags struct {
 	network *networkFile
 	keyFile string
+	// owner is whom the key signs for, if it is not that owner's first.
+	owner string
 	// applyAs is the --name of `assay owner init`.
 	applyAs string
 }
@@ -42,6 +44,7 @@ func ownerCommand() *cobra.Command {
 	f := &ownerFlags{network: networkFlag(cmd)}
 	cmd.PersistentFlags().StringVar(&f.keyFile, "owner-key", cmp.Or(os.Getenv(config.Variable("owner-key")), "owner.key"),
 		"the owner's key `file` (environment: ASSAY_OWNER_KEY)")
+	cmd.PersistentFlags().StringVar(&f.owner, "for", "", "the `owner`, by name or first key, if --owner-key is or was its recovery key")
 	add := &cobra.Command{
 		Use: "add CONSENT ALLOWANCE", Short: "Adopt a machine for good, and fund it", Args: cobra.ExactArgs(2),
 		Long: `CONSENT is what "assay host consent" prints on the machine. ALLOWANCE is what the machine
@@ -61,7 +64,7 @@ as the market's operator returns it from "assay approve".`,
 	create := &cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init}
 	create.Flags().StringVar(&f.applyAs, "name", "", "print an application for an account under this name, in place of the key")
 	cmd.AddCommand(f.fleetCommands()...)
-	cmd.AddCommand(create, add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f),
+	cmd.AddCommand(create, add, ownerShowCommand(f), ownerSignCommand(f), ownerSendCommand(f), f.recoveryKeyCommand(), f.recoverCommand(),
 		f.giveOrder(&cobra.Command{
 			Use: "fund MACHINE ALLOWANCE", Short: "Set what a machine may hold, and move the difference", Args: cobra.ExactArgs(2),
 			Long: "MACHINE is its name, such as acme/rack-1 or rack-1, or its first key. ALLOWANCE replaces the one that it has.",
@@ -81,7 +84,7 @@ func (f *ownerFlags) init(cmd *cobra.Command, _ []string) error {
 	if err := f.introduce(cmd); err != nil {
 		return err
 	}
-	cmd.PrintErrf("The secret key is %s. It cannot be replaced, so back it up, and keep it off the machines.\n"+
+	cmd.PrintErrf("The secret key is %s. Back it up, keep it off the machines, and see `assay owner recovery`.\n"+
 		"Give the line above to the market, which credits and names the account.\n", f.keyFile)
 	return nil
 }
@@ -110,6 +113,13 @@ func (f *ownerFlags) signer(network *pb.Network) (protocol.Signer, error) {
 	return protocol.Signer{Network: protocol.NetworkID(network), Key: key}, err
 }
 
+func (f *ownerFlags) sign(order *pb.OwnerOrder, signer protocol.Signer) error {
+	if !owner.Sign(order, signer) {
+		return fmt.Errorf("key %.32x must sign this order, and %s is another key", protocol.SigningKey(order.GetOwner(), order.GetSigner()), f.keyFile)
+	}
+	return nil
+}
+
 // draft makes the order that a command's arguments ask for.
 type draft func(context.Context, owner.Drafter, []string) (*pb.OwnerOrder, error)
 
@@ -127,7 +137,7 @@ func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 			if signer, err = f.signer(c.Network()); err != nil {
 				return err
 			}
-			who = hex.EncodeToString(signer.Public())
+			who = cmp.Or(f.owner, hex.EncodeToString(signer.Public()))
 		}
 		drafter, err := owner.NewDrafter(cmd.Context(), c, who)
 		if err != nil {
@@ -140,7 +150,10 @@ func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 		if *draftFor != "" {
 			return printJSON(cmd, order)
 		}
-		return sendOwnerOrder(cmd, c, signer.OwnerOrder(order))
+		if err := f.sign(order, signer); err != nil {
+			return err
+		}
+		return sendOwnerOrder(cmd, c, order)
 	}
 	return cmd
 }
@@ -153,6 +166,9 @@ func sendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) 
 	}
 	if err != nil {
 		return safeToRepeat(err)
+	}
+	if order.GetRecovery() != nil {
+		return printOwnersRecovery(cmd, c, order.GetOwner())
 	}
 	if len(order.GetMachine()) == 0 {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %d is carried out.\n", order.GetNonce())

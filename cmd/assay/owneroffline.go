@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 
@@ -28,11 +27,11 @@ func ownerSignCommand(f *ownerFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if !bytes.Equal(order.GetOwner(), signer.Public()) {
-				return fmt.Errorf("the order is for owner %.32x, and %s is another key", order.GetOwner(), f.keyFile)
+			if err := f.sign(order, signer); err != nil {
+				return err
 			}
 			cmd.PrintErr(owner.Describe(order), "If that is right, give the output to `assay owner send`.\n")
-			return printJSON(cmd, signer.OwnerOrder(order))
+			return printJSON(cmd, order)
 		},
 	}
 }

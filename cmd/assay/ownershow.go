@@ -41,7 +41,7 @@ Scores, rewards and states are those of the last settled epoch:
 			if err != nil {
 				return err
 			}
-			args = []string{hex.EncodeToString(signer.Public())}
+			args = []string{cmp.Or(f.owner, hex.EncodeToString(signer.Public()))}
 		}
 		account, err := owner.Find(cmd.Context(), c, args[0])
 		if err != nil {
@@ -94,6 +94,7 @@ func printOwnerJSON(cmd *cobra.Command, account *pb.Account, fleet []owner.Machi
 
 func printOwner(w io.Writer, account *pb.Account, fleet []owner.Machine, epoch uint64) error {
 	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
+	fmt.Fprint(w, ownersKeysText(account))
 	if account.GetPayee() != nil {
 		fmt.Fprint(w, describePayee(account))
 	}

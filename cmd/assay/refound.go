@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/operator/signing"
 )
 
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
@@ -42,6 +43,12 @@ func succeed(ctx context.Context, folder string, survivors []string) (start *ope
 	if key := books.GetPaymentsKey(); len(key) > 0 {
 		// It does not pass on by itself, since an old copy of the backup may lack its revocation.
 		report += fmt.Sprintf("No payments key is in force. If the last is still good, run: assay keys payments %x\n", key)
+	}
+	for _, g := range books.GetGrants() {
+		report += fmt.Sprintf("This grant does not pass on, so give it again if it is still good: key %x %s.\n", g.GetKey(), signing.DescribeGrant(g))
+	}
+	if books.GetRecovery() != nil {
+		report += "The operator has a new single key, and no recovery key until you run `assay keys recovery`.\n"
 	}
 	if books.Unrecalled != nil {
 		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)

@@ -12,6 +12,8 @@ type Status struct {
 	// Epoch is nil until the host has heard from a keeper. It must not be changed.
 	Epoch   *pb.Epoch
 	Account *pb.Account
+	// OwnerChanging is set while its owner's key or recovery key is about to be replaced.
+	OwnerChanging bool
 	// Left is the time until the epoch is due, is sealed or has its deadline, whichever is next.
 	Left time.Duration
 	// NextWork is the least time until another work phase begins.
@@ -63,6 +65,7 @@ func (h *Host) Status() Status {
 	s.Units, s.Score, s.Opened = t.units.Load(), t.score.Load(), t.opened.Load()
 	s.ShortOfFunds = t.shortOfFunds(v)
 	s.Twin = twin > 0 && twin+1 >= e.GetNumber()
+	s.OwnerChanging = v.standing.GetOwnerChanging()
 	s.Gone = v.leaving && !t.hasClaim(v) && holdsNothing(s.Account)
 	owesVotes := t.validator.report(&s)
 	switch phase := e.GetPhase(); {

@@ -107,9 +107,9 @@ func (g *grantsGame) keep(a *attempt) *attempt {
 }
 
 func (g *grantsGame) allows(a *attempt, windowMs int64) bool {
-	key := string(a.GetOrder().GetSigner())
-	grant, sum := g.grants[key], a.amount
-	for _, m := range g.moved[key] {
+	key := a.GetOrder().GetSigner()
+	grant, sum := g.grants[string(key)], a.amount
+	for _, m := range g.moved[string(key)] {
 		if m.at >= g.Now-windowMs {
 			sum += m.amount
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -74,6 +75,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
 		a.Absence = renumbered(a.GetAbsence(), last.GetEpoch())
+		a.Recovery = protocol.RefoundedRecovery(a.GetRecovery(), time.Now().UnixMilli())
 		s.Accounts = append(s.Accounts, a)
 	}
 	for _, o := range last.GetOrders() {

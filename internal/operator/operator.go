@@ -29,7 +29,7 @@ type Operator struct {
 
 // With returns the operator that signs with a key.
 func (o Operator) With(key signing.Key) Operator {
-	o.Signer.Key, o.Offline = key.Private, key
+	o.Signer.Key, o.Signer.For, o.Offline = key.Private, o.Client.Network().GetOperatorKey(), key
 	return o
 }
 

@@ -32,7 +32,7 @@ func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, err
 
 func (d Drafter) about(machine []byte) *pb.OwnerOrder {
 	return &pb.OwnerOrder{
-		Owner: d.owner.GetKey(), Nonce: d.owner.GetNonce() + 1, Machine: machine,
+		Owner: d.owner.GetKey(), Signer: d.owner.GetSigner(), Nonce: d.owner.GetNonce() + 1, Machine: machine,
 		Epoch: d.now.GetEpoch().GetNumber(), SeenIndex: d.now.GetIndex(),
 	}
 }
@@ -154,6 +154,9 @@ func holdsItsAllowance(machine *pb.Account) bool {
 
 // Describe says in sentences all that an order does, for whoever is about to sign it.
 func Describe(order *pb.OwnerOrder) string {
+	if order.GetRecovery() != nil {
+		return describeStep(order)
+	}
 	if len(order.GetMachine()) == 0 {
 		return describeFleetOrder(order)
 	}

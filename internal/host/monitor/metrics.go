@@ -43,6 +43,8 @@ var gauges = []struct {
 		func(s status) float64 { return flag(s.Twin) }},
 	{"address_changing", "1 while a new payout address waits.",
 		func(s status) float64 { return flag(s.Account.GetPayee().GetNextAddress() != "") }},
+	{"owner_changing", "1 while its owner's key or recovery key is about to be replaced.",
+		func(s status) float64 { return flag(s.OwnerChanging) }},
 	{"leaving", "1 from `assay host leave` until `assay host join`.",
 		func(s status) float64 { return flag(s.Leaving) }},
 	{"outdated", "1 while the network follows other rules than this program.",

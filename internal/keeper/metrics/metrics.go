@@ -72,7 +72,7 @@ func New() *Metrics {
 
 // Observe registers the gauges. Call it once, before Run.
 func (m *Metrics) Observe(s *Sources) {
-	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), rulesGauges(s)) {
+	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), keyGauges(s), rulesGauges(s)) {
 		promauto.With(m.Prefixed).NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
 	m.Sources = s

@@ -68,6 +68,7 @@ var checkers = []checker{
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
 	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
+	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, someRuns},
 	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},
 	{"modules", "modules stay, and harm nobody", modulesStayAndHarmNobody, nil, someRuns},
 	{"fairness", "faults cost hosts nothing", faultsCostNothing, nil, someRuns},

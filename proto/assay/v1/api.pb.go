@@ -128,7 +128,9 @@ type Standing struct {
 	// It has said goodbye in this epoch.
 	Leaving bool `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// In the work phase: the pace that its claim will have, if that is not raised.
-	Pace          uint64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	Pace uint64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	// A takeover of its owner waits for its delay, or a change of that owner's recovery key does.
+	OwnerChanging bool `protobuf:"varint,60,opt,name=owner_changing,json=ownerChanging,proto3" json:"owner_changing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *Standing) GetPace() uint64 {
 		return x.Pace
 	}
 	return 0
+}
+
+func (x *Standing) GetOwnerChanging() bool {
+	if x != nil {
+		return x.OwnerChanging
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -3549,7 +3558,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
-	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xec\x01\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\x93\x02\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -3559,7 +3568,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened\x12\"\n" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x04R\x04pace\"\xaf\x02\n" +
+	"\x04pace\x18\b \x01(\x04R\x04pace\x12%\n" +
+	"\x0eowner_changing\x18< \x01(\bR\rownerChanging\"\xaf\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +

@@ -1,0 +1,58 @@
+//go:build external && linux
+
+package deploy
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestEachUseOfKeysThatMayBeAThiefsAlerts(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{}), t.Context()
+	o, clerk, recovery := n.AsOperator(), signing.AtHand(ledgertest.Key("clerk")), signing.AtHand(ledgertest.Key("recovery"))
+	p := n.prometheus().scrape(2)
+	p.wantFiring()
+	get(o.Appoint(ctx, recovery, 72*time.Hour, signing.Key{}))
+	p.scrape(2).wantFiring("AssayKeysChanged")
+
+	terms := &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 100, Until: n.Leader().GetAppliedAt() + (24 * time.Hour).Milliseconds()}
+	get(0, o.Grant(ctx, terms, clerk))
+	get(o.With(clerk).Transfer(ctx, "a", []weights.Amount{{Key: n.Hosts[0].Public(), Amount: 81}}, operator.Credit))
+	_, _, err := o.With(recovery).Recover(ctx, true)
+	get(0, err)
+	n.prometheus().scrape(2).wantFiring("AssayGrantNearLimit", "AssayGrantEnding", "AssayRecoveryWaits")
+}
+
+func TestAMachineAlertsWhileItsOwnerIsTakenOver(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{}), t.Context()
+	owner, recovery := n.NewHost("owner").Signer, n.NewHost("recovery").Signer
+	recovery.For = owner.Public()
+	get(n.AsOperator().Transfer(ctx, "a", []weights.Amount{{Key: owner.Public(), Amount: 1 << 40}}, operator.Credit))
+	consent := n.Operator.Approve(n.Hosts[0].Consent(&pb.Consent{Epoch: 1, Owner: owner.Public()}))
+	for _, order := range []*pb.OwnerOrder{
+		{Nonce: 1, Machine: consent.GetHost(), Consent: consent},
+		{Nonce: 2, Recovery: &pb.RecoveryStep{Appoint: &pb.RecoveryKey{Key: recovery.SigningKey(), DelayMs: time.Hour.Milliseconds()}}},
+		{Recovery: &pb.RecoveryStep{TakeOver: true}},
+	} {
+		order.Epoch, order.SeenIndex = 1, get(n.Client.GetSettings(ctx, new(pb.GetSettingsRequest))).GetIndex()
+		signer := owner
+		if order.GetRecovery().GetTakeOver() {
+			signer = recovery
+		}
+		get(n.Client.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: signer.OwnerOrder(order)}))
+	}
+	h := n.addHost(0, host.Plan{Target: keepertest.Score}, nil)
+	n.nodes = []*node{h}
+	n.await(h, "assay_host_owner_changing", 1)
+	n.prometheus().scrape(1).wantFiring("AssayHostOwnerChanging")
+}

@@ -1,0 +1,50 @@
+package metrics
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func keyGauges(s *Sources) []gauge {
+	of := func(read func(*ledger.View) float64) func() float64 {
+		return func() float64 { return read(s.Core.View()) }
+	}
+	return []gauge{
+		{"keys_checksum", "Changes with the operator's key, its recovery key, any grant, and the keepers.", of(keysChecksum)},
+		{"recovery_due_seconds", "When the recovery key takes over or is replaced, or 0.", of(func(view *ledger.View) float64 {
+			return seconds(max(view.Recovery().GetTakeoverAt(), view.Recovery().GetNextAt()))
+		})},
+		{"grant_used_ratio", "The largest share of its daily limit that a key has moved.", of(mostOfALimit)},
+		{"grant_expiry_seconds", "When the first grant ends, or 0.", of(firstExpiry)},
+	}
+}
+
+func keysChecksum(view *ledger.View) float64 {
+	text := fmt.Append(nil, len(view.Roster().GetSuccessions()), view.OrderedRoster().GetGeneration(), view.PaymentsKey(), view.Recovery().GetKey().GetKey())
+	for _, g := range view.Grants() {
+		text = fmt.Append(text, g.GetKey(), g.GetRights(), g.GetLimit(), g.GetUntil())
+	}
+	return float64(crc32.ChecksumIEEE(text))
+}
+
+func mostOfALimit(view *ledger.View) (most float64) {
+	for _, g := range view.Grants() {
+		if g.GetLimit() > 0 {
+			most = max(most, float64(protocol.Spent(g, view.Now()))/float64(g.GetLimit()))
+		}
+	}
+	return most
+}
+
+func firstExpiry(view *ledger.View) float64 {
+	var first int64
+	for _, g := range view.Grants() {
+		if g.GetUntil() != 0 && (first == 0 || g.GetUntil() < first) {
+			first = g.GetUntil()
+		}
+	}
+	return seconds(first)
+}
