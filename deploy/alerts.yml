@@ -249,6 +249,10 @@ groups:
         expr: min((assay_keeper_grant_expiry_seconds > 0) - assay_keeper_record_time_seconds and assay_keeper_ready == 1) < 7 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A grant ends within a week, or has ended. Grant it again, or revoke it."}
+      - alert: AssayCreditUnmatched
+        expr: assay_auditor_unmatched_credits > 0
+        labels: {severity: page}
+        annotations: {summary: "The bank has not confirmed a credit. Read the log of {{ $labels.instance }}, and freeze that account."}
       - alert: AssayAuditFailed
         expr: assay_auditor_failed_epochs > 0
         labels: {severity: page}

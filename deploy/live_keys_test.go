@@ -3,6 +3,9 @@
 package deploy
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -55,4 +58,53 @@ func TestAMachineAlertsWhileItsOwnerIsTakenOver(t *testing.T) {
 	n.nodes = []*node{h}
 	n.await(h, "assay_host_owner_changing", 1)
 	n.prometheus().scrape(1).wantFiring("AssayHostOwnerChanging")
+}
+
+func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
+	t.Parallel()
+	const delay = 6 * time.Minute
+	n, ctx, dir := newNetwork(t, keepertest.Options{}), t.Context(), t.TempDir()
+	o, clerk, thief := n.AsOperator(), signing.AtHand(ledgertest.Key("clerk")), n.NewHost("thief")
+	get(0, o.SetPayoutDelay(ctx, delay))
+	get(0, o.Grant(ctx, &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000}, clerk))
+	// The thief stays far below the limit, and takes the ID and amount of another's real deposit.
+	get(o.With(clerk).Transfer(ctx, "a", []weights.Amount{{Key: n.Hosts[0].Public(), Amount: 5}}, operator.Credit))
+	get(o.With(clerk).Transfer(ctx, "b", []weights.Amount{{Key: thief.Public(), Amount: 7}}, operator.Credit))
+	get(0, n.Client.Instruct(ctx, thief.Signer, &pb.Instruction{Address: new("thief"), Withdrawal: new(uint64(7))}))
+	bank, rows := filepath.Join(t.TempDir(), "bank.csv"), fmt.Appendf(nil, "id,key,amount\na,%[1]x,5\nb,%[1]x,7\n", n.Hosts[0].Public())
+	get(0, os.WriteFile(bank, rows, 0o600))
+	allDue := func() (sum uint64) {
+		for _, row := range get(operator.Payouts(ctx, n.Client)) {
+			sum += row.Amount
+		}
+		return sum
+	}
+	stolenAt := n.Leader().GetAppliedAt()
+	playFor := func(span time.Duration) {
+		for n.Leader().GetAppliedAt() < stolenAt+span.Milliseconds() {
+			n.Play()
+		}
+	}
+
+	n.Play()
+	auditor := n.addMatchingAuditor(dir, bank)
+	n.await(auditor, "assay_auditor_audited_epoch", 1)
+	auditor.stop()
+	playFor(delay / 3)
+	auditor = n.addMatchingAuditor(dir, bank)
+	n.await(auditor, "assay_auditor_unmatched_credits", 1)
+	alone(t, auditor).scrape(1).wantFiring("AssayCreditUnmatched")
+	if due := allDue(); due > 0 {
+		t.Errorf("as the alert fires, %v is due", due)
+	}
+	playFor(delay)
+	if due := allDue(); due != 7 {
+		t.Errorf("after a delay in which nobody answered, %v is due", due)
+	}
+	auditor.stop()
+	get(0, os.WriteFile(bank, fmt.Appendf(rows, "b,%x,7\n", thief.Public()), 0o600))
+	auditor = n.addMatchingAuditor(dir, bank)
+	n.Play()
+	n.await(auditor, "assay_auditor_audited_epoch", float64(n.Epoch().GetNumber()-1))
+	alone(t, auditor).scrape(1).wantFiring()
 }

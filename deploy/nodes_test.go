@@ -148,7 +148,12 @@ func (n *network) addHost(key int, plan host.Plan, api host.API) *node {
 
 // addAuditor starts an auditor in a folder.
 func (n *network) addAuditor(dir string) *node {
+	return n.addMatchingAuditor(dir, "")
+}
+
+func (n *network) addMatchingAuditor(dir, deposits string) *node {
 	a := get(auditor.Open(n.Client, get(disk.OS(dir)), n.logger()))
+	a.Deposits = deposits
 	server := httptest.NewServer(a.Handler())
 	return n.add(&node{job: "assay-auditor", url: server.URL, web: server.Client()}, func(ctx context.Context) error {
 		defer server.Close()

@@ -90,6 +90,7 @@ func (r refusals) ofKeeperCare() {
 		new(pb.VouchRequest), new(pb.ReshareRequest), new(pb.PrepareRequest), new(pb.RenewRequest))
 	r.expect("MALFORMED", proposals(&pb.Roster{Generation: 2})...)
 	r.expect("CONFLICT", proposals(&pb.Roster{Generation: farAhead, Keepers: r.c.Network.GetKeepers()})...)
+	r.expect("CONFLICT", new(pb.ConfirmTakeoverRequest))
 	noCertificate := protocol.RenewalHash(network, "")
 	r.expect("MALFORMED", &pb.RenewRequest{Signature: ed25519.Sign(r.c.Operator.Key, noCertificate)})
 }

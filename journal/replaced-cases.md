@@ -430,3 +430,7 @@ Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_c
 ## The judge opened the window too early
 
 In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up to a second before the record's. Five entries had the seed's stamp. The judge opened the window at the first, and so counted a heartbeat that came before the seed. The rules open it at the fifth, which completed the seed. The judge now also wants a majority's shares in the log, and compares the times as exactly as before. That seed then passed, unchanged. No second reader has seen this change.
+
+## An owner with a signer, and an alert on a change of keepers
+
+`TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused` refused an owner with a `signer`. That is now how a recovered owner is stored. The case became three: an owner with an allowance, an owner with a malformed recovery, and a recovery on an account that is no owner. `TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved` lists all alerts that fire, and now has `AssayKeysChanged` too. No second reader has seen these two changes.

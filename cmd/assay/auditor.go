@@ -16,8 +16,8 @@ import (
 func init() { root.AddCommand(auditorCommand()) }
 
 type auditorFlags struct {
-	network      *networkFile
-	dir, metrics string
+	network                *networkFile
+	dir, metrics, deposits string
 }
 
 func auditorCommand() *cobra.Command {
@@ -27,12 +27,17 @@ func auditorCommand() *cobra.Command {
 		Long: `Export and audit each epoch as it settles, until stopped. It needs no key.
 
 It starts from the last settled epoch, or from where its folder says that it got to.
-An export that fails stays in the folder as failed-epoch-N, for "assay audit".`,
+An export that fails stays in the folder as failed-epoch-N, for "assay audit".
+
+With --deposits, each credit that a granted key signs must be in that file within a third of the payout
+delay, or it is logged and alerts. Make the file from the bank's records, on a machine without that key.
+A row is an order's ID, an account's public key, and all that the order credits to it.`,
 		Args: cobra.NoArgs,
 	}
 	f, logs := auditorFlags{network: networkFlag(cmd)}, logFlags(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "assay-auditor", "the `folder` for its progress and for exports")
 	cmd.Flags().StringVar(&f.metrics, "metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9465")
+	cmd.Flags().StringVar(&f.deposits, "deposits", "", "a CSV `file` of confirmed deposits, with the columns id,key,amount; it is read again and again")
 	configFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -45,6 +50,11 @@ An export that fails stays in the folder as failed-epoch-N, for "assay audit".`,
 }
 
 func (f *auditorFlags) run(ctx context.Context, log *slog.Logger) error {
+	if f.deposits != "" {
+		if err := auditor.CheckDeposits(f.deposits); err != nil {
+			return fmt.Errorf("--deposits: %w", err)
+		}
+	}
 	c, err := f.network.connect()
 	if err != nil {
 		return err
@@ -63,6 +73,7 @@ func (f *auditorFlags) run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return badIfDamaged(err)
 	}
+	a.Deposits = f.deposits
 	group, ctx := errgroup.WithContext(ctx)
 	if f.metrics != "" {
 		listener, err := net.Listen("tcp", f.metrics)

@@ -43,6 +43,8 @@ type Options struct {
 	Runner runner.Config
 	// RunnerClass is the class whose module that is.
 	RunnerClass string
+	// OnOrder, if set, is told of each order that is carried out, with its stamp and the rows that it left out.
+	OnOrder func(o *pb.Order, stamp int64, short []uint32)
 
 	trusted *trust.Runner
 }

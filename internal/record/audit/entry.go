@@ -64,6 +64,9 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		if result.Changes {
 			r.note(commands[i])
 		}
+		if o := commands[i].GetOrder(); o != nil && result.Changes && r.OnOrder != nil {
+			r.OnOrder(o, entry.GetStamp(), result.Short)
+		}
 		// A false ruling shows a faulty keeper, even if it came too late to count.
 		if logged := commands[i].GetRuling(); logged.GetEpoch() == r.export.epoch && !errors.Is(result.Err, protocol.ErrOutdatedHost) {
 			r.rulings = append(r.rulings, ruling{logged, entry.GetIndex(), len(r.openings), result.Changes})

@@ -2,6 +2,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -40,15 +42,21 @@ type progress struct {
 	Epoch   uint64 `json:"epoch"`
 	// After is the hash of the checkpoint that it ended with, or empty if it failed.
 	After string `json:"after"`
+	// Unmatched are the credits that the bank had not confirmed then.
+	Unmatched []credit `json:"unmatched,omitempty"`
 }
 
 // Auditor follows one network.
 type Auditor struct {
+	// Deposits, if it is set before Run, is the CSV file in which the bank must confirm each credit by a granted key.
+	Deposits string
+
 	client  *client.Client
 	dir     disk.FS
 	log     *slog.Logger
 	metrics metrics
 	last    progress
+	overdue map[deposit]bool
 }
 
 // Open returns an auditor that goes on from where its folder says. The folder is the operating system's, and the caller has locked it.
@@ -93,6 +101,7 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	settled := max(now.GetEpoch().GetNumber(), 1) - 1
 	a.metrics.settled.Set(float64(settled))
 	a.metrics.timeOffset.Set(time.Until(time.UnixMilli(now.GetNow())).Seconds())
+	a.matchDeposits(time.UnixMilli(now.GetNow()))
 	if settled <= a.last.Epoch {
 		return false, nil
 	}
@@ -100,7 +109,12 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	if a.last.Epoch == 0 {
 		next.Epoch = settled
 	}
-	next.After, err = a.audit(ctx, next.Epoch)
+	signed := &signedCredits{network: a.client.Network()}
+	next.After, err = a.audit(ctx, next.Epoch, signed)
+	next.Unmatched = a.last.Unmatched
+	if a.Deposits != "" {
+		next.Unmatched = slices.Concat(a.last.Unmatched, signed.credits)
+	}
 	if found, failed := errors.AsType[*audit.Discrepancy](err); failed {
 		err = a.keepEvidence(next.Epoch, found)
 	}
@@ -111,16 +125,16 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 }
 
 // audit returns the hash of the checkpoint that an epoch ends with, or an *audit.Discrepancy.
-func (a *Auditor) audit(ctx context.Context, number uint64) (after string, _ error) {
-	err := a.save(a.client.Export(ctx, number))
+func (a *Auditor) audit(ctx context.Context, number uint64, signed *signedCredits) (after string, _ error) {
+	err := a.save(a.client.Export(ctx, number), signed)
 	pruned := pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
 	if pruned {
-		err = a.save(a.client.ExportWithoutOpenings(ctx, number))
+		err = a.save(a.client.ExportWithoutOpenings(ctx, number), signed)
 	}
 	if err != nil {
 		return "", err
 	}
-	report, err := audit.Run(ctx, a.dir.Path(exportFile), audit.Options{Network: a.client.Network(), WithoutOpenings: pruned})
+	report, err := audit.Run(ctx, a.dir.Path(exportFile), audit.Options{Network: a.client.Network(), WithoutOpenings: pruned, OnOrder: signed.noteOrder})
 	if err != nil {
 		return "", err
 	}
@@ -138,13 +152,14 @@ func (a *Auditor) audit(ctx context.Context, number uint64) (after string, _ err
 	return e.After, a.dir.Remove(exportFile)
 }
 
-func (a *Auditor) save(export iter.Seq2[*pb.ExportResponse, error]) error {
+func (a *Auditor) save(export iter.Seq2[*pb.ExportResponse, error], signed *signedCredits) error {
 	draft, err := disk.NewDraft(a.dir, exportFile)
 	if err != nil {
 		return err
 	}
 	defer draft.Discard()
 	for item, err := range export {
+		signed.noteCheckpoint(cmp.Or(item.GetBefore(), item.GetAfter()))
 		if err == nil {
 			_, err = protodelim.MarshalTo(draft, item)
 		}

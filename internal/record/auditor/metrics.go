@@ -15,6 +15,7 @@ import (
 type metrics struct {
 	registry                              *prometheus.Registry
 	settled, audited, stalled, timeOffset prometheus.Gauge
+	unmatched                             prometheus.Gauge
 	withoutProofs                         prometheus.Counter
 }
 
@@ -29,6 +30,7 @@ func newMetrics(dir disk.FS) metrics {
 		audited:       with.NewGauge(prometheus.GaugeOpts{Name: "audited_epoch", Help: "The last epoch that it has audited."}),
 		stalled:       with.NewGauge(prometheus.GaugeOpts{Name: "stalled", Help: "1 if its last try ended in an error."}),
 		timeOffset:    with.NewGauge(prometheus.GaugeOpts{Name: "record_time_offset_seconds", Help: "Record time, less this machine's."}),
+		unmatched:     with.NewGauge(prometheus.GaugeOpts{Name: "unmatched_credits", Help: "Credits by granted keys that the bank has not confirmed in time."}),
 		withoutProofs: with.NewCounter(prometheus.CounterOpts{Name: "epochs_without_proofs_total", Help: "Epochs that it could only recount."}),
 	}
 }
