@@ -62,7 +62,7 @@ func TestAMachineAlertsWhileItsOwnerIsTakenOver(t *testing.T) {
 
 func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 	t.Parallel()
-	const delay = 6 * time.Minute
+	const delay = 3 * time.Minute
 	n, ctx, dir := newNetwork(t, keepertest.Options{}), t.Context(), t.TempDir()
 	o, clerk, thief := n.AsOperator(), signing.AtHand(ledgertest.Key("clerk")), n.NewHost("thief")
 	get(0, o.SetPayoutDelay(ctx, delay))
@@ -80,26 +80,26 @@ func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 		return sum
 	}
 	stolenAt := n.Leader().GetAppliedAt()
-	playFor := func(span time.Duration) {
-		for n.Leader().GetAppliedAt() < stolenAt+span.Milliseconds() {
-			n.Play()
-		}
-	}
+	elapsed := func() time.Duration { return time.Duration(n.Leader().GetAppliedAt()-stolenAt) * time.Millisecond }
 
 	n.Play()
 	auditor := n.addMatchingAuditor(dir, bank)
 	n.await(auditor, "assay_auditor_audited_epoch", 1)
 	auditor.stop()
-	playFor(delay / 3)
+	for elapsed() < delay/3 {
+		n.Play()
+	}
 	auditor = n.addMatchingAuditor(dir, bank)
 	n.await(auditor, "assay_auditor_unmatched_credits", 1)
 	alone(t, auditor).scrape(1).wantFiring("AssayCreditUnmatched")
 	if due := allDue(); due > 0 {
 		t.Errorf("as the alert fires, %v is due", due)
 	}
-	playFor(delay)
-	if due := allDue(); due != 7 {
-		t.Errorf("after a delay in which nobody answered, %v is due", due)
+	for allDue() == 0 && elapsed() < 2*delay {
+		n.Play()
+	}
+	if due := allDue(); due != 7 || elapsed() < delay {
+		t.Errorf("after %v in which nobody answered, %d is due", elapsed(), due)
 	}
 	auditor.stop()
 	get(0, os.WriteFile(bank, fmt.Appendf(rows, "b,%x,7\n", thief.Public()), 0o600))
