@@ -13,7 +13,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const ownersCredit = 500_000
+const ownersCredit, strangersDeposit = 500_000, 100_000
 
 // statementLine is a line of `assay statement --json`.
 type statementLine struct {
@@ -44,7 +44,7 @@ func checkOwner(t *testing.T, dir string, epochs []settled) {
 	if sums["burn"]|sums["funding"]|sums["sweep"] != 0 || -sums["debit"] <= ownersCredit {
 		t.Errorf("the lines of each kind come to %v", sums)
 	}
-	if sent, want := read("bank/week-1-"+paid.Host), fmt.Sprintln(paid.Host, -paid.Amount); paid.Name != "acme" || sent != want {
+	if sent, want := read("bank/week-1-"+paid.Host), fmt.Sprintln(paid.Host, -paid.Amount, "acme@bank.example"); paid.Name != "acme" || sent != want {
 		t.Errorf("the bank sent %q for the line %+v", sent, paid)
 	}
 	for _, name := range []string{"acme/m1", "acme/m2", "acme/m3"} {
@@ -77,5 +77,26 @@ func checkMachine(t *testing.T, name string, epochs []settled, paidIn uint64) {
 	}
 	if !last.GetLeft() || last.GetWeight() == 0 {
 		t.Errorf("%s did not leave with its weight: %v", name, last)
+	}
+}
+
+// checkStranger requires that the bank has sent a stranger its pay, and later all else that it held.
+func checkStranger(t *testing.T, read func(name string) string) {
+	var line statementLine
+	var payouts []string
+	var sent int64
+	for text := range strings.Lines(read("golf.jsonl")) {
+		line = statementLine{}
+		get(0, json.Unmarshal([]byte(text), &line))
+		if line.Kind != "debit" {
+			continue
+		}
+		payouts, sent = append(payouts, line.Order), sent-line.Amount
+		if got := read("bank/" + line.Order + "-" + line.Host); got != fmt.Sprintln(line.Host, -line.Amount, "golf@bank.example") {
+			t.Errorf("the bank sent %q for the line %+v", got, line)
+		}
+	}
+	if fmt.Sprint(payouts) != "[week-1 week-2]" || line.Total != 0 || sent <= strangersDeposit {
+		t.Errorf("the payouts %v sent the stranger %d, and it still holds %d", payouts, sent, line.Total)
 	}
 }

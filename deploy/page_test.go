@@ -56,8 +56,8 @@ func followPage(t *testing.T, page, dir string) {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euv", "-o", "pipefail", "-c", script)
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1")
-	for k := 1; k <= 6; k++ {
-		shell.Env = append(shell.Env, fmt.Sprintf("K%d=%s", k, freePair(t)))
+	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 RELAY SITE") {
+		shell.Env = append(shell.Env, name+"="+freePair(t))
 	}
 	transcript := get(os.Create(filepath.Join(dir, "page.log")))
 	defer transcript.Close()
@@ -137,10 +137,11 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if first.payouts["echo"].GetReward() == 0 || last.payouts["echo"].GetNextWeight() > 0 || last.payouts["foxtrot"].GetReward() == 0 {
 		t.Errorf("echo did not leave, or foxtrot did not join: %v", last.payouts)
 	}
-	if credited := last.after.GetTotals().GetCredited() - first.before.GetTotals().GetCredited(); credited != 100_000+ownersCredit {
-		t.Errorf("the owner's credit, and an order for 100000 that was given twice, credited %d", credited)
+	if credited := last.after.GetTotals().GetCredited() - first.before.GetTotals().GetCredited(); credited != 2*strangersDeposit+ownersCredit {
+		t.Errorf("the owner's credit, and two strangers' of which one was given twice, came to %d", credited)
 	}
 	checkOwner(t, dir, epochs)
+	checkStranger(t, read)
 	if was, is := epochs[1].summary.GetParams().GetRewardPerUnit(), last.summary.GetParams().GetRewardPerUnit(); was != 10 || is != 12 {
 		t.Errorf("the reward is %d in the epoch that changed it, and %d later", was, is)
 	}

@@ -71,7 +71,7 @@ func (p payer) allow() {
 func (p payer) writeOnly(name string) {
 	get(0, os.MkdirAll(filepath.Join(p.dir, "payouts"), 0o700))
 	file := filepath.Join(p.dir, "payouts", name+".csv")
-	get(0, exec.Command(filepath.Join(p.bin, "assay"), "earnings", "--network", p.Layout.Network(), "--out", file).Run())
+	get(0, exec.Command(filepath.Join(p.bin, "assay"), "payouts", "due", "--network", p.Layout.Network(), "--out", file).Run())
 }
 
 func TestTheRecipePaysExactlyOnceThroughCrashes(t *testing.T) {

@@ -194,6 +194,7 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
 	}
+	fmt.Fprintf(w, "Hosts join by the network's ID: %x\n", protocol.NetworkID(founded.Network))
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",
 		layout.Network(), layout.OperatorKey(), layout.AuthorityKey())
 }

@@ -55,7 +55,7 @@ as with 72h. Waits that have begun stay as they are, and earlier credits are not
 
 func setFrozen(cmd *cobra.Command, frozen bool) *cobra.Command {
 	cmd.Args = cobra.RangeArgs(1, protocol.MaxAccounts)
-	cmd.RunE = operatorFlags(cmd).runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, accounts []string) error {
+	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, accounts []string) error {
 		if err := o.SetFrozen(cmd.Context(), accounts, frozen); err != nil {
 			return err
 		}
