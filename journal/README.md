@@ -190,6 +190,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [A second implementation of rules 3](second-verifier-rules-3.md) | It found two faults in the ledger and one unclear sentence, all in upgraded epochs. |
 | [Holding a tuned ledger to its rules](ledger-tests.md) | A naive twin, the release's own logs, upgrades at random entries, and 30 planted bugs. |
 | [The test network](test-network.md) | How the runner keeps from distorting what it measures. |
+| [A challenge that commits late](late-challenge.md) | The work phase counts from when keepers had the challenge, and slow early posts cost nothing. |
+| [Thin links between keepers](thin-links.md) | Repeats that fill a slow link, what was tried against them, and why it is not mended. |
 | [A fault at the edge of the work phase](two-paths.md) | The challenge and the last raise go by two servers, and a claim is in time once a keeper has it. The real programs in virtual time. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |

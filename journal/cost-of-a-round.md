@@ -107,27 +107,4 @@ The case of 60,000 hosts on four cores gave no result in the 190 s that it was g
 
 What is left is flat, apart from two parts. Curve arithmetic is a quarter: a signature takes 31 µs even in a batch, of which 14 decompress its two points. And hosts' calls set the cost of relays, so only fewer calls can halve it.
 
-## Thin links between keepers
-
-A tester limited what each keeper sends to the others to 2 Mbit/s, with a queue of 30 packets and 100 hosts. The epoch needs 8 MB, but the links were full in every run, and the leader changed again and again. **It is not mended.**
-
-| build | openings in 40 s, or 30 where marked |
-| --- | --- |
-| `6be6c20` | 59, 60; the tester had 97 |
-| version 5 before any step on this page | 0 |
-| with all of them | 0 |
-| batches of proofs no larger than what was just saved (`small-batches.patch`) | 0 |
-| no keeper is suspect for 9 s, so no proof has extra copies | 0 in 30 s |
-| a window of 8 KiB for proofs | 0 in 30 s |
-| a proposal is not repeated for 14 s | 100 in 30 s; 9 |
-| each repeat doubles the wait (`fewer-repeats.patch`) | 22, 46 |
-| that, and no suspects | 8 |
-| that, and appends wait 10 s for their copies | 0 |
-| that, and a lane may miss pulses for 12 s, not 3 | 100 |
-
-The first two guesses were wrong: that larger batches were the cause, and that extra copies of proofs were. There are such copies, which `TestKnownIssueThinKeeperLinks` shows.
-But counting bytes by lane showed that **most are the log's**. The leader queued 5, 10 and then 13 MB in successive spans of 2 s, for a link that carries 0.5.
-Each keeper repeats every batch once a second while nothing commits, and the leader logs the repeats and sends them to four followers. Lanes whose pulses are lost in the full queue are dialled again, which loses what they held.
-
-The patches are in `experiments/thin-links`. Runs vary too much for any of them to count as a cure, and each changes how soon a real fault is noticed.
-The next things to try are a leader that logs no proposal twice in its term, and a lane that counts acknowledged bytes as a pulse.
+[Thin links](thin-links.md) has what these changes did to keepers on 2 Mbit/s.

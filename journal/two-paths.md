@@ -85,7 +85,6 @@ No raise was lost, and no work started again. But the calm run reads worse than 
 
 ## What is left
 
-- **A challenge that commits late** costs everyone that time, since pace counts from its stamp (`TestKnownIssueSlowChallenge`). Counting from when keepers told it would wake all hosts again, and pay a faulty leader's friends.
+- **A challenge that commits late** cost everyone that time, and **two slow early posts** a quarter of the phase. We thought that counting from when keepers told it would pay a faulty leader's friends. [Both are mended](late-challenge.md).
 - **Both paths can end in the lost site** (`TestKnownIssueBothPathsLost`, where the worst host loses 3.3%). A relay needs up to 500 ms to pass a keeper over, and the margin spares 200 to 450. A keeper could say at once that it has a batch, so that the relay repeats it after one round trip. And no client knows which servers share a site.
 - **A majority that dies before hosts have the challenge** starts the work again. That costs no pay.
-- **Two slow early posts** make a host leave up to a quarter of the phase. We saw 16% once, through a bug that held both. In `TestKnownIssueSlowEarlyPosts` each waits 8 s of a minute. The safe post is then due no later than the second, so the host makes no other, and loses 25%. Waits of up to 5 s cost nothing, since a third post shows that the keepers are quick again. Always making that post might mend it, but adds load just when keepers may be overloaded, which we have not measured.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -25,8 +24,6 @@ const (
 	// A follower keeps a copy until it is committed, within these limits.
 	maxCopiedBytes = 256 << 20
 	keepCopyTicks  = 30 * ticksASecond
-	// A proposer takes its copies for lost once none has been logged for lostTicks.
-	lostTicks = 2 * ticksASecond
 	// An append waits up to waitTicks for its copies. It holds up all later ones.
 	waitTicks = 8
 	// wholeTicks is how long a follower that lacked a copy asks for that proposer's entries whole.
@@ -65,8 +62,6 @@ type copies struct {
 	// lastNumber is that of the last that came, kept or not.
 	lastNumber uint64
 	bytes      int
-	// filledTick is when one last filled an entry.
-	filledTick int64
 	// wholeUntilTick ends the time in which the node asks for this keeper's entries whole.
 	wholeUntilTick int64
 }
@@ -91,8 +86,8 @@ type namedEntry struct {
 func isLarge(proposal *pb.Entry) bool { return len(proposal.GetData()) > maxSmallBytes }
 
 // sendCopies offers a follower's large proposal. All keepers get the same bytes, encoded once.
-func (n *Node) sendCopies(proposal *pb.Entry) {
-	c := proposalCopy{number: n.self.copies.lastNumber + 1, data: proposal.GetData(), hash: payloadHash(proposal.GetData())}
+func (n *Node) sendCopies(proposal *pb.Entry, hash digest) {
+	c := proposalCopy{number: n.self.copies.lastNumber + 1, data: proposal.GetData(), hash: hash}
 	m := n.address(n.leader, Message{kind: kindCopy, copy: c})
 	m.encoded = m.encodeCopy()
 	for _, l := range n.links {
@@ -102,20 +97,6 @@ func (n *Node) sendCopies(proposal *pb.Entry) {
 		}
 	}
 	n.keepCopy(n.self, c)
-	n.noteOffer(proposal, c.hash)
-}
-
-// isUnderWay reports whether a large proposal repeats one that is still on its way
-// to the log. Callers repeat what is slow, and each repeat would slow it further.
-func (n *Node) isUnderWay(proposal *pb.Entry) bool {
-	same := func(data []byte) bool { return bytes.Equal(data[prefixSize:], proposal.GetData()[prefixSize:]) }
-	if n.role == raft.StateLeader {
-		return slices.ContainsFunc(n.intake.own.held, func(h held) bool { return same(h.entries[0].GetData()) })
-	}
-	// A lost copy is dropped once a later one is committed. If none is, nothing moves.
-	ours := &n.self.copies
-	moving := ours.filledTick > 0 && n.ticks-ours.filledTick < lostTicks
-	return moving && slices.ContainsFunc(ours.kept, func(c proposalCopy) bool { return c.term == n.hard.GetTerm() && same(c.data) })
 }
 
 func (n *Node) takeCopy(from *link, c proposalCopy) {
@@ -236,7 +217,7 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 		if c.index != 0 {
 			e.Data = slices.Clone(c.data) // another entry has these bytes, perhaps with another stamp
 		}
-		c.index, proposer.copies.filledTick = e.GetIndex(), n.ticks
+		c.index = e.GetIndex()
 		setStamp(e, stamp) // guard: stamp-copy
 	}
 	return len(m.raft.GetEntries()), true

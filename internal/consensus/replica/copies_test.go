@@ -183,7 +183,32 @@ func TestARepeatIsSentOnlyIfTheProposalIsNoLongerOnItsWay(t *testing.T) {
 		t.Errorf("keeper 2 sent %d copies to two keepers", copies)
 	}
 	c.divert = nil
-	c.run(time.Duration(lostTicks) * TickInterval)
+	c.run(2 * time.Second)
 	c.propose(2, large("b"))
 	c.expectEverywhere("a", "b")
+}
+
+func TestAProposalOnABusyLaneIsSentAndLoggedOnce(t *testing.T) {
+	for _, proposer := range []uint64{1, 2} {
+		c := naming(t, 3)
+		var queued []flight
+		c.divert = func(m Message) bool {
+			busy := m.From == proposer && !m.Urgent()
+			if busy {
+				queued = append(queued, flight{Message: m})
+			}
+			return busy
+		}
+		for range 3 {
+			c.propose(proposer, large("a"))
+			c.run(time.Second / 2)
+		}
+		c.divert, c.flying = nil, append(c.flying, queued...)
+		c.expectEverywhere("a")
+		c.run(time.Second)
+		isOther := func(item string) bool { return item != large("a")[:32] }
+		if times := len(slices.DeleteFunc(slices.Clone(c.applied(3)), isOther)); times != 1 {
+			t.Errorf("keeper %d's proposal was logged %d times", proposer, times)
+		}
+	}
 }

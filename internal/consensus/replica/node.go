@@ -288,26 +288,10 @@ func (n *Node) propose(proposals []*pb.Entry) {
 		return
 	}
 	n.input(func() {
-		leading := n.leader == n.cfg.ID
-		var small []*pb.Entry
-		for _, p := range proposals {
-			switch {
-			case !isLarge(p):
-				small = append(small, p)
-			case n.isUnderWay(p):
-			case leading:
-				n.hold(&n.intake.own, copyName{}, p)
-			default:
-				n.sendCopies(p)
-			}
-		}
-		if leading {
-			n.hold(&n.intake.small, copyName{}, small...)
-		} else if len(small) > 0 {
-			for _, p := range small {
-				n.noteOffer(p, payloadHash(p.GetData()))
-			}
-			n.append(small) // Raft passes them on to the leader
+		if n.leader == n.cfg.ID {
+			n.holdOwn(proposals)
+		} else {
+			n.offer(proposals)
 		}
 	})
 }

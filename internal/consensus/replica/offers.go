@@ -50,13 +50,33 @@ type offered struct {
 	made            reading
 	large           bool
 	tries           int
-	// When it was first tried, tried for the passOverTries-th time, and last tried.
-	firstTick, triedTick, lastTick int64
+	// When it was first tried, tried for the passOverTries-th time, last sent, and last proposed.
+	firstTick, triedTick, sentTick, lastTick int64
 	// index is where it is logged, or zero.
 	index uint64
 }
 
-func (n *Node) noteOffer(proposal *pb.Entry, hash digest) {
+// offer sends a follower's proposals on their way.
+func (n *Node) offer(proposals []*pb.Entry) {
+	var small []*pb.Entry
+	for _, p := range proposals {
+		hash := payloadHash(p.GetData())
+		switch send := n.noteOffer(p, hash); {
+		case !send:
+		case isLarge(p):
+			n.sendCopies(p, hash)
+		default:
+			small = append(small, p)
+		}
+	}
+	if len(small) > 0 {
+		n.append(small) // Raft passes them on to the leader
+	}
+}
+
+// noteOffer reports whether a proposal must be sent. Callers repeat what is slow, and each repeat would slow it further.
+// So a large one is sent again only if it is not logged though a probe behind it has come back. See journal/thin-links.md.
+func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 	all := &n.following.conduct.offers
 	o := all.byHash[hash]
 	if o == nil {
@@ -65,11 +85,17 @@ func (n *Node) noteOffer(proposal *pb.Entry, hash digest) {
 		o.isPlea = n.hasPlea(hash)
 		all.byHash[hash] = o
 	}
+	isLost := o.index == 0 && n.link(n.leader).path.returnedTick > o.sentTick
+	send = o.tries == 0 || !o.large || isLost
+	if send {
+		o.sentTick = n.ticks
+	}
 	o.tries++
 	o.lastTick = n.ticks
 	if o.tries <= passOverTries {
 		o.triedTick = n.ticks
 	}
+	return send
 }
 
 // noteLogged takes an entry that is new to this follower.

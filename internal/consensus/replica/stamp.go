@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -49,6 +51,7 @@ type span struct {
 	monoMs    int64 // when they were appended, or committed
 	backlog   *backlog
 	bytes     int
+	entries   []*pb.Entry
 }
 
 func sizeOf(entries []*pb.Entry) (size int) {
@@ -69,11 +72,34 @@ func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) { // guar
 	}
 }
 
+// holdOwn takes the leader's own proposals, but for repeats of large ones that are not committed yet.
+func (n *Node) holdOwn(proposals []*pb.Entry) {
+	in := &n.intake
+	var small []*pb.Entry
+	for _, p := range proposals {
+		switch {
+		case !isLarge(p):
+			small = append(small, p)
+		case !n.isUnderWay(p):
+			n.hold(&in.own, copyName{}, p)
+		}
+	}
+	n.hold(&in.small, copyName{}, small...)
+}
+
+func (n *Node) isUnderWay(proposal *pb.Entry) bool {
+	in := &n.intake
+	same := func(e *pb.Entry) bool { return bytes.Equal(e.GetData()[prefixSize:], proposal.GetData()[prefixSize:]) }
+	isHeld := func(h held) bool { return slices.ContainsFunc(h.entries, same) }
+	isLogged := func(s span) bool { return s.backlog == &in.own && s.lastIndex > n.hard.GetCommit() && slices.ContainsFunc(s.entries, same) }
+	return slices.ContainsFunc(in.own.held, isHeld) || slices.ContainsFunc(in.uncommitted, isLogged)
+}
+
 // noteAppended comes before the appends that carry an entry to the followers.
 func (n *Node) noteAppended(last *pb.Entry) {
 	in := &n.intake
 	_, mono := n.cfg.Clock()
-	s := span{last.GetIndex(), mono, cmp.Or(in.stamping.backlog, &in.small), sizeOf(in.stamping.entries)}
+	s := span{last.GetIndex(), mono, cmp.Or(in.stamping.backlog, &in.small), sizeOf(in.stamping.entries), in.stamping.entries}
 	s.backlog.uncommittedBytes += s.bytes
 	in.uncommitted = append(in.uncommitted, s)
 	if name := in.stamping.name; name != (copyName{}) {
