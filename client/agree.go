@@ -28,6 +28,12 @@ type agreement[T any] struct {
 	changes bool
 }
 
+// confirm makes a look-up until two keepers give answers with the same gist.
+func confirm[R, T any](ctx context.Context, c *Client, lookUp func(*Client, context.Context, R) (T, error), request R, gist func(T) string) (T, error) {
+	ask := func(ctx context.Context, keeper *Client) (T, error) { return lookUp(keeper, ctx, request) }
+	return agreement[T]{ask: ask, gist: gist, keepers: secondOpinion, changes: true}.reach(ctx, c)
+}
+
 // opinion is what one keeper has said. Its gist is empty unless that is an answer.
 type opinion[T any] struct {
 	keeper uint64

@@ -60,26 +60,14 @@ func repeater(r *pb.PostOrderRequest) func(context.Context, *Client) (*pb.PostOr
 
 // Identify is GetAccounts for a caller that will send funds to the keys. Two keepers have given the same keys and names.
 func (c *Client) Identify(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
-	return agreement[*pb.GetAccountsResponse]{
-		ask: func(ctx context.Context, keeper *Client) (*pb.GetAccountsResponse, error) {
-			return keeper.GetAccounts(ctx, r)
-		},
-		gist: func(answer *pb.GetAccountsResponse) string {
-			return gistOf(answer.GetAccounts(), func(*pb.Account) uint64 { return 0 })
-		},
-		keepers: secondOpinion, changes: true,
-	}.reach(ctx, c)
+	return confirm(ctx, c, (*Client).GetAccounts, r, func(answer *pb.GetAccountsResponse) string {
+		return gistOf(answer.GetAccounts(), func(*pb.Account) uint64 { return 0 })
+	})
 }
 
 // ConfirmAccount is GetAccount for a caller that judges an order by the account. Two keepers have given the same one.
 func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	return agreement[*pb.GetAccountResponse]{
-		ask: func(ctx context.Context, keeper *Client) (*pb.GetAccountResponse, error) {
-			return keeper.GetAccount(ctx, r)
-		},
-		gist:    func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() },
-		keepers: secondOpinion, changes: true,
-	}.reach(ctx, c)
+	return confirm(ctx, c, (*Client).GetAccount, r, func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() })
 }
 
 // agreedAccounts returns a list in which two keepers have given the same payees and amounts.
@@ -88,15 +76,9 @@ func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsReque
 	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
 		return nil, err
 	}
-	return agreement[*pb.ListAccountsResponse]{
-		ask: func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
-			return keeper.listAccountsOfOneEpoch(ctx, which)
-		},
-		gist: func(answer *pb.ListAccountsResponse) string {
-			return fmt.Sprint(answer.GetPayoutDelayMs(), gistOf(answer.GetAccounts(), amount))
-		},
-		keepers: secondOpinion, changes: true,
-	}.reach(ctx, c)
+	return confirm(ctx, c, (*Client).listAccountsOfOneEpoch, which, func(answer *pb.ListAccountsResponse) string {
+		return fmt.Sprint(answer.GetPayoutDelayMs(), gistOf(answer.GetAccounts(), amount))
+	})
 }
 
 // gistOf hashes who the accounts are, with an amount for each.

@@ -10,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// docs/relays.md states these values.
 const (
 	// slowestExport is the bytes a second below which an export uses up its relay's time.
 	slowestExport = 8 << 10

@@ -32,7 +32,7 @@ const (
 	overloadPause = time.Second
 )
 
-// batcherLimits bounds the batchers of each kind. docs/relays.md states these values.
+// batcherLimits bounds the batchers of each kind.
 var batcherLimits = [...]struct {
 	// window is the most questions that a batcher has at the keepers. So it sends no faster than they finish.
 	window int

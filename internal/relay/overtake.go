@@ -12,7 +12,7 @@ import (
 )
 
 // A keeper that is short of cores can be ready and yet answer late. Its posts would wait until their hosts
-// left the relay, while other keepers stood idle. So a relay compares keepers. docs/relays.md states these values.
+// left the relay, while other keepers stood idle. So a relay compares keepers.
 const (
 	// A batch is overtaken once it has had no answer for a delay, and a majority
 	// of keepers have each answered a later one of its kind in a part in hedge.SlowFactor of its time.

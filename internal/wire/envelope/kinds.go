@@ -7,7 +7,6 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-// docs/relays.md states these values.
 const (
 	kib = 1 << 10
 
