@@ -91,7 +91,9 @@ func (n *Node) isUnderWay(proposal *pb.Entry) bool {
 	in := &n.intake
 	same := func(e *pb.Entry) bool { return bytes.Equal(e.GetData()[prefixSize:], proposal.GetData()[prefixSize:]) }
 	isHeld := func(h held) bool { return slices.ContainsFunc(h.entries, same) }
-	isLogged := func(s span) bool { return s.backlog == &in.own && s.lastIndex > n.hard.GetCommit() && slices.ContainsFunc(s.entries, same) }
+	isLogged := func(s span) bool {
+		return s.backlog == &in.own && s.lastIndex > n.hard.GetCommit() && slices.ContainsFunc(s.entries, same)
+	}
 	return slices.ContainsFunc(in.own.held, isHeld) || slices.ContainsFunc(in.uncommitted, isLogged)
 }
 
