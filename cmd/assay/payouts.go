@@ -1,12 +1,16 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -21,13 +25,25 @@ func payoutsCommand() *cobra.Command {
 balance reaches without the credits that are still held. One with no address in force is
 left out. Until a delay is set, there are no addresses, and this lists all earnings.`,
 	}
+	payer := due.Flags().String("payments-key", "", "list no more than the key in this `file` may still debit today; the largest amounts are cut")
+	list := func(ctx context.Context, c *client.Client) ([]weights.Amount, error) {
+		rows, err := operator.Payouts(ctx, c)
+		if err != nil || *payer == "" {
+			return rows, err
+		}
+		key, err := signing.ReadKey(*payer)
+		if err != nil {
+			return nil, err
+		}
+		return rows, operator.FitLimit(ctx, c, key.Public, rows)
+	}
 	freeze := &cobra.Command{
 		Use: "freeze ACCOUNT...", Short: "Stop the payouts of hosts or owners, as after a credit that the bank does not confirm",
 		Long: `Stop the payouts of hosts or owners. They go on working and earning.
 Take a false credit back with "assay debit --deposit" once it is free.`,
 	}
 	thaw := &cobra.Command{Use: "thaw ACCOUNT...", Short: "Let the payouts of frozen accounts go on"}
-	cmd.AddCommand(listPayable(due, operator.Payouts), payoutDelayCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
+	cmd.AddCommand(listPayable(due, list), payoutDelayCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
 	return cmd
 }
 

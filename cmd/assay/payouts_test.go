@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/explorer"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -138,4 +139,30 @@ func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
 		}
 	}
 	asOwner(0, `"allowance": "60000"`, "show", "--json", "--state", "new")
+}
+
+func TestAWithdrawalAboveThePaymentsKeysLimitStopsNobodysPay(t *testing.T) {
+	t.Parallel()
+	const limit = 50_000
+	c, dir := keepertest.New(t, keepertest.Options{Hosts: 2}), t.TempDir()
+	keyFile, file := filepath.Join(dir, "payments.key"), filepath.Join(dir, "payout.csv")
+	key := strings.TrimSpace(expectOn(t, c, keysCommand(), 0, "", "new", keyFile))
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "debit", "--limit", fmt.Sprint(limit))
+	expectOn(t, c, payoutsCommand(), 0, "", "delay", "1s")
+	for i, h := range c.Hosts {
+		if err := c.Client.Instruct(t.Context(), h.Signer, &pb.Instruction{Address: &h.Name, Withdrawal: new(uint64(i * 2 * limit))}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Play()
+	c.Play()
+	modest, err := owner.Account(t.Context(), c.Client, "host-0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectOn(t, c, payoutsCommand(), 0, "", "due", "--payments-key", keyFile, "--out", file)
+	expectOn(t, c, debitCommand(), 0, "2 debited", "--payments-key", keyFile, "--id", "day", "--csv", file, "--total", fmt.Sprint(limit))
+	if text, err := os.ReadFile(file); !strings.Contains(string(text), fmt.Sprintf(",%d,host-0", modest.GetEarnings())) {
+		t.Errorf("host-0 has earned %d, and the file is %q (%v)", modest.GetEarnings(), text, err)
+	}
 }

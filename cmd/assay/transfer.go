@@ -110,6 +110,9 @@ func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count ope
 	for _, number := range count.Short {
 		row := rows[number-1]
 		lacked := fmt.Sprint(row.Amount, " free")
+		if row.Address != "" {
+			lacked += " and due at " + row.Address
+		}
 		if row.Earnings {
 			lacked += " in earnings"
 		}

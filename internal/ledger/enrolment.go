@@ -73,7 +73,7 @@ func (a *account) putToken(token *pb.Token) {
 	if found {
 		tokens = slices.Delete(tokens, at, at+1)
 	}
-	if token.GetMachines() > 0 {
+	if token.GetMachines() > 0 { // guard: use-token-up
 		tokens = slices.Insert(tokens, at, token)
 	}
 	a.changeTies(func(t *ties) { t.tokens = tokens })

@@ -49,7 +49,7 @@ func (s *state) newWaitMs() uint64 { return s.payoutDelayMs + s.countedMs() }
 
 // holdCredit keeps a credit from leaving as cash for a while. A machine's funds leave only through its owner, so that is held instead.
 func (l *Ledger) holdCredit(a *account, amount uint64) {
-	if amount == 0 || l.payoutDelayMs == 0 {
+	if amount == 0 || l.payoutDelayMs == 0 { // guard: hold-credit
 		return
 	}
 	if owner := a.readTies().owner; len(owner) > 0 {
@@ -88,7 +88,7 @@ func (s *state) countWaits(next *pb.Account) {
 		}
 		p.Held = slices.DeleteFunc(p.Held, func(held *pb.Held) bool { return held.GetWaitMs() == 0 })
 		p.NextWaitMs -= min(p.GetNextWaitMs(), countedMs)
-		if p.GetNextAddress() != "" && p.GetNextWaitMs() == 0 {
+		if p.GetNextAddress() != "" && p.GetNextWaitMs() == 0 { // guard: address-waits
 			p.Address, p.NextAddress = p.GetNextAddress(), ""
 		}
 	})
@@ -109,7 +109,7 @@ func dueAt(h *holding, address string) (amount uint64, what string) {
 
 // payeeAfter returns an account's payee once a transfer is carried out. What a payout takes beyond the earnings serves the withdrawal.
 func payeeAfter(h *holding, t *pb.Transfer) *pb.Payee {
-	if t.GetAddress() == "" || t.GetDebit() <= h.earnings {
+	if t.GetAddress() == "" || t.GetDebit() <= h.earnings { // guard: serve-withdrawal
 		return h.payee
 	}
 	return editedPayee(h.payee, func(p *pb.Payee) { p.Withdrawal -= min(p.GetWithdrawal(), t.GetDebit()-h.earnings) })

@@ -1,7 +1,9 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/client"
@@ -32,6 +34,26 @@ func Payouts(ctx context.Context, c *client.Client) (rows []weights.Amount, _ er
 		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Due(a), Address: a.GetPayee().GetAddress()})
 	}
 	return rows, nil
+}
+
+// FitLimit cuts the largest amounts until a key's grant covers them all. One large withdrawal would otherwise stop everyone's payout.
+func FitLimit(ctx context.Context, c *client.Client, key []byte, rows []weights.Amount) error {
+	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+	grant := protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), key)
+	if grant == nil {
+		return err
+	}
+	left := grant.GetLimit() - min(grant.GetLimit(), protocol.Spent(grant, time.Now().UnixMilli()))
+	amounts := make([]*uint64, len(rows))
+	for i := range rows {
+		amounts[i] = &rows[i].Amount
+	}
+	slices.SortStableFunc(amounts, func(a, b *uint64) int { return cmp.Compare(*a, *b) })
+	for i, amount := range amounts {
+		*amount = min(*amount, left/uint64(len(amounts)-i))
+		left -= *amount
+	}
+	return nil
 }
 
 // SetPayoutDelay sets how long hosts' new addresses wait, and credits are held. Waits that have begun stay as they are.

@@ -43,6 +43,7 @@ func (r *run) causes(rec *record) map[cause]int64 {
 			}
 		}
 	}
+	rec.addFleetFees(due)
 	for _, o := range r.charged(rec) {
 		due[cause{host: string(o.GetOwner()), other: string(o.GetMachine()), kind: pb.LineKind_LINE_KIND_FEE}] -= int64(rec.summary.GetParams().GetFee())
 	}

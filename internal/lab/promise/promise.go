@@ -67,6 +67,7 @@ var checkers = []checker{
 	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
+	{"cash", "cash waits, and is paid once", cashWaits, nil, someRuns},
 	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
 	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, someRuns},
 	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},
