@@ -64,5 +64,5 @@ func (r Readiness) gist() string {
 	open := r.GetEpoch()
 	return fmt.Sprint(open.GetNumber(), protocol.RulesOf(open), open.GetUpgradeEpoch(),
 		r.GetReadyKeepers(), string(protocol.RosterHash(r.GetRoster())), protocol.IsWaiting(r.GetNextRoster()),
-		r.Sealed.GetNumber(), protocol.RulesOf(r.Sealed), r.Sealed.GetReadyWeight(), r.Sealed.GetSeal().GetTotalWeight())
+		r.Sealed.GetNumber(), protocol.RulesOf(r.Sealed), r.Sealed.GetReadyWeight(), protocol.SealedWeight(r.Sealed.GetSeal()))
 }

@@ -128,6 +128,8 @@ func (r refusals) inWork() *pb.Claim {
 	r.expect("LIMIT", changed(func(c *pb.Claim) { c.Score-- }))
 	r.expect("CONFLICT", changed(func(c *pb.Claim) { c.Root[0]++ }))
 	r.expect("UNFUNDED", r.stranger.Claim(e))
+	r.expect("NOT_FOUND", changed(func(c *pb.Claim) { c.Class = "gpu" }),
+		&pb.PostGoodbyeRequest{Goodbye: r.member.Goodbye(&pb.Goodbye{Epoch: 1, Moves: true, To: "gpu"})})
 	r.expect("WRONG_KEY", changed(func(c *pb.Claim) { c.Signer = r.stranger.Public() }),
 		&pb.PostGoodbyeRequest{Goodbye: &pb.Goodbye{Epoch: 1, Host: r.member.Public(), Signer: r.stranger.Public()}})
 	r.expect("BAD_SIGNATURE", changed(func(c *pb.Claim) { c.Score++ }),

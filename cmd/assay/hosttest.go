@@ -100,7 +100,7 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 	}
 	if seal != nil && err == nil {
 		part := protocol.PartOf(seal, class)
-		seal.Claims = part.Claims
+		seal.Claims, seal.Small = part.Claims, part.Small
 		seal.TotalWeight, err = m.weightUnder(ctx, class, params, seal.GetEpoch(), part.Stretch.Weight)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(verifyCommand()) }
@@ -71,7 +72,11 @@ func printFacts(w io.Writer, facts []*pb.Fact) {
 			continue
 		}
 		if last == nil || f.GetEpoch() != last.GetEpoch() || !bytes.Equal(f.GetHost(), last.GetHost()) {
-			fmt.Fprintf(w, "Epoch %d, host %x, score %d\n", f.GetEpoch(), f.GetHost(), f.GetScore())
+			fmt.Fprintf(w, "Epoch %d, host %x, score %d", f.GetEpoch(), f.GetHost(), f.GetScore())
+			if f.GetClass() != protocol.MainClass {
+				fmt.Fprintf(w, " in class %s", f.GetClass())
+			}
+			fmt.Fprintln(w)
 		}
 		last = f
 		kind := explain.Kind(f)

@@ -105,6 +105,7 @@ func (c *claimant) run(working context.Context) {
 func (c *claimant) explainDeclining(v *view) {
 	p := c.params()
 	switch {
+	case v.lacksClass:
 	case c.rests(v):
 		c.log.Info("no claim is made, as the host is leased", "until_epoch", v.standing.GetAccount().GetAbsence().GetLeasedUntil())
 	case c.plan.Target < p.GetMinScore():

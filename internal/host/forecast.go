@@ -119,7 +119,9 @@ func NewForecast(params *pb.Params, peakPace uint64, pace Pace, limits Limits, a
 	reach := uint64(pace.Units * millis(params.GetWorkMs()-marginMs).Seconds())
 	score := min(reach, limits.Score, puzzle.MaxScore)
 	duties, samples := float64(committee.Slots), float64(committee.Slots*vote.Window)
-	if seal != nil {
+	if params.GetTrial() || seal.GetSmall() {
+		duties, samples = 0, 0
+	} else if seal != nil {
 		others := seal.GetTotalWeight() - min(account.GetWeight(), seal.GetTotalWeight())
 		share := float64(score) / max(float64(others)+float64(score), 1)
 		duties = float64(seal.GetClaims()) * (1 - math.Pow(1-share, committee.Slots))

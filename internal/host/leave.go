@@ -110,7 +110,11 @@ func (t *term) leaveIfDue(v *view) {
 }
 
 func (t *term) sayGoodbye(moves bool) {
-	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(&pb.Goodbye{Epoch: t.epoch.GetNumber(), Moves: moves})}
+	goodbye := &pb.Goodbye{Epoch: t.epoch.GetNumber(), Moves: moves}
+	if moves {
+		goodbye.To = *t.host.config.Class
+	}
+	request := &pb.PostGoodbyeRequest{Goodbye: t.host.signer.Goodbye(goodbye)}
 	send := func() error {
 		_, err := t.host.config.API.PostGoodbye(t.ctx, request)
 		return err

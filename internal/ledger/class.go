@@ -37,8 +37,19 @@ func (a *account) checkClass(h *holding, class string) error {
 }
 
 func checkMove(g *pb.Goodbye) error {
-	if g.GetMoves() && g.GetPauseUntil() != 0 {
+	switch {
+	case g.GetMoves() && g.GetPauseUntil() != 0:
 		return malformed("a goodbye cannot be both a move and a pause")
+	case !g.GetMoves() && g.GetTo() != "":
+		return malformed("only a move names a class")
+	}
+	return nil
+}
+
+// checkDestination refuses a move that would give up a key's weight for nothing.
+func (s *state) checkDestination(class string) error {
+	if p := s.nextParamsOf(class); p == nil || p.GetTrial() {
+		return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the next epoch has no such class, or has it on trial")
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func TestAKeyIsInOneClassAndMovesWithNoWeight(t *testing.T) {
 	wantRefusal(t, newcomer.Claim(2*classScore, 0), pb.Reason_REASON_CONFLICT)
 	wantRefusal(t, mover.Claim(classScore, 0), pb.Reason_REASON_CONFLICT)
 	for _, h := range n.Hosts[:3] {
-		accept(t, h.Move())
+		accept(t, h.Move("gpu"))
 	}
 	n.Settle()
 	equal(t, "rows once all have moved", n.Open().Table().Len(), 0)
@@ -142,6 +142,16 @@ func TestAKeyIsInOneClassAndMovesWithNoWeight(t *testing.T) {
 	equal(t, "known claims", protocol.KnownClaims(e.Summary().GetSeal()), 0)
 	equal(t, "reward", mover.In(e).GetPayout().GetReward(), 70*classScore*4/5)
 	equal(t, "class", n.Open().Account(mover.Name).GetClass(), "gpu")
+}
+
+func TestAMoveThatLeadsNowhereCostsNoWeight(t *testing.T) {
+	n := classNet(t, nil, func(p *pb.Params) { p.Trial = true })
+	h := n.Hosts[0]
+	wantRefusal(t, h.Move("gpu"), pb.Reason_REASON_NOT_FOUND)
+	wantRefusal(t, h.Move("tpu"), pb.Reason_REASON_NOT_FOUND)
+	wantRefusal(t, n.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: n.Open().Number(), To: "gpu"})}}), pb.Reason_REASON_MALFORMED)
+	must(t, h.Move(protocol.MainClass).Err)
+	equal(t, "leaving", n.Open().Standing(h.Public()).GetLeaving(), false)
 }
 
 func TestALeaseKeepsNoPayInAnotherClass(t *testing.T) {

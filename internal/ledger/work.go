@@ -148,7 +148,13 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 	if g.GetPauseUntil() != 0 {
 		return s.planPause(a, g.GetPauseUntil())
 	}
-	if h := a.read(); a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving {
+	h := a.read()
+	if g.GetMoves() {
+		if err := s.checkDestination(g.GetTo()); err != nil || a == nil || a.classWith(&h) == g.GetTo() {
+			return nil, err
+		}
+	}
+	if a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving {
 		return nil, nil
 	}
 	return func(*Ledger) { a.change(func(h *holding) { h.leaving, h.moving = true, g.GetMoves() }) }, nil

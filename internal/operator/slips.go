@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // ErrNeedsForce means that an order is likely to be a slip.
@@ -71,7 +72,8 @@ func (o Operator) refuseLargeEarnings(ctx context.Context, order *pb.Order, open
 	}
 	var epochPay float64
 	for _, a := range accounts {
-		epochPay += float64(max(a.GetWeight(), open.GetParams().GetMinScore())) * float64(open.GetParams().GetRewardPerUnit())
+		p := protocol.ClassParams(open, a.GetClass())
+		epochPay += float64(max(a.GetWeight(), p.GetMinScore())) * float64(p.GetRewardPerUnit())
 	}
 	if float64(made.Load()) <= epochPay {
 		return nil

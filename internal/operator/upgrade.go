@@ -53,7 +53,7 @@ func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duratio
 	open, sealed := record.GetEpoch(), record.Sealed
 	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch(), settings: record.GetSettingsResponse}
 	if sealed != nil && protocol.RulesOf(sealed) == r.Rules {
-		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), sealed.GetReadyWeight(), sealed.GetSeal().GetTotalWeight()
+		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), sealed.GetReadyWeight(), protocol.SealedWeight(sealed.GetSeal())
 	}
 	r.askRelays(ctx, c, timeout)
 	r.countKeepers(r.settings, c.Survey(ctx, timeout))

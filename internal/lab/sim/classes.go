@@ -94,6 +94,6 @@ func (h *host) classIn(epoch *pb.Epoch, account *pb.Account) string {
 
 func (h *host) move(epoch uint64) ledger.Verified {
 	return h.once(fmt.Sprint("move", epoch), func() *pb.Command {
-		return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.signer().Goodbye(&pb.Goodbye{Epoch: epoch, Moves: true})}}
+		return &pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.signer().Goodbye(&pb.Goodbye{Epoch: epoch, Moves: true, To: h.class})}}
 	})
 }

@@ -147,8 +147,8 @@ func (g *classGame) playEpoch(players []*player, epoch int) {
 	g.castAll(g.honest, g.Honest)
 	g.castAll(g.cartel, g.Colluding)
 	for _, p := range g.cartel {
-		if g.strategy.OneKey && p.Class != g.strategy.turn(epoch + 1)[0] {
-			p.Move()
+		if next := g.strategy.turn(epoch + 1)[0]; g.strategy.OneKey && p.Class != next {
+			p.Move(next)
 		}
 	}
 	g.count(g.Settle())

@@ -34,6 +34,6 @@ func (n *Net) RetireClass(class string) ledger.Result {
 }
 
 // Move posts the goodbye after which the host can claim in another class.
-func (h *Host) Move() ledger.Result {
-	return h.net.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: h.net.Open().Number(), Moves: true})}})
+func (h *Host) Move(to string) ledger.Result {
+	return h.net.Post(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: h.net.Open().Number(), Moves: true, To: to})}})
 }

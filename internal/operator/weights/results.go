@@ -10,7 +10,7 @@ const resultsHeader = "epoch,host,name,settled,weight,score,verdict,valid_slots,
 	"slots_owed,slots_done,fee,reward,burnt,next_weight,balance,bond"
 
 // laterResults are the titles that later releases export after those.
-var laterResults = []string{"earned", "unpaid", "left", "accepted", "pace", "scaled_weight", "back_pay"}
+var laterResults = []string{"earned", "unpaid", "left", "accepted", "pace", "scaled_weight", "back_pay", "class"}
 
 // isResults reports whether a header is that of exported results, of which a few titles may have been changed or deleted.
 func (h header) isResults() bool {

@@ -18,6 +18,7 @@ type Outcome struct {
 	Score        uint64 `json:"score"`
 	ValidSlots   uint32 `json:"valid_slots"`
 	InvalidSlots uint32 `json:"invalid_slots"`
+	Class        string `json:"class,omitempty"`
 }
 
 // NewOutcome flattens a fact.
@@ -25,6 +26,7 @@ func NewOutcome(f *pb.Fact) Outcome {
 	return Outcome{
 		Epoch: f.GetEpoch(), Seq: f.GetSeq(), Time: timeOf(f.GetStamp()), Outcome: pb.Word(f.GetOutcome()), Basis: pb.Word(f.GetBasis()),
 		Host: hex.EncodeToString(f.GetHost()), Score: f.GetScore(), ValidSlots: f.GetValidSlots(), InvalidSlots: f.GetInvalidSlots(),
+		Class: f.GetClass(),
 	}
 }
 

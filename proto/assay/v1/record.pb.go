@@ -2872,7 +2872,9 @@ type Goodbye struct {
 	// The key that signed, if the host's owner has replaced its first.
 	Signer []byte `protobuf:"bytes,60,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The key leaves its class only to join another, and keeps its allowance.
-	Moves         bool `protobuf:"varint,140,opt,name=moves,proto3" json:"moves,omitempty"`
+	Moves bool `protobuf:"varint,140,opt,name=moves,proto3" json:"moves,omitempty"`
+	// The class that it moves to, which the next epoch must have. Empty for the main one.
+	To            string `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2947,6 +2949,13 @@ func (x *Goodbye) GetMoves() bool {
 		return x.Moves
 	}
 	return false
+}
+
+func (x *Goodbye) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
 }
 
 // A keeper's signed word on a ballot.
@@ -7854,7 +7863,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vbriefs_hash\x18\n" +
 	" \x01(\fR\n" +
 	"briefsHash\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"\xa2\x01\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\xb3\x01\n" +
 	"\aGoodbye\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12 \n" +
@@ -7862,7 +7871,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"pauseUntil\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06signer\x18< \x01(\fR\x06signer\x12\x15\n" +
-	"\x05moves\x18\x8c\x01 \x01(\bR\x05moves\"\xc8\x01\n" +
+	"\x05moves\x18\x8c\x01 \x01(\bR\x05moves\x12\x0f\n" +
+	"\x02to\x18\x8d\x01 \x01(\tR\x02to\"\xc8\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vballot_hash\x18\x02 \x01(\fR\n" +
