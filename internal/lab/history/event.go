@@ -66,6 +66,9 @@ func (x *Role) BehaviourIn(epoch uint64) scenario.Behaviour {
 // Works reports whether the host really does the work that it claims in an epoch.
 func (x *Role) Works(epoch uint64) bool {
 	b := x.BehaviourIn(epoch)
+	if slices.Contains(x.GetEpochsWithoutClass(), epoch) {
+		b = scenario.Behaviour(x.GetBehaviour()) // a fake posts all the same
+	}
 	return b != scenario.Fake && b != scenario.Inflate
 }
 
