@@ -59,6 +59,8 @@ func TestThePageListsExactlyTheMetricsAndAlertsThatExist(t *testing.T) {
 	both := strings.ReplaceAll(page, "`assay_*_", "`assay_keeper_") + strings.ReplaceAll(page, "`assay_*_", "`assay_relay_")
 	// A relay has no series of calls until it has had one.
 	relay += "# TYPE assay_relay_requests_total\n# TYPE assay_relay_request_duration_seconds\n"
+	// Nor has a keeper one of classes until there are several.
+	keeper += "# TYPE assay_keeper_class_counts\n"
 	wantSame(t, where, names(`# TYPE (assay_\w+)`, keeper+relay+hosts), names("`(assay_\\w+)", both))
 	wantSame(t, where, names(`alert: (\w+)`, readText("alerts.yml")), names("`(Assay\\w+)", page))
 

@@ -14,8 +14,9 @@ import (
 // Each class of machine has its own settings, weights and committees. journal/classes.md has the reasons.
 
 const (
-	// MainClass is the class that every network has. People call it MainClassName.
-	MainClass     = ""
+	// MainClass is the class that every network has.
+	MainClass = ""
+	// MainClassName is what people call it.
 	MainClassName = "main"
 	// MaxClasses bounds the others.
 	MaxClasses = 16
