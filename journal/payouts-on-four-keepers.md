@@ -41,6 +41,8 @@ Keeping each feeder's word on the record, and taking the second highest, lost on
   Two cures were weighed, and each trades a loud stop for a silent loss. If a listing took two keepers, a backup with one feeder would count as none.
   If only a *further* listing did, the liar could take the first place and keep that backup out. A list that the operator signs has neither fault,
   but then `--backup` alone would hold no payment.
+  **Later:** the list starts open, and `assay backups close` ends that. So `--backup` alone still holds payments, and a closed list takes no invention.
+  If a liar is first, closing and forgetting end the stop with no change of keepers, which [a recovery key](recovery-keys.md) can now delay. A feeder that a closed list lacks says so in `assay status`.
 - A feeder can write or delete the backup's files at any time, so a second hash at the moment of copying would prove little. `assay keeper backup --verify`
   compares each record and index with the local keeper's, by the fingerprints that a refill uses. That reads both copies once more, and was not timed.
   Nothing runs it unasked, and a restore does not.

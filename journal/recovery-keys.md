@@ -25,6 +25,7 @@ Each of these defeated the plain design on paper, and has a test.
 | uses up all 32 successions | each recovery allows 8 more |
 | grants itself rights before it is frozen | a takeover revokes all grants, unless asked not to |
 | replaces all keepers within minutes, and runs other rules on them | with a recovery key, keepers change once in its delay |
+| has its one keeper show the recovering program a false roster, whose keepers confirm a takeover that never happened | that program takes the settings only from the keepers of its own network file |
 | orders the same keepers with junk commits, which ends the group key | such an order needs a signature by the new shares. The existing confirmations would not do: they sign the commits alone, and old ones could be used again. |
 
 The pause for keepers is the real cost: a second failed keeper within 72 hours needs the recovery key out of its safe. A delay on every change would have cost that for the first too.

@@ -15,16 +15,42 @@ import (
 func init() { root.AddCommand(backupsCommand()) }
 
 func backupsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backups", Short: "Take a backup off the record's list"}
+	cmd := &cobra.Command{Use: "backups", Short: "Close the record's list of backups, or take one off it"}
+	f := operatorFlags(cmd)
+	cmd.AddCommand(&cobra.Command{
+		Use: "close", Short: "Let no keeper add a backup to the list", Args: cobra.NoArgs,
+		Long: `Payments wait for every listed backup, so a faulty keeper could stop them by inventing one.
+Close the list once "assay status" shows yours as caught up, and forget any that you do not know.`,
+		RunE: f.run(setBackupsClosed(true)),
+	})
+	cmd.AddCommand(&cobra.Command{Use: "open", Short: "Let keepers list new backups again", Args: cobra.NoArgs, RunE: f.run(setBackupsClosed(false))})
 	cmd.AddCommand(&cobra.Command{
 		Use:   "forget ID",
 		Short: "Let payments go on without a backup that is gone for good",
 		Long: `Let payments go on without a backup that is gone for good. "assay status" shows its ID.
-Never found a network from it afterwards. It is listed again if a keeper still feeds it.`,
+Never found a network from it afterwards. Unless the list is closed, a keeper that feeds it lists it again.`,
 		Args: cobra.ExactArgs(1),
-		RunE: operatorFlags(cmd).run(forgetBackup),
+		RunE: f.run(forgetBackup),
 	})
 	return cmd
+}
+
+func setBackupsClosed(closed bool) operation {
+	return func(cmd *cobra.Command, o operator.Operator, _ []string) error {
+		backups, err := o.SetBackupsClosed(cmd.Context(), closed)
+		if err != nil {
+			return err
+		}
+		state, ids := "open", []uint64{}
+		if closed {
+			state = "closed"
+		}
+		for _, b := range backups {
+			ids = append(ids, b.GetId())
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The list is %s. Payments wait for the backups %v.\n", state, ids)
+		return err
+	}
 }
 
 func forgetBackup(cmd *cobra.Command, o operator.Operator, args []string) error {

@@ -4,8 +4,13 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -79,5 +84,27 @@ func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testin
 	expectOn(t, c, keepersCommand(), 0, "now [1]", "remove", "2", "--operator-key", recovery)
 	if old, _ := settingsByFile(t, firstFile); len(old.Keepers()) != 1 || len(old.Successions()) != protocol.MaxSuccessions+2 {
 		t.Errorf("a client with the first file follows keepers %v, and %d successions", old.Keepers(), len(old.Successions()))
+	}
+}
+
+// A keeper's settings may carry successions that a thief has signed and never logged, and the client would follow those.
+func TestARecoveryAsksNoKeeperThatTheThiefHasAddedForTheSettings(t *testing.T) {
+	t.Parallel()
+	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
+	recovery := signing.AtHand(ledgertest.Key("recovery"))
+	_, err := c.AsOperator().Appoint(ctx, recovery, time.Hour, signing.Key{})
+	noError(t, err)
+	file := proto.CloneOf(c.Network)
+	file.Keepers = file.GetKeepers()[:1]
+	c.Change(0, 4)
+	own, err := client.New(file, client.Options{Direct: true})
+	noError(t, err)
+	defer own.Close()
+	_, err = own.GetSettings(ctx, new(pb.GetSettingsRequest))
+	noError(t, err)
+	c.Stop(1)
+	_, _, err = operator.Operator{Client: own, Signer: c.Operator}.With(recovery).Recover(ctx, false)
+	if len(own.Keepers()) != 4 || err == nil || !strings.Contains(err.Error(), "no keeper of the network file") {
+		t.Errorf("with keepers %v known, it gives %v", own.Keepers(), err)
 	}
 }

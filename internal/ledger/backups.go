@@ -19,6 +19,9 @@ const (
 // Backups returns the listed backups, in ascending order of ID.
 func (v *View) Backups() []*pb.Backup { return v.backups }
 
+// BackupsClosed reports whether the operator has closed the list, so that no faulty keeper can stop payments with a backup that it invents.
+func (v *View) BackupsClosed() bool { return v.backupsClosed }
+
 // Backup returns the backup that is listed under an ID, or nil.
 func (v *View) Backup(id uint64) *pb.Backup { return v.findBackup(id) }
 
@@ -57,7 +60,7 @@ func (s *state) findBackup(id uint64) *pb.Backup {
 func (s *state) isNews(word *pb.Backup) bool {
 	listed := s.findBackup(word.GetId())
 	switch {
-	case !s.isKeeper(word.GetKeeper()):
+	case !s.isKeeper(word.GetKeeper()), listed == nil && s.backupsClosed:
 		return false
 	case word.GetId() == UnopenedBackup:
 		return len(s.backups) == 0

@@ -37,4 +37,16 @@ func TestTheListOfBackupsOnlyMovesOnAndOutlastsItsEpoch(t *testing.T) {
 	accept(t, n.Order(&pb.Order{Id: "forget", ForgetBackup: new(uint64(3))}))
 	n.Settle()
 	want("1@1 2@1 4@1 5@1 6@1 7@1 9@2 ")
+
+	// Once the list is closed, a keeper cannot bring back what it invented, and no older order opens it.
+	older := orderBy(n, n.Operator, &pb.Order{CloseBackups: new(false)})
+	accept(t, n.Order(&pb.Order{Id: "close", CloseBackups: new(true)}))
+	wantRefusal(t, n.Post(older), pb.Reason_REASON_CONFLICT)
+	n.Settle()
+	say(3, 1)
+	say(9, 5)
+	want("1@1 2@1 4@1 5@1 6@1 7@1 9@5 ")
+	accept(t, n.Order(&pb.Order{Id: "open", CloseBackups: new(false)}))
+	say(3, 1)
+	want("1@1 2@1 3@1 4@1 5@1 6@1 7@1 9@5 ")
 }

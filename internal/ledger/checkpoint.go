@@ -61,7 +61,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, classes map[string]*classSet
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
-		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
+		Grants: l.grants, Recovery: l.recovery, BackupsClosed: l.backupsClosed, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
 	}
 }
 

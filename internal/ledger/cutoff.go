@@ -23,6 +23,7 @@ const (
 	operatorSubject = "operator key"
 	paymentsSubject = "payments key"
 	recoverySubject = "recovery"
+	backupsSubject  = "backups"
 	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
 	someParamsSubject = "some params"
 )
@@ -82,6 +83,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	}
 	if o.GetRecovery() != nil {
 		subjects = append(subjects, recoverySubject)
+	}
+	if o.CloseBackups != nil {
+		subjects = append(subjects, backupsSubject)
 	}
 	return subjects
 }

@@ -88,6 +88,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	if o.ForgetBackup != nil {
 		l.forgetBackup(o.GetForgetBackup())
 	}
+	if o.CloseBackups != nil {
+		l.backupsClosed = o.GetCloseBackups()
+	}
 	l.setGrants(o)
 	if o.GetRecovery() != nil {
 		l.recovery = l.appointed(l.recovery, o.GetRecovery())

@@ -46,7 +46,9 @@ type state struct {
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
-	readiness  readiness
+	// backupsClosed is set while no keeper can add to the list.
+	backupsClosed bool
+	readiness     readiness
 	// payoutDelayMs is 0 in a network that takes no addresses.
 	payoutDelayMs uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.
@@ -83,7 +85,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.payoutDelayMs = from.GetPayoutDelayMs()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
-	l.nextRoster, l.backups = from.GetNextRoster(), from.GetBackups()
+	l.nextRoster, l.backups, l.backupsClosed = from.GetNextRoster(), from.GetBackups(), from.GetBackupsClosed()
 	l.grants, l.recovery = from.GetGrants(), from.GetRecovery()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses = from.GetClasses()

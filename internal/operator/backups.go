@@ -20,3 +20,16 @@ func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
 	_, err = o.give(ctx, now, &pb.Order{ForgetBackup: &id})
 	return err
 }
+
+// SetBackupsClosed closes the record's list of backups, or opens it. It returns the list afterwards.
+func (o Operator) SetBackupsClosed(ctx context.Context, closed bool) ([]*pb.Backup, error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := o.give(ctx, now, &pb.Order{CloseBackups: &closed}); err != nil {
+		return nil, err
+	}
+	now, err = o.settings(ctx)
+	return now.GetBackups(), err
+}

@@ -23,6 +23,8 @@ type Operator struct {
 	Courier signing.Courier
 	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
+	// wary is set while a thief may have both the operator's key and a keeper, which could lead the client to a false network.
+	wary bool
 	// Class is the one whose settings it changes and reviews.
 	Class string
 }
@@ -55,6 +57,9 @@ func (o Operator) Sign(ctx context.Context, others []signing.Key, papers ...*pb.
 }
 
 func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error) {
+	if o.wary {
+		return o.settingsByKeepersOfTheFile(ctx)
+	}
 	return o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
 }
 

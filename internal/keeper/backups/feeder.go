@@ -67,13 +67,15 @@ type outcome struct {
 	warnings rate.Sometimes
 }
 
-// Trouble says why the backup cannot be written, or nothing if it can.
+// Trouble says why the backup cannot be written or does not count, or nothing if all is well.
 func (f *Feeder) Trouble() string {
-	failure := cmp.Or(f.copying.failure.Load(), f.streaming.failure.Load())
-	if failure == nil {
-		return ""
+	if failure := cmp.Or(f.copying.failure.Load(), f.streaming.failure.Load()); failure != nil {
+		return (*failure).Error()
 	}
-	return (*failure).Error()
+	if fed, view := f.seen.Load(), f.Core.View(); fed != nil && view.BackupsClosed() && view.Backup(fed.GetId()) == nil {
+		return "the list of backups is closed and lacks it, so no payment waits for it; run `assay backups open`"
+	}
+	return ""
 }
 
 func (f *Feeder) note(o *outcome, err error) {

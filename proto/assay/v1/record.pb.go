@@ -2140,7 +2140,9 @@ type Checkpoint struct {
 	// How long a host's new address waits, and a credit is held. With 0, no address is taken and no credit held.
 	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	// The classes beside the main one, in order of name.
-	Classes       []*Class `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
+	Classes []*Class `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
+	// No keeper's word adds a backup to the list.
+	BackupsClosed bool `protobuf:"varint,162,opt,name=backups_closed,json=backupsClosed,proto3" json:"backups_closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2355,6 +2357,13 @@ func (x *Checkpoint) GetClasses() []*Class {
 		return x.Classes
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetBackupsClosed() bool {
+	if x != nil {
+		return x.BackupsClosed
+	}
+	return false
 }
 
 // A keeper's word on how much of the record a backup holds durably.
@@ -3788,7 +3797,9 @@ type Order struct {
 	// The class that params are for, if that is not the main one. Without replaces_params, the order adds it.
 	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	// The class ends with the open epoch.
-	RetireClass   bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
+	RetireClass bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
+	// Closes the list of backups, or opens it.
+	CloseBackups  *bool `protobuf:"varint,162,opt,name=close_backups,json=closeBackups,proto3,oneof" json:"close_backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4043,6 +4054,13 @@ func (x *Order) GetClass() string {
 func (x *Order) GetRetireClass() bool {
 	if x != nil {
 		return x.RetireClass
+	}
+	return false
+}
+
+func (x *Order) GetCloseBackups() bool {
+	if x != nil && x.CloseBackups != nil {
+		return *x.CloseBackups
 	}
 	return false
 }
@@ -7785,7 +7803,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xd7\a\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xff\a\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -7818,7 +7836,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12*\n" +
-	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\"r\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\x12&\n" +
+	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
@@ -7937,7 +7956,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xf1\b\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xae\t\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -7974,10 +7993,12 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06freeze\x18\xb5\x01 \x03(\fR\x06freeze\x12\x13\n" +
 	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thaw\x12\x15\n" +
 	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
-	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClassB\r\n" +
+	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
+	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01B\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
-	"\x0e_forget_backup\"9\n" +
+	"\x0e_forget_backupB\x10\n" +
+	"\x0e_close_backups\"9\n" +
 	"\aUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\\\n" +
