@@ -119,6 +119,17 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} is slow to archive. Check its disk."}
+      - alert: AssayBucketFailing
+        expr: assay_keeper_bucket_failing == 1 or assay_keeper_bucket_lacks_epochs > 2 or assay_keeper_bucket_read_seconds > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The bucket of keeper {{ $labels.instance }} is down, slow or full. Run assay status."}
+      - alert: AssayBucketDamaged
+        expr: >-
+          increase(assay_keeper_bucket_bad_copies_total[1h]) > 0
+          or assay_keeper_bucket_bad_copies_total > 0 and time() - process_start_time_seconds < 3600
+        labels: {severity: page}
+        annotations: {summary: "The bucket of keeper {{ $labels.instance }} has lost or changed a file. Find out why."}
       - alert: AssayKeeperOverloaded
         expr: rate(assay_keeper_crowded_out_total[5m]) > 10
         for: 15m

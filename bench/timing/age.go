@@ -18,7 +18,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// A year of whole indexes would take about 47 GB. Every epoch gets its summary and
+// A year of whole indexes would take about 10 GB. Every epoch gets its summary and
 // all its verdicts, and these get their hosts, names and seats as well.
 const (
 	wholeNewest = 1000
@@ -56,7 +56,7 @@ func (m *market) age(last uint64) (whole []uint64) {
 	for _, path := range must(filepath.Glob(data.Archive.Path("*"))) {
 		size += must(os.Stat(path)).Size()
 	}
-	m.note("stored", "%d verdicts, %.1f GB; %d whole epochs", last*yearHosts, float64(size)/1e9, len(whole))
+	m.note("stored", "%d verdicts, %.1f GB; %d whole epochs", last**yearHosts, float64(size)/1e9, len(whole))
 	return whole
 }
 
@@ -75,6 +75,7 @@ type copier struct {
 	rows    []archive.Row
 	decoded []proto.Message
 	facts   uint64
+	packing archive.Packing
 	// earlier is how many epochs' gains have been added to the decoded balances.
 	earlier uint64
 }
@@ -84,6 +85,9 @@ func newCopier(rows []archive.Row, facts uint64) copier {
 	for i, row := range rows {
 		// Package epochs names these sections.
 		kind := map[byte]proto.Message{'e': new(pb.Epoch), 'f': new(pb.Fact), 'h': new(pb.HostRecord), 'p': new(pb.Checkpoint)}[row.Key[0]]
+		if row.Key[0] == 'h' {
+			c.packing.Keys = append(c.packing.Keys, row.Key[1:]...)
+		}
 		c.decoded[i] = kind
 		if kind != nil {
 			check(proto.Unmarshal(row.Value, kind))
@@ -94,7 +98,7 @@ func newCopier(rows []archive.Row, facts uint64) copier {
 
 // write stores one epoch. If it is whole, its balances have the gains of as many whole ones as came earlier.
 func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier uint64) {
-	w, first := must(store.Begin(epoch)), (epoch-1)*c.facts
+	w, first := must(store.BeginPacked(epoch, map[archive.Part]*archive.Packing{archive.Index: &c.packing})), (epoch-1)*c.facts
 	defer w.Discard()
 	renumber := func(f *pb.Fact) { f.Epoch, f.Seq = epoch, first+f.GetSeq()%c.facts }
 	var summary *pb.Epoch

@@ -19,11 +19,13 @@ import (
 )
 
 var (
-	assay  = pflag.String("assay", "assay", "the program to time")
-	sizes  = pflag.IntSlice("hosts", []int{100, 100_000}, "the sizes of market")
-	year   = pflag.Bool("year", false, "time a keeper with a year of history")
-	stored = pflag.Uint64("epochs", 17_500, "the epochs in that year")
-	keep   = pflag.Bool("keep", false, "keep the files")
+	assay     = pflag.String("assay", "assay", "the program to time")
+	sizes     = pflag.IntSlice("hosts", []int{100, 100_000}, "the sizes of market")
+	year      = pflag.Bool("year", false, "time a keeper with a year of history")
+	stored    = pflag.Uint64("epochs", 17_500, "the epochs in that year")
+	yearHosts = pflag.Uint64("year-hosts", 4000, "the hosts in that year")
+	inBucket  = pflag.Bool("bucket", false, "keep all but the last day of that year in a store 30 ms away")
+	keep      = pflag.Bool("keep", false, "keep the files")
 
 	ctx = context.Background()
 )

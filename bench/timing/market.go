@@ -48,6 +48,8 @@ type market struct {
 	hosts    []*host
 	heaviest *host
 	seats    *committee.Table
+	// bucketArgs give the keeper its bucket, once it has one.
+	bucketArgs []string
 	// sealed is epoch 1 as of its seal.
 	sealed *pb.Epoch
 }
@@ -136,9 +138,9 @@ func (m *market) says(want string, args ...string) {
 
 // start returns once the keeper answers a quorum read.
 func (m *market) start() {
-	m.keeper = must(process.Start(process.Spec{Binary: *assay, Log: m.path("keeper.log"), Env: []string{"GOMAXPROCS=8"}, Args: []string{
+	m.keeper = must(process.Start(process.Spec{Binary: *assay, Log: m.path("keeper.log"), Env: []string{"GOMAXPROCS=8"}, Args: append([]string{
 		"keeper", "--network", m.layout.Network(), "--keys", string(m.layout.Keys(1)), "--data", m.layout.Data(1), "--clock-offset-file", m.clock.Path,
-	}}))
+	}, m.bucketArgs...)}))
 	until(func() bool {
 		// A new client has no memory of failures to wait out.
 		c := must(client.New(m.client.Network(), client.Options{}))

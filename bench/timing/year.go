@@ -13,13 +13,11 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const yearHosts = 4000
-
 // timeYear times a keeper with one real epoch, and again with a year of copies of it.
 func timeYear(dir string, results *table) {
 	setUp := new(table)
 	setUp.column("")
-	m := found(dir, yearHosts, setUp)
+	m := found(dir, int(*yearHosts), setUp)
 	defer m.stop()
 	m.play(func() {})
 	m.stop()
@@ -35,12 +33,18 @@ func timeYear(dir string, results *table) {
 	})
 	m.awaitStatementIndex(*stored)
 	m.note("peak resident meanwhile", "%d MB", m.stop())
+	if *inBucket {
+		m.moveToBucket(*stored)
+	}
 	m.timeHistory(whole)
 }
 
 // timeHistory starts the keeper, reads the given epochs, and stops it.
 func (m *market) timeHistory(epochs []uint64) {
-	const lookups = 3000
+	lookups := 3000
+	if m.bucketArgs != nil {
+		lookups /= 10
+	}
 	last := epochs[len(epochs)-1]
 	order := rand.New(rand.NewPCG(1, 1)).Perm(len(epochs))
 	epoch := func(i int) uint64 { return epochs[order[i%len(order)]] }

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -25,7 +26,7 @@ func badIfDamaged(err error) error {
 	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged || errors.Is(err, archive.ErrBadCopy) {
 		return exitError{exitBadAnswer, err}
 	}
-	if errors.Is(err, backup.ErrIncomplete) {
+	if errors.Is(err, backup.ErrIncomplete) || errors.Is(err, bucket.ErrFailed) {
 		return exitError{exitUnavailable, err}
 	}
 	return err
@@ -33,20 +34,21 @@ func badIfDamaged(err error) error {
 
 func keeperBackupCommand(file *networkFile) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup FOLDER",
-		Short: "Copy the record to a folder once, or verify a backup",
-		Long: `Copy the settled epochs and the committed log that a backup folder lacks. The keeper may
+		Use:   "backup PLACE",
+		Short: "Copy the record to a folder or bucket once, or verify a backup",
+		Long: `Copy the settled epochs and the committed log that a backup lacks. The keeper may
 be running. No payment waits for such a copy: for that, run the keeper with --backup.
 
 The exit code is 0 only if the folder then holds every settled epoch, all of one
 history. It is 1 if a file is damaged, missing or of another history, and 3 if the
 keeper is behind the others or still lacks proofs, or if no keeper with a quorum
-answers. What could be copied is kept.`,
+answers. What could be copied is kept.` + placeHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
 	genesisFile := cmd.Flags().String("genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup")
+	keepers := cmd.Flags().String("bucket", "", "the `URL` of the bucket that has the keeper's old epochs")
 	verify := cmd.Flags().Bool("verify", false, "also read back all that was copied before, and compare it with this keeper's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, genesis, err := file.readWithGenesis(*genesisFile)
@@ -58,6 +60,9 @@ answers. What could be copied is kept.`,
 			return badIfDamaged(err)
 		}
 		defer b.Close()
+		if b.KeepersBucket, err = openBucket(cmd.Context(), "bucket", *keepers); err != nil {
+			return err
+		}
 		survey, err := surveyKeepers(cmd.Context(), file)
 		if err != nil {
 			return err
@@ -103,12 +108,12 @@ func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, e
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FOLDER",
+		Use:   "restore PLACE",
 		Short: "Fill a keeper's empty data folder from a backup",
 		Long: `Fill a keeper's empty data folder from a backup. Once started, the keeper gets all
 that is newer from the others, and counts in no quorum until then. Nothing is lost.
 
-If a majority of keepers have lost their data, see "assay init --from-backup".`,
+If a majority of keepers have lost their data, see "assay init --from-backup".` + placeHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	data := dataFlag(cmd)

@@ -100,6 +100,9 @@ func describeBackup(b *pb.Backup, s *pb.GetStatusResponse) string {
 	}
 	age := (time.Duration(max(s.GetNow()-b.GetStamp(), 0)) * time.Millisecond).Round(time.Second)
 	text := fmt.Sprintf("Backup %d, fed by keeper %d, has %d settled epochs and the log until %v ago.", b.GetId(), b.GetKeeper(), b.GetEpoch(), age)
+	if b.GetStamp() == 0 {
+		text = fmt.Sprintf("Backup %d, fed by keeper %d, has the genesis and no entry yet.", b.GetId(), b.GetKeeper())
+	}
 	if b.GetIndex() < s.GetBookedIndex() {
 		text += " Payments wait for it."
 	}

@@ -48,7 +48,7 @@ func exportCommand() *cobra.Command {
 	cmd.Flags().Uint64Var(&result.Epoch, "epoch", 0, "the epoch's `number`")
 	cmd.Flags().StringVar(&result.File, "out", "", "the `file` to write, or - for standard output (default: epoch-N)")
 	cmd.Flags().BoolVar(&withoutOpenings, "without-openings", false, "leave out openings' proofs, which keepers hold only for recent epochs")
-	from := cmd.Flags().String("from-backup", "", "read a backup `folder`, and ask no keeper")
+	from := cmd.Flags().String("from-backup", "", "read the backup at a `place`, which is a folder or s3://..., and ask no keeper")
 	cobra.CheckErr(cmd.MarkFlagRequired("epoch"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		headroom.Reserve(streamGarbage)

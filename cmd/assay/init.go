@@ -56,7 +56,7 @@ where that is longer, and the claims of the open epoch are refunded.`,
 	flags.StringVar(&f.dir, "dir", ".", "the `folder` for the network file and the operator's keys")
 	flags.StringVar(&f.name, "name", "assay", "the network's name")
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
-	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from a backup `folder`")
+	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from the backup at a `place`, which is a folder or s3://...")
 	flags.StringArrayVar(&f.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")

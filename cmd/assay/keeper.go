@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
-	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -32,7 +31,8 @@ type keeperFlags struct {
 	keys, data, genesis       string
 	listen, peerListen, pprof string
 	dial                      map[string]string
-	memory, backup            string
+	memory                    string
+	storage                   storageFlags
 	keepOpenings              uint64
 	runner                    runnerFlags
 	faults                    keeperFaults
@@ -50,7 +50,7 @@ func keeperCommand() *cobra.Command {
 		Long: `Run a record keeper until it is stopped.
 
 A keeper whose data folder is empty is refilled by the others. One that finds its
-state or its disk at fault says why and exits with code 1.`,
+state or its disk at fault says why and exits with code 1.` + placeHelp,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return badIfDiskFails(f.run(cmd)) },
 	}
@@ -58,7 +58,7 @@ state or its disk at fault says why and exits with code 1.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.keys, "keys", "", "the keeper's key `folder`")
 	flags.StringVar(&f.data, "data", "", "the keeper's data `folder`")
-	flags.StringVar(&f.backup, "backup", "", "stream the record to this `folder`, on another machine's disk; payments then wait for it")
+	f.storage.addFlags(cmd)
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` for the API (default: its address in the network file)")
 	flags.StringVar(&f.peerListen, "peer-listen", "", "`HOST:PORT` for other keepers (default: its peer address in the network file)")
@@ -144,8 +144,8 @@ func (f *keeperFlags) config(cmd *cobra.Command) (config keeper.Config, err erro
 		return config, err
 	}
 	config.Network, config.Genesis, err = f.network.readWithGenesis(f.genesis)
-	if f.backup != "" {
-		config.Backup = &backup.Stream{Folder: f.backup, Data: f.data, Network: config.Network, Genesis: config.Genesis, KeepOpenings: f.keepOpenings}
+	if err == nil {
+		err = f.storage.apply(cmd.Context(), f.data, &config)
 	}
 	config.OnRoster = func(roster *pb.Roster) error { return f.network.update(config.Network, roster) }
 	return config, err

@@ -19,7 +19,7 @@ type upgradeFlags struct {
 
 func (f *upgradeFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().Uint64Var(&f.recallAfter, "recall-after", 0, "at the upgrade to version 5, read no `epoch` up to this one, as files are lost for good")
-	cmd.Flags().StringVar(&f.foundedFrom, "founded-from", "", "at the upgrade to version 5, also recall the earnings in the backup `folder` that this network was founded from")
+	cmd.Flags().StringVar(&f.foundedFrom, "founded-from", "", "at the upgrade to version 5, also recall the earnings in the backup at the `place` that this network was founded from")
 	cmd.MarkFlagsMutuallyExclusive("recall-after", "founded-from")
 }
 

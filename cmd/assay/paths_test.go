@@ -15,14 +15,13 @@ func TestAURLIsRefusedWhereAPathIsExpected(t *testing.T) {
 	here := t.TempDir()
 	t.Chdir(here)
 	for _, line := range []string{
-		"keeper backup --data data URL",
 		"keeper backup --data data s3:/bucket",
 		"keeper backup --config " + settings + " backup",
 		"keeper backup --config URL backup",
-		"keeper restore --data data URL",
+		"keeper restore --data data s3:/bucket",
 		"keeper restore --data URL backup",
 		"keeper --keys keys --data URL",
-		"init --from-backup URL --deal 127.0.0.1:7410",
+		"init --from-backup s3:/bucket --deal 127.0.0.1:7410",
 		"init --dir URL --hosts hosts.csv --deal 127.0.0.1:7410",
 		"host init --dir URL",
 		"keys new URL",

@@ -48,6 +48,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	earlier := cmd.Flags().String("upgrade-from", "", "in each schedule, also upgrade from the release before this one, whose program is this `file`")
 	cmd.MarkFlagsMutuallyExclusive("classes", "bad-days")
 	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
+	withBucket := cmd.Flags().Bool("bucket", false, "in each schedule, also keep old epochs and the backup in a bucket that fails")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Generate = scenario.Generate
@@ -60,6 +61,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		if err := addRollout(&config, *earlier); err != nil {
 			return err
 		}
+		if *withBucket {
+			addBucket(&config)
+		}
 		if !*printOnly {
 			return playSoak(cmd, config, *asJSON)
 		}
@@ -71,6 +75,15 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	}
 	cmd.AddCommand(spinCommand())
 	return cmd
+}
+
+func addBucket(config *soak.Config) {
+	generate := config.Generate
+	config.Generate = func(seed int64) *scenario.Scenario {
+		s := generate(seed)
+		s.AddBucket()
+		return s
+	}
 }
 
 func addRollout(config *soak.Config, earlier string) error {

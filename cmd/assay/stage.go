@@ -50,9 +50,9 @@ The scenario's faults, changes and network conditions are left for you to cause.
 		if err != nil {
 			return err
 		}
-		if len(s.Faults)+len(s.Changes) > 0 || s.OrdersClasses() || s.Network != (scenario.Network{}) {
+		if len(s.Faults)+len(s.Changes) > 0 || s.Bucket || s.OrdersClasses() || s.Network != (scenario.Network{}) {
 			fmt.Fprintln(cmd.ErrOrStderr(),
-				"These commands do not cause the scenario's faults, changes or network conditions.")
+				"These commands do not cause the scenario's faults, changes, bucket or network conditions.")
 		}
 		script := st.Script(os.Args[0])
 		if *asJSON {

@@ -32,6 +32,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
+	"kestrelgrid.example/assay/internal/keeper/shelving"
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -40,8 +41,10 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/halt"
@@ -79,6 +82,8 @@ type Config struct {
 	KeepOpenings uint64
 	// Backup, if set, is given the log and the settled epochs. Answers to orders then wait for it, on every keeper.
 	Backup backups.Target
+	// Bucket, if it names one, takes the settled epochs, and the old ones leave the disk.
+	Bucket BucketConfig
 	// Recall is used only by the upgrade from rules 1 to 4.
 	Recall recall.Options
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
@@ -114,6 +119,11 @@ type Keeper struct {
 
 	wal     *wal.Log
 	archive *archive.Archive
+	// These four are nil without a bucket.
+	bucket      *bucket.Bucket
+	closeBucket func()
+	shelf       *shelf.Shelf
+	mover       *shelving.Mover
 	// archiving keeps this keeper's own archiving apart from copies from others.
 	archiving  sync.Mutex
 	mender     *mend.Mender
@@ -210,8 +220,7 @@ func mayFetchHandover(config Config, identity *keys.Identity) bool {
 
 // openRecord makes the parts that keep the record.
 func (k *Keeper) openRecord(data *setup.Data) (err error) {
-	k.archive, err = archive.Open(data.Archive)
-	if err != nil {
+	if err := k.openArchive(data.Archive); err != nil {
 		return err
 	}
 	if err := k.openProofs(); err != nil {
@@ -249,6 +258,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		Barrier: k.health.Barrier, Submitted: k.toPropose.Send, Logger: k.log,
 	}
 	k.openMender()
+	k.openMover()
 	return err
 }
 
@@ -286,7 +296,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run, k.evidence.Run, k.tryEngines,
+		k.feeder.Run, k.keepBucket, k.evidence.Run, k.tryEngines,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

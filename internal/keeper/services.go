@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -48,10 +49,10 @@ func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsReq
 
 // openServices makes the parts that answer other keepers, clients and relays.
 func (k *Keeper) openServices(relays *pb.RelayList) error {
-	const leastReaders = 2
+	const leastReaders, bucketReaders = 2, 8
 	reader := &reads.Service{
 		Core: k.core, Latest: k.latest, Health: k.health, Statements: k.statements,
-		Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders)),
+		Readers: admit.NewGate(max(runtime.GOMAXPROCS(0)/2, leastReaders)), BucketReaders: admit.NewGate(bucketReaders),
 	}
 	peerMux := http.NewServeMux()
 	if err := k.openPeers(reader, peerMux); err != nil {
@@ -82,7 +83,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
-		Clock: k.config.Clock,
+		Clock: k.config.Clock, Mover: k.mover,
 	})
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
@@ -129,7 +130,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 	trouble, waiting := k.health.Check(), ""
 	if trouble != nil {
 		waiting = trouble.Error()
-	} else if damage := k.mender.Trouble(); damage != nil {
+	} else if damage := cmp.Or(k.mender.Trouble(), k.mover.Status().Trouble); damage != nil {
 		waiting = damage.Error()
 	}
 	moment, last, view := k.health.Moment(), k.latest.State(), k.core.View()

@@ -10,7 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -55,8 +57,13 @@ func OpenData(dir disk.FS, network *pb.Network, id uint64) (*Data, error) {
 	return &Data{Log: log, Archive: archive}, nil
 }
 
-// ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using.
-func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
+// PlaceOf returns the part of a bucket that is one keeper's alone.
+func PlaceOf(b *bucket.Bucket, keeper uint64) *bucket.Bucket {
+	return b.Within(fmt.Sprint("keeper-", keeper))
+}
+
+// ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using. The keeper's bucket may be nil.
+func ReadArchive(data string, network *pb.Network, keepers *bucket.Bucket) (disk.FS, error) {
 	found, err := readOwner(data)
 	if err != nil {
 		return nil, err
@@ -64,7 +71,11 @@ func ReadArchive(data string, network *pb.Network) (disk.FS, error) {
 	if !found.isOf(network) {
 		return nil, fmt.Errorf("%s is a data folder of another network", data)
 	}
-	return disk.OS(filepath.Join(data, ArchiveFolder))
+	if keepers != nil {
+		keepers = PlaceOf(keepers, found.keeper).Within(ArchiveFolder)
+	}
+	folder, err := disk.OS(filepath.Join(data, ArchiveFolder))
+	return shelf.New(folder, keepers), err
 }
 
 // ReadSettled returns the checkpoint after the last epoch that a keeper is sure to have archived, or

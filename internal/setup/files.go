@@ -60,25 +60,36 @@ func (l Layout) keeperPath(id uint64, name string) string {
 // Publish writes the network file and the genesis file. The network file
 // comes last, so a folder that has one is complete.
 func (l Layout) Publish(network *pb.Network, genesis *pb.Checkpoint) error {
+	return Publish(network, genesis, func(name string, data []byte, mode fs.FileMode) error {
+		return disk.Replace(filepath.Join(string(l), name), data, mode)
+	})
+}
+
+// Publish is Layout.Publish for any place that takes files by name.
+func Publish(network *pb.Network, genesis *pb.Checkpoint, write func(name string, data []byte, mode fs.FileMode) error) error {
 	first, err := proto.Marshal(genesis)
 	if err != nil {
 		return err
 	}
-	if err := keys.Replace(l.Genesis(), first); err != nil {
+	if err := write(Layout("").Genesis(), first, 0o600); err != nil {
 		return err
 	}
-	return WriteNetwork(l.Network(), network, network.GetKeepers())
+	return writeNetwork(Layout("").Network(), network, write)
 }
 
 // WriteNetwork writes a network file that lists the given keepers. Anyone may read it.
 func WriteNetwork(path string, network *pb.Network, keepers []*pb.Keeper) error {
 	network = proto.CloneOf(network)
 	network.Keepers = keepers
+	return writeNetwork(path, network, disk.Replace)
+}
+
+func writeNetwork(path string, network *pb.Network, write func(string, []byte, fs.FileMode) error) error {
 	text, err := protocol.FormatNetwork(network)
 	if err != nil {
 		return err
 	}
-	return writePublic(path, append(text, '\n'))
+	return write(path, append(text, '\n'), 0o644)
 }
 
 func writePublic(path string, text []byte) error { return disk.Replace(path, text, 0o644) }
@@ -119,14 +130,15 @@ func LoadGenesis(path string, network *pb.Network) (*pb.Checkpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the genesis file: %w", err)
 	}
-	genesis, err := parseGenesis(data, network)
+	genesis, err := ParseGenesis(data, network)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return genesis, nil
 }
 
-func parseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
+// ParseGenesis reads the content of a network's genesis file.
+func ParseGenesis(data []byte, network *pb.Network) (*pb.Checkpoint, error) {
 	genesis := new(pb.Checkpoint)
 	if err := proto.Unmarshal(data, genesis); err != nil {
 		return nil, fmt.Errorf("not a genesis file: %w", err)

@@ -71,7 +71,7 @@ func FuzzGenesis(f *testing.F) {
 	dealt := get(Deal(f.TempDir(), three))
 	f.Add(get(os.ReadFile(dealt.Layout.Genesis())))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		genesis, err := parseGenesis(data, dealt.Network)
+		genesis, err := ParseGenesis(data, dealt.Network)
 		if err == nil && (genesis.GetAccounts()[0].GetWeight() != 1 ||
 			!bytes.Equal(protocol.RosterHash(genesis.GetRoster()), protocol.RosterHash(dealt.Genesis.GetRoster()))) {
 			t.Errorf("accepted %v", genesis)

@@ -49,7 +49,8 @@ func (c *Core) LoggedBallot(number uint64, hash [32]byte) (court.LoggedBallot, e
 	if view, ok := c.InMemory(number).(ledger.Details); ok {
 		return view.LoggedBallot(hash), nil
 	}
-	if number > c.Archived() {
+	// No post waits for the bucket.
+	if number > c.Archived() || c.store.Moved(number) {
 		return nil, nil
 	}
 	return c.store.LoggedBallot(number, hash)
@@ -83,7 +84,7 @@ func (c *Core) Position() Position {
 // Facts returns up to limit facts of one epoch, the first of which has the
 // given seq, or none if this keeper has not come that far.
 func (c *Core) Facts(from uint64, limit int) ([]*pb.Fact, error) {
-	number, err := c.epochOfFact(from)
+	number, err := c.EpochOfFact(from)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,8 @@ func (c *Core) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 	return epoch.Facts(from, limit)
 }
 
-func (c *Core) epochOfFact(seq uint64) (number uint64, failure error) {
+// EpochOfFact returns the epoch that has a fact, or the open one if it has not been made.
+func (c *Core) EpochOfFact(seq uint64) (number uint64, failure error) {
 	at := c.Position()
 	if seq >= at.FirstFact {
 		return at.Open, nil

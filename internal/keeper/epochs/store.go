@@ -24,16 +24,14 @@ import (
 type Store struct {
 	// NewLedger returns the ledger at a checkpoint. Without it, a line of rules 1 or 2 may have the time of its order's refused try.
 	NewLedger func(*pb.Checkpoint) (*rules4.Ledger, error)
+	// Moved reports whether an epoch is in a bucket, and so may be slow to read.
+	Moved func(number uint64) bool
 
 	archive *archive.Archive
 	network []byte
 	lineage *lineage
 
-	// The table read last is kept, since look-ups of committees come in runs.
-	// Holding the lock while reading another bounds the memory that they use.
-	seatsLock  sync.Mutex
-	seatsEpoch uint64
-	seats      *Seats
+	seatsOnDisk, seatsInBucket lastSeats
 
 	// firstFacts keeps 8 bytes for each epoch, so that the search for a fact's
 	// epoch opens no file twice. It holds each seq plus 1, or 0 until it is read.
@@ -48,9 +46,17 @@ type Store struct {
 	oldFigures sync.Map
 }
 
+// lastSeats keeps the table read last, since look-ups of committees come in runs.
+// Holding the lock while reading another bounds the memory that they use.
+type lastSeats struct {
+	sync.Mutex
+	epoch uint64
+	seats *Seats
+}
+
 // NewStore returns a store that reads and writes a, for the network with the given ID.
 func NewStore(a *archive.Archive, network []byte) *Store {
-	return &Store{archive: a, network: network, sizes: map[uint64]uint64{}}
+	return &Store{Moved: func(uint64) bool { return false }, archive: a, network: network, sizes: map[uint64]uint64{}}
 }
 
 // Epoch reads an epoch that has been stored.
@@ -255,10 +261,13 @@ func (e stored) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 }
 
 func (e stored) Seats() (*Seats, error) {
-	s := e.store
-	s.seatsLock.Lock()
-	defer s.seatsLock.Unlock()
-	if s.seatsEpoch == e.number {
+	s := &e.store.seatsOnDisk
+	if e.store.Moved(e.number) {
+		s = &e.store.seatsInBucket
+	}
+	s.Lock()
+	defer s.Unlock()
+	if s.epoch == e.number {
 		return s.seats, nil
 	}
 	var rows []committee.Row
@@ -277,6 +286,6 @@ func (e stored) Seats() (*Seats, error) {
 	if err != nil {
 		return nil, e.damaged(archive.Index, err)
 	}
-	s.seatsEpoch, s.seats = e.number, &Seats{Table: table, Name: func(row int) string { return names[string(table.Row(row).ID)] }}
+	s.epoch, s.seats = e.number, &Seats{Table: table, Name: func(row int) string { return names[string(table.Row(row).ID)] }}
 	return s.seats, nil
 }

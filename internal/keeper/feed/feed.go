@@ -39,13 +39,14 @@ type Feed struct {
 	open    openEpoch
 	settled *lru.Cache[uint64, *sequence]
 	// loading lets one epoch be read from the store at a time, which bounds the cores and memory that all clients can take.
-	loading *admit.Gate
+	// Epochs in a bucket have their own turn, so that a slow one holds up no reader of the others.
+	loading, fetching *admit.Gate
 }
 
 // New returns the feed of the network with the given ID.
 func New(network []byte, record Record) *Feed {
 	settled, _ := lru.New[uint64, *sequence](keptEpochs) // it refuses only a size below 1
-	return &Feed{network: network, record: record, settled: settled, loading: admit.NewGate(1)}
+	return &Feed{network: network, record: record, settled: settled, loading: admit.NewGate(1), fetching: admit.NewGate(1)}
 }
 
 // Page is a run of items.
@@ -112,10 +113,14 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 	if err := f.record.AwaitArchived(ctx, number); err != nil {
 		return nil, err
 	}
-	if err := f.loading.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+	turn := f.loading
+	if f.record.Store().Moved(number) {
+		turn = f.fetching
+	}
+	if err := turn.Enter(ctx, serve.SourceOf(ctx)); err != nil {
 		return nil, err
 	}
-	defer f.loading.Leave()
+	defer turn.Leave()
 	if items, kept := f.settled.Get(number); kept {
 		return items, nil
 	}

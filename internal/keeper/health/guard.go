@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -30,6 +31,8 @@ func (m *Monitor) Guard(procedure string, call func() error) error {
 	return m.HaltIfCorrupt(call())
 }
 
+var errNoBucket = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper cannot reach the bucket that has its old epochs")
+
 // HaltIfCorrupt passes on the error of a read, unless it is damage on disk. That is repaired if it
 // can be, and otherwise halts the keeper. Once the ledger has failed, no read can be trusted.
 func (m *Monitor) HaltIfCorrupt(err error) error {
@@ -42,6 +45,9 @@ func (m *Monitor) HaltIfCorrupt(err error) error {
 	}
 	if m.core.Broken() {
 		return errHalting
+	}
+	if errors.Is(err, bucket.ErrFailed) {
+		return errNoBucket
 	}
 	return err
 }

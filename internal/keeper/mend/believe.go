@@ -65,7 +65,8 @@ func (m *Mender) believe(ctx context.Context, from *donors, donor uint64, f arch
 	return m.replay(ctx, donor, f).CheckRecord(ctx, table, next.GetPreviousHash())
 }
 
-// findSecond asks all other keepers at once, and returns as soon as two agree: nil if the donor is one of them.
+// findSecond asks all other keepers at once, and returns as soon as two agree: nil if they agree with the donor.
+// That counts as one of the two, unless it is the bucket.
 func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f archive.File, fingerprint string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -83,17 +84,17 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 			words <- word{id, string(theirs), err}
 		}()
 	}
-	holders := map[string]uint64{}
+	holders := map[string]uint64{fingerprint: donor}
 	for range asked {
 		switch w := <-words; {
 		case w.err != nil:
 			from.noteFailure(w.keeper)
+		case holders[w.fingerprint] == 0:
+			holders[w.fingerprint] = w.keeper
 		case w.fingerprint == fingerprint:
 			return nil
-		case holders[w.fingerprint] != 0:
-			return fmt.Errorf("%w: keepers %d and %d agree on another %s", archive.ErrBadCopy, holders[w.fingerprint], w.keeper, f.Name())
 		default:
-			holders[w.fingerprint] = w.keeper
+			return fmt.Errorf("%w: keepers %d and %d agree on another %s", archive.ErrBadCopy, holders[w.fingerprint], w.keeper, f.Name())
 		}
 	}
 	return errOneWord

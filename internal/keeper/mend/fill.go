@@ -23,7 +23,7 @@ const fillStreams = 8
 func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoint) error {
 	_, live := m.Others()
 	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
-	from := &donors{ids: slices.Concat([]uint64{sender}, others)}
+	from := &donors{ids: slices.Concat([]uint64{sender}, others), firstKept: m.FirstKept(snapshot)}
 	served, last := m.Core.LastArchived().GetEpoch()-1, snapshot.GetEpoch()-1
 	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
 		return err
@@ -88,5 +88,6 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 			return err
 		}
 	}
+	m.moveFilled(from, number)
 	return nil
 }

@@ -1,5 +1,5 @@
 // Package mend keeps a keeper's archive whole, with the other keepers' copies. It fills the archive for a
-// snapshot, fetches the openings that are still within retention, and replaces files that are bad.
+// snapshot, fetches the openings that are still within retention, and replaces files that are bad, also in its bucket.
 package mend
 
 import (
@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -40,6 +41,9 @@ type Config struct {
 	Network *pb.Network
 	Archive *archive.Archive
 	Core    Core
+	// Shelf is the archive's folder if the keeper has a bucket. The latest KeepEpochs then also stay on the disk.
+	Shelf      *shelf.Shelf
+	KeepEpochs uint64
 	// Others returns all other keepers that may hold a file, and those of them that are heard from.
 	Others func() (all, live []uint64)
 	// Peers returns the client that reaches their peer ports.
@@ -68,6 +72,8 @@ type Mender struct {
 	awaited, lost map[uint64]bool
 	// nowhere has the epochs whose openings no keeper had, each with the last archived epoch when they were asked.
 	nowhere map[uint64]uint64
+	// replaced is for TakeReplaced. returned has the old ones among them until they are moved again.
+	replaced, returned map[uint64]bool
 }
 
 // New returns a Mender that does nothing by itself until Run.
@@ -75,6 +81,7 @@ func New(config Config) *Mender {
 	return &Mender{
 		Config: config, toRepair: make(wake.Nudge, 1), toFetch: make(wake.Nudge, 1),
 		bad: map[uint64]error{}, lost: map[uint64]bool{}, nowhere: map[uint64]uint64{},
+		replaced: map[uint64]bool{}, returned: map[uint64]bool{},
 	}
 }
 
@@ -103,6 +110,8 @@ var errNowhere = errors.New("no other keeper has it")
 type donors struct {
 	// end is a trusted checkpoint. It is set only if the epochs between it and a wanted file are in place, as a replay needs.
 	end *pb.Checkpoint
+	// The epochs before firstKept belong in the bucket.
+	firstKept uint64
 
 	mu  sync.Mutex
 	ids []uint64
@@ -124,6 +133,10 @@ func (d *donors) list() []uint64 {
 }
 
 func (d *donors) demote(id uint64) {
+	if id == ownBucket {
+		d.noteFailure(id)
+		return
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.ids = append(slices.DeleteFunc(d.ids, func(other uint64) bool { return other == id }), id)
@@ -132,7 +145,7 @@ func (d *donors) demote(id uint64) {
 // fetch stores the first copy of a file that is whole, passes the checks and can be believed.
 func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks ...archive.Check) error {
 	var failures []string
-	for _, id := range from.list() {
+	for _, id := range m.donorsOf(from, f) {
 		err := m.takeOrOvertake(ctx, from, id, f, checks)
 		switch {
 		case err == nil, errors.Is(err, archive.ErrCannotStore), ctx.Err() != nil:
@@ -141,7 +154,7 @@ func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks
 			return err
 		case errors.Is(err, fs.ErrNotExist):
 			continue
-		case errors.Is(err, archive.ErrBadCopy):
+		case errors.Is(err, archive.ErrBadCopy) && id != ownBucket:
 			m.Logger.Warn("another keeper has a damaged file", "peer", id, "reason", err)
 		}
 		from.demote(id)
@@ -162,7 +175,10 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	if isPruned(f, fault) {
 		return nil
 	}
-	err := m.fetch(ctx, from, f, check)
+	err := m.admitReturn(f.Epoch)
+	if err == nil {
+		err = m.fetch(ctx, from, f, check)
+	}
 	if err != nil && f.Part.Prunable() && epochs.IsForeign(fault) {
 		err = m.Archive.Remove(f)
 	}
@@ -174,6 +190,7 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	} else {
 		m.Logger.Warn("replaced a bad file of the archive", "file", f.Name(), "reason", fault)
 	}
+	m.noteReplaced(f)
 	if f.Part.Prunable() {
 		m.Refetched()
 	}

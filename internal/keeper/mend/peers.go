@@ -3,6 +3,7 @@ package mend
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,6 +31,9 @@ func (m *Mender) Register(mux *http.ServeMux) {
 }
 
 func (m *Mender) source(keeper uint64) archive.Source {
+	if keeper == ownBucket {
+		return m.Shelf.Source
+	}
 	return archive.HTTPSource(m.Peers(), peer.URL(keeper, ""))
 }
 
@@ -39,9 +43,16 @@ func (m *Mender) serveFingerprint(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
 		return
 	}
-	fingerprint, err := m.Core.Store().FingerprintOfOwn(f)
+	fingerprint, err := m.fingerprintOf(f)
 	answer := wrapperspb.Bytes(fingerprint)
 	peer.Answer(w, answer, err) // guard: serve-fingerprint
+}
+
+func (m *Mender) fingerprintOf(f archive.File) ([]byte, error) {
+	if moved := m.Shelf.Fingerprint(f); moved != nil {
+		return moved, nil
+	}
+	return m.Core.Store().FingerprintOfOwn(f)
 }
 
 func (m *Mender) askFingerprint(ctx context.Context, keeper uint64, f archive.File) ([]byte, error) {
@@ -63,6 +74,9 @@ func (m *Mender) serveHints(w http.ResponseWriter, r *http.Request) {
 }
 
 func (m *Mender) askHints(ctx context.Context, keeper, number uint64) (*epochs.Hints, error) {
+	if _, live := m.Others(); keeper == ownBucket && len(live) > 0 {
+		keeper = live[rand.N(len(live))]
+	}
 	hints := new(epochs.Hints)
 	return hints, peer.GetUpTo(ctx, m.Peers(), keeper, fmt.Sprint(hintsPath, number), hints, maxHintsBytes)
 }

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -60,7 +61,7 @@ func (m *Mender) refusal(number uint64) error {
 func (m *Mender) noteBad(number uint64, fault error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.bad[number] == nil {
+	if m.bad[number] == nil && !errors.Is(fault, bucket.ErrFailed) {
 		m.Logger.Error("the archive is damaged", "epoch", number, "reason", fault)
 		m.bad[number] = fault
 		m.toRepair.Send()
@@ -110,6 +111,9 @@ func (m *Mender) repairBad(ctx context.Context) error {
 func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error {
 	var misleading error
 	err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
+		if errors.Is(fault, bucket.ErrFailed) {
+			return fault
+		}
 		err := m.replace(ctx, from, f, check, fault)
 		if epochs.IsForeign(fault) && err != nil && m.Core.Store().OfAnotherNetwork(number) == nil {
 			misleading = fault
@@ -125,6 +129,9 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 	// Until now there was nothing to check the epoch before against.
 	if err == nil && number > 1 {
 		m.scanEpoch(number - 1)
+		for _, f := range archive.KeptFilesOf(number - 1) {
+			m.Report(m.Shelf.Probe(f))
+		}
 	}
 	return cmp.Or(diskFailure(err), misleading)
 }
@@ -157,17 +164,24 @@ func (m *Mender) scan(ctx context.Context) error {
 	return nil
 }
 
-// scanEpoch notes any fault but missing openings or proofs, which are fetched without being bad.
+// scanEpoch notes any fault. An epoch in the bucket is left to probes, since reading them all would cost too much.
 func (m *Mender) scanEpoch(number uint64) {
-	fault := m.examine(number, func(f archive.File, _ archive.Check, fault error) error {
+	if m.Shelf.Moved(number) {
+		return
+	}
+	if fault := m.findFault(number); fault != nil {
+		m.noteBad(number, fault)
+	}
+}
+
+// findFault returns any but missing openings or proofs, which are fetched without being bad.
+func (m *Mender) findFault(number uint64) error {
+	return m.examine(number, func(f archive.File, _ archive.Check, fault error) error {
 		if isPruned(f, fault) {
 			return nil
 		}
 		return fault
 	})
-	if fault != nil {
-		m.noteBad(number, fault)
-	}
 }
 
 // examine reads every byte of an archived epoch, and checks that it leads to the next. It gives each bad file to onFault.

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/keeper/posts"
+	"kestrelgrid.example/assay/internal/keeper/shelving"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -42,6 +43,7 @@ type Sources struct {
 	Posts    *posts.Intake
 	Members  *members.Group
 	Proofs   *proofs.Store
+	Mover    *shelving.Mover
 	Identity *keys.Identity
 	Logger   *slog.Logger
 	// Clock is the machine's wall clock.
@@ -72,11 +74,11 @@ func New() *Metrics {
 
 // Observe registers the gauges. Call it once, before Run.
 func (m *Metrics) Observe(s *Sources) {
-	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), keyGauges(s), rulesGauges(s)) {
+	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), bucketGauges(s), keyGauges(s), rulesGauges(s)) {
 		promauto.With(m.Prefixed).NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
 	m.Sources = s
-	m.Prefixed.MustRegister(&m.epochCollector)
+	m.Prefixed.MustRegister(badCopiesCounter(s), &m.epochCollector)
 }
 
 func counter(name, help string) prometheus.CounterOpts {

@@ -86,7 +86,7 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	case r.GetWithAddress():
 		answer.PayoutDelayMs, accounts = view.PayoutDelayMs(), view.Payees(keys)
 	}
-	next, err := readInTurn(ctx, s, func() ([]byte, error) {
+	next, err := readInTurn(ctx, s, func(reach) ([]byte, error) {
 		for a := range accounts {
 			if len(answer.Accounts) == pageSize(r.GetPageSize()) {
 				return a.GetKey(), nil

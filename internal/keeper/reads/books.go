@@ -49,7 +49,10 @@ func (d *digests[T]) of(ctx context.Context, number uint64) (none T, _ error) {
 		digest T
 		took   time.Duration
 	}
-	read, err := readInTurn(ctx, d.Service, func() (timed, error) {
+	read, err := readInTurn(ctx, d.Service, func(reach reach) (timed, error) {
+		if err := reach(number); err != nil {
+			return timed{}, err
+		}
 		start := time.Now()
 		digest, err := d.stored(number)
 		return timed{digest, time.Since(start)}, err

@@ -70,7 +70,9 @@ func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) 
 	if account := view.Account(host); account != nil {
 		return protocol.Key(account.GetKey()), nil
 	}
-	found, err := readInTurn(ctx, s, func() (statements.Found[[]byte], error) { return s.Statements.KeyOf(host, view.Number()) })
+	found, err := readInTurn(ctx, s, func(reach reach) (statements.Found[[]byte], error) {
+		return s.Statements.KeyOf(host, view.Number(), reach)
+	})
 	switch err = cmp.Or(err, spendOnFiles(ctx, found.Reads)); {
 	case err != nil:
 		return protocol.Key{}, err

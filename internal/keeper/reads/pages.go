@@ -80,7 +80,8 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 	}
 	host = hex.EncodeToString(key[:])
 	search := statements.Search{Host: host, First: 1, Last: last, Want: pageSize(r.GetPageSize())}
-	found, err := readInTurn(ctx, s, func() (statements.Found[*pb.HostRecord], error) {
+	found, err := readInTurn(ctx, s, func(reach reach) (statements.Found[*pb.HostRecord], error) {
+		search.Reach = reach
 		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(host, number) })
 	})
 	if err != nil {

@@ -25,6 +25,8 @@ type Service struct {
 	Statements *statements.Index
 	// Readers bounds the look-ups that run at once, so that they leave cores for posts.
 	Readers *admit.Gate
+	// BucketReaders does the same for those that read the bucket.
+	BucketReaders *admit.Gate
 }
 
 // lookUp calls read with an epoch that shows all that was committed before the
@@ -42,26 +44,15 @@ func lookUp[T any](
 
 // peek is lookUp on this keeper's own copy, which may lag.
 func peek[T any](ctx context.Context, s *Service, number uint64, read func(epochs.Epoch) (T, error)) (T, error) { // guard: read-own-copy
-	return readInTurn(ctx, s, func() (none T, _ error) {
+	return readInTurn(ctx, s, func(reach reach) (none T, _ error) {
+		if err := reach(number); err != nil {
+			return none, err
+		}
 		epoch, err := s.Core.Epoch(number)
 		if err != nil {
 			return none, err
 		}
 		return read(epoch)
-	})
-}
-
-// readInTurn runs read in its turn, so that look-ups leave cores for posts.
-func readInTurn[T any](ctx context.Context, s *Service, read func() (T, error)) (none T, _ error) {
-	bounded, release := s.Health.UntilLagging(ctx)
-	defer release()
-	if err := s.Readers.Enter(bounded, serve.SourceOf(ctx)); err != nil {
-		return none, cmp.Or(ctx.Err(), s.Health.Unavailable())
-	}
-	return health.UnlessLagging(s.Health, func() (T, error) {
-		defer s.Readers.Leave()
-		answer, err := read()
-		return answer, s.Health.HaltIfCorrupt(err)
 	})
 }
 

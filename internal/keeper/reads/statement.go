@@ -35,7 +35,10 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 	if query.Key, err = s.keyOf(ctx, host); err != nil {
 		return nil, err
 	}
-	page, err := readInTurn(ctx, s, func() (statements.Page, error) { return s.Statements.List(query) })
+	page, err := readInTurn(ctx, s, func(reach reach) (statements.Page, error) {
+		query.Reach = reach
+		return s.Statements.List(query)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ const (
 	factsPerMessage = 512
 	// factsPerAnswer is more than a stream's message holds, since each answer costs a round trip.
 	factsPerAnswer = 8 * factsPerMessage
+	// While a record is unpacked, a claim's outputs and slots take as much memory as rowsAClaim rows of its checkpoints.
+	rowsAClaim = 2
 	// An export waits up to proofsPatience for an epoch's proofs, and looks for them every proofsPoll.
 	proofsPatience, proofsPoll = 20 * time.Second, 20 * time.Millisecond
 )
@@ -77,7 +79,16 @@ func (s *Service) NextFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.
 }
 
 func (s *Service) factsFrom(ctx context.Context, cursor uint64) ([]*pb.Fact, error) {
-	return readInTurn(ctx, s, func() ([]*pb.Fact, error) { return s.Core.Facts(cursor, factsPerMessage) })
+	return readInTurn(ctx, s, func(reach reach) ([]*pb.Fact, error) {
+		number, err := s.Core.EpochOfFact(cursor)
+		if err == nil {
+			err = reach(number)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return s.Core.Facts(cursor, factsPerMessage)
+	})
 }
 
 // needArchived waits until a settled epoch is in the archive. A keeper whose
@@ -130,7 +141,11 @@ func (s *Service) Export(ctx context.Context, r *pb.ExportRequest, stream *conne
 	if err != nil {
 		return err
 	}
-	release, err := serve.AwaitRoomForCheckpoints(ctx, rows)
+	epoch, err := s.Core.Epoch(r.GetEpoch())
+	if err != nil {
+		return err
+	}
+	release, err := serve.AwaitRoomForCheckpoints(ctx, rows+rowsAClaim*uint64(epoch.Summary().GetCounts().GetClaims()))
 	if err != nil {
 		return err
 	}

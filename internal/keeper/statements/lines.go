@@ -39,8 +39,8 @@ func (x *Index) Lines(number uint64, key protocol.Key) ([]*pb.Line, error) {
 }
 
 // KeyOf finds the key that last had a name, in epochs up to the one given.
-func (x *Index) KeyOf(name string, last uint64) (Found[[]byte], error) {
-	return Find(x, Search{Host: name, First: 1, Last: last, Want: 1}, func(number uint64) ([][]byte, error) {
+func (x *Index) KeyOf(name string, last uint64, reach func(epoch uint64) error) (Found[[]byte], error) {
+	return Find(x, Search{Host: name, First: 1, Last: last, Want: 1, Reach: reach}, func(number uint64) ([][]byte, error) {
 		key, err := readEpoch(x, number,
 			func(v ledger.Details) []byte { return v.Account(name).GetKey() },
 			func(b epochs.Books) ([]byte, error) { return b.KeyOf(name) })
@@ -66,6 +66,8 @@ type Query struct {
 	// From is the Next of the page before, or the zero Place.
 	From Place
 	Size int
+	// Reach is that of a Search.
+	Reach func(epoch uint64) error
 }
 
 // Page is some lines of a statement.
@@ -80,7 +82,7 @@ type Page struct {
 // List returns one page of a statement. It may be short and still have a next one.
 func (x *Index) List(q Query) (Page, error) {
 	// The line after the page's last shows where the next page starts.
-	search := Search{Host: hex.EncodeToString(q.Key[:]), First: q.First, Last: q.Last, OldestFirst: q.OldestFirst, Want: q.Size + 1}
+	search := Search{Host: hex.EncodeToString(q.Key[:]), First: q.First, Last: q.Last, OldestFirst: q.OldestFirst, Want: q.Size + 1, Reach: q.Reach}
 	if q.OldestFirst {
 		search.First = max(q.First, q.From.Epoch)
 	} else if q.From.Epoch > 0 {

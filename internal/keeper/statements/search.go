@@ -12,6 +12,8 @@ import (
 const (
 	// readsAtOnce is how many files one search reads side by side. A disk answers them in about the time of one.
 	readsAtOnce = 16
+	// bucketReadsAtOnce is the same for a search that wants that many items of epochs in the bucket.
+	bucketReadsAtOnce = 128
 	// mostReads bounds the files read for one page. docs/limits.md states it.
 	mostReads = 1000
 )
@@ -25,6 +27,8 @@ type Search struct {
 	OldestFirst bool
 	// Want is how many items are enough.
 	Want int
+	// Reach, if set, is called before each epoch is read. Its error ends the search.
+	Reach func(epoch uint64) error
 }
 
 // Found is what a search has found.
@@ -53,12 +57,12 @@ func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) 
 	steps := stepsFor[T](search, widestSpans(search.First, search.Last))
 	for len(steps) > 0 && len(found.Items) < search.Want && found.Reads < mostReads {
 		var reading errgroup.Group
-		for _, s := range unread(steps) {
+		for _, s := range unread(steps, x.readsAtOnce(search, steps[0].span)) {
 			found.Reads++
 			readStep := func() (err error) {
 				s.read = true
 				if s.isEpoch() {
-					s.items, err = read(s.first)
+					s.items, err = reachAndRead(search, s.first, read)
 				} else {
 					s.parts, err = x.partsWith(s.span, term)
 				}
@@ -84,6 +88,22 @@ func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) 
 	return found, nil
 }
 
+func (x *Index) readsAtOnce(search Search, next span) int {
+	if next.isEpoch() && x.record.Store().Moved(next.first) {
+		return min(max(search.Want, readsAtOnce), bucketReadsAtOnce)
+	}
+	return readsAtOnce
+}
+
+func reachAndRead[T any](search Search, epoch uint64, read func(epoch uint64) ([]T, error)) ([]T, error) {
+	if search.Reach != nil {
+		if err := search.Reach(epoch); err != nil {
+			return nil, err
+		}
+	}
+	return read(epoch)
+}
+
 // stepsFor puts those of some spans, given oldest first, that the search covers into its order.
 func stepsFor[T any](search Search, spans []span) (steps []*step[T]) {
 	for _, s := range spans {
@@ -98,9 +118,9 @@ func stepsFor[T any](search Search, spans []span) (steps []*step[T]) {
 }
 
 // unread returns the first steps that have not been read.
-func unread[T any](steps []*step[T]) (first []*step[T]) {
+func unread[T any](steps []*step[T], most int) (first []*step[T]) {
 	for _, s := range steps {
-		if !s.read && len(first) < readsAtOnce {
+		if !s.read && len(first) < most {
 			first = append(first, s)
 		}
 	}

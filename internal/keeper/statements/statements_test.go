@@ -123,7 +123,7 @@ func (h *history) checkQueries(t *testing.T) {
 			}
 		}
 	}
-	if found := get(h.KeyOf(h.gone.Name, open)); len(found.Items) != 1 || string(found.Items[0]) != string(h.gone.Public()) {
+	if found := get(h.KeyOf(h.gone.Name, open, nil)); len(found.Items) != 1 || string(found.Items[0]) != string(h.gone.Public()) {
 		t.Errorf("the name of an account that is gone leads to %+v", found)
 	}
 }

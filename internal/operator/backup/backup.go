@@ -16,13 +16,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// Backup is an open backup folder, locked until Close.
+// Backup is an open backup. One in a folder is locked until Close.
 type Backup struct {
 	Manifest
 	Network *pb.Network
@@ -32,11 +32,13 @@ type Backup struct {
 	AtLeast uint64
 	// Witness is the status of the keeper that is furthest, if the caller sets it. Update then copies every order that this has seen.
 	Witness *pb.GetStatusResponse
+	// KeepersBucket is the bucket of the keeper whose data folder is read. The caller sets it if that has one.
+	KeepersBucket *bucket.Bucket
 
 	// patience is how long Update waits for what the keeper lacks.
 	patience time.Duration
 	folder   disk.FS
-	dir      string
+	place    place
 	archive  *archive.Archive
 	log      *Log
 	tail     tail
@@ -52,10 +54,10 @@ func (b *Backup) commit() error {
 		return err
 	}
 	b.Version = manifestVersion
-	if err := keys.Replace(filepath.Join(b.dir, manifestFile), b.encode(b.Network)); err != nil {
+	if err := b.place.write(manifestFile, b.encode(b.Network), 0o600); err != nil {
 		return err
 	}
-	return setup.Layout(b.dir).Publish(b.Network, b.Genesis)
+	return setup.Publish(b.Network, b.Genesis, b.place.write)
 }
 
 // Verify reads every byte of the backup, and names each damaged or missing file.
@@ -128,7 +130,7 @@ func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) 
 	if err := setup.ClaimForRestore(data, network); err != nil {
 		return err
 	}
-	folder, err := archiveFolder(data)
+	folder, err := inFolder(data).sub(setup.ArchiveFolder)
 	if err != nil {
 		return err
 	}

@@ -97,7 +97,7 @@ func TestARestoredKeeperHasTheModule(t *testing.T) {
 	get(0, b.Restore(ctx, data, c.Network))
 
 	// Before it has heard from any other keeper, its disk has the module.
-	restored := Backup{Manifest: b.Manifest, Network: b.Network, dir: data}
+	restored := Backup{Manifest: b.Manifest, Network: b.Network, place: inFolder(data)}
 	get(0, restored.findEpochs())
 	if got := get(restored.Checkpoint()).GetModule(); !bytes.Equal(got, module) {
 		t.Errorf("the restored folder has %d bytes of a module of %d", len(got), len(module))

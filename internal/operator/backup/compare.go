@@ -15,7 +15,7 @@ import (
 // Compare names each record and index that says something else than a keeper's copy does. Any keeper
 // that feeds a backup can write false files with the right checksums, and only another's copy shows that.
 func (b *Backup) Compare(ctx context.Context, data string) error {
-	folder, err := setup.ReadArchive(data, b.Network)
+	folder, err := setup.ReadArchive(data, b.Network, b.KeepersBucket)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (s *Stream) noteFed(id uint64) error {
 	if id == s.noted {
 		return nil
 	}
-	note := fmt.Appendf(nil, fedFormat, id, filepath.Clean(s.Folder))
+	note := fmt.Appendf(nil, fedFormat, id, s.place().path(""))
 	if err := disk.Replace(filepath.Join(s.Data, fedFile), note, 0o600); err != nil {
 		return err
 	}
@@ -45,11 +45,11 @@ func (s *Stream) checkNoneAwaited(ctx context.Context, listed backups.Listed) er
 	if _, err := fmt.Sscanf(string(note), fedFormat, &id, &folder); err != nil {
 		return &disk.CorruptError{Path: path, Reason: "it names no backup; delete it to start a new one"}
 	}
-	if folder != filepath.Clean(s.Folder) {
+	if folder != s.place().path("") {
 		return nil
 	}
 	if awaited, err := listed(ctx, id); err != nil || !awaited {
 		return err
 	}
-	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay backups forget %[2]d`", s.Folder, id)
+	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay backups forget %[2]d`", folder, id)
 }

@@ -5,67 +5,82 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/textfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Open reads a backup folder.
-func Open(dir string) (*Backup, error) {
-	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err != nil {
-		return nil, fmt.Errorf("%s is not a backup: %w", dir, err)
+var networkFile, genesisFile = setup.Layout("").Network(), setup.Layout("").Genesis()
+
+// Open reads the backup in a folder, or at a bucket's URL.
+func Open(location string) (*Backup, error) {
+	at, err := placeAt(location)
+	if err != nil {
+		return nil, err
 	}
-	return openLocked(dir, (*Backup).read)
+	if err := at.has(manifestFile); errors.Is(err, bucket.ErrFailed) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is not a backup: %w", at.path(""), err)
+	}
+	return openLocked(at, (*Backup).read)
 }
 
-// OpenOrCreate opens a network's backup, and starts one if the folder is empty or
+// OpenOrCreate opens a network's backup, and starts one if the place is empty or
 // missing. It writes the manifest, network file and genesis again, so a damaged one may be deleted.
-func OpenOrCreate(dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
-	empty, err := isUnused(dir)
+func OpenOrCreate(location string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+	at, err := placeAt(location)
 	if err != nil {
 		return nil, err
 	}
-	if !empty && !looksLikeBackup(dir) {
-		return nil, fmt.Errorf("%s is not a backup, and is not empty", dir)
-	}
-	return openLocked(dir, func(b *Backup) error { return b.adopt(network, genesis) })
+	return openOrCreate(at, network, genesis)
 }
 
-// isUnused also passes what a first backup leaves if it fails before it has written a file.
-func isUnused(dir string) (bool, error) {
-	empty, err := disk.IsEmpty(dir, setup.ArchiveFolder)
-	if !empty || err != nil {
-		return false, err
+// Claim starts a network's backup in a bucket, unless there is one. The epochs that a keeper copies there are then a part of it.
+func Claim(in *bucket.Bucket, network *pb.Network, genesis *pb.Checkpoint) error {
+	b, err := openOrCreate(inBucket{Bucket: in}, network, genesis)
+	if err != nil {
+		return err
 	}
-	return disk.IsEmpty(filepath.Join(dir, setup.ArchiveFolder))
+	return b.Close()
 }
 
-// looksLikeBackup also knows a backup that has lost its manifest.
-func looksLikeBackup(dir string) bool {
-	exists := func(path string) bool {
-		_, err := os.Stat(path)
-		return err == nil
+func openOrCreate(at place, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+	if err := checkUsable(at); err != nil {
+		return nil, err
 	}
-	has := func(name string) bool { return exists(filepath.Join(dir, name)) }
-	return has(manifestFile) || exists(setup.Layout(dir).Network()) && has(setup.ArchiveFolder) && !has(setup.LogFolder)
+	return openLocked(at, func(b *Backup) error { return b.adopt(network, genesis) })
 }
 
-// openLocked calls load once no other process can change the folder.
-func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
-	lock, err := disk.Lock(dir)
+// checkUsable also passes a backup that has lost its manifest.
+func checkUsable(at place) error {
+	if empty, err := at.isUnused(); empty || err != nil {
+		return err
+	}
+	if err := at.has(manifestFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if at.has(networkFile) != nil || at.has(setup.ArchiveFolder) != nil || at.has(setup.LogFolder) == nil {
+		return fmt.Errorf("%s is not a backup, and is not empty", at.path(""))
+	}
+	return nil
+}
+
+// openLocked calls load once it has the lock.
+func openLocked(at place, load func(*Backup) error) (*Backup, error) {
+	lock, err := at.lock()
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir, lock: lock, patience: defaultPatience}
+	b := &Backup{place: at, lock: lock, patience: defaultPatience}
 	if err := load(b); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
@@ -74,15 +89,15 @@ func openLocked(dir string, load func(*Backup) error) (*Backup, error) {
 
 // openShared opens a network's backup to add to it. It waits briefly for the lock, as its holder may be copying the same epoch.
 // But that may be paused, so it goes on without. Nothing may then be deleted, since the holder may be reading.
-func openShared(ctx context.Context, dir string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+func openShared(ctx context.Context, at place, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
 	const patience = time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	lock, err := disk.LockContext(ctx, dir)
+	lock, err := at.awaitLock(ctx)
 	if err != nil && !errors.Is(err, disk.ErrLocked) {
 		return nil, err
 	}
-	b := &Backup{dir: dir, lock: lock, unlocked: err != nil}
+	b := &Backup{place: at, lock: lock, unlocked: err != nil}
 	if err := b.adopt(network, genesis); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
@@ -97,16 +112,15 @@ func (b *Backup) Close() error {
 	return b.lock.Close()
 }
 
-func (b *Backup) read() (err error) {
-	layout := setup.Layout(b.dir)
+func (b *Backup) read() error {
 	if err := b.readNetwork(); err != nil {
 		return err
 	}
 	if err := b.readManifest(); err != nil {
 		return err
 	}
-	if b.Genesis, err = setup.LoadGenesis(layout.Genesis(), b.Network); err != nil {
-		return asDamage(layout.Genesis(), err)
+	if err := b.readGenesis(); err != nil {
+		return err
 	}
 	if err := b.findEpochs(); err != nil {
 		return err
@@ -115,25 +129,38 @@ func (b *Backup) read() (err error) {
 }
 
 func (b *Backup) openLog() error {
-	folder, err := disk.OS(filepath.Join(b.dir, entriesFolder))
+	folder, err := b.place.sub(entriesFolder)
 	b.log = LogIn(folder, protocol.NetworkID(b.Network))
 	return err
 }
 
-func (b *Backup) readNetwork() (err error) {
-	path := setup.Layout(b.dir).Network()
-	if b.Network, err = client.ReadNetwork(path); err != nil {
-		return asDamage(path, err)
+func (b *Backup) readNetwork() error {
+	data, err := b.place.read(networkFile)
+	if err != nil {
+		return fmt.Errorf("read the network file: %w", err)
 	}
-	return nil
+	text, err := io.ReadAll(textfile.Decode(bytes.NewReader(data)))
+	if err == nil {
+		b.Network, err = protocol.ParseNetwork(text)
+	}
+	return b.asDamage(networkFile, err)
 }
 
-// asDamage takes a file of the backup for damaged, unless it could not be read or is a later release's.
-func asDamage(path string, err error) error {
-	if _, unread := errors.AsType[*fs.PathError](err); unread || errors.Is(err, protocol.ErrUnknownVersion) {
+func (b *Backup) readGenesis() error {
+	data, err := b.place.read(genesisFile)
+	if err != nil {
+		return fmt.Errorf("read the genesis file: %w", err)
+	}
+	b.Genesis, err = setup.ParseGenesis(data, b.Network)
+	return b.asDamage(genesisFile, err)
+}
+
+// asDamage takes a file that cannot be parsed for damaged, unless it is a later release's.
+func (b *Backup) asDamage(name string, err error) error {
+	if err == nil || errors.Is(err, protocol.ErrUnknownVersion) {
 		return err
 	}
-	return &disk.CorruptError{Path: path, Reason: strings.TrimPrefix(err.Error(), path+": ")}
+	return &disk.CorruptError{Path: b.place.path(name), Reason: err.Error()}
 }
 
 // adopt takes the folder for a network, unless anything in it is another's.
@@ -165,25 +192,24 @@ func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint) error {
 
 func (b *Backup) isOf(network *pb.Network) error {
 	if !bytes.Equal(protocol.NetworkID(b.Network), protocol.NetworkID(network)) {
-		return fmt.Errorf("%s is the backup of another network, named %q", b.dir, b.Network.GetName())
+		return fmt.Errorf("%s is the backup of another network, named %q", b.place.path(""), b.Network.GetName())
 	}
 	return nil
 }
 
 func (b *Backup) readManifest() error {
-	path := filepath.Join(b.dir, manifestFile)
-	text, err := os.ReadFile(path)
+	text, err := b.place.read(manifestFile)
 	if err != nil {
 		return err
 	}
-	b.Manifest, err = parseManifest(path, text, b.Network)
+	b.Manifest, err = parseManifest(b.place.path(manifestFile), text, b.Network)
 	return err
 }
 
 // findEpochs opens the archive. Its files outrank a manifest that names fewer
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
 func (b *Backup) findEpochs() (err error) {
-	if b.folder, err = archiveFolder(b.dir); err != nil {
+	if b.folder, err = b.place.sub(setup.ArchiveFolder); err != nil {
 		return err
 	}
 	if !b.unlocked {
@@ -200,9 +226,4 @@ func (b *Backup) findEpochs() (err error) {
 		}
 	}
 	return err
-}
-
-// archiveFolder returns that of a data folder or a backup, which keep theirs alike.
-func archiveFolder(dir string) (disk.FS, error) {
-	return disk.OS(filepath.Join(dir, setup.ArchiveFolder))
 }

@@ -13,7 +13,7 @@ import (
 
 // onDisk opens a backup whose epochs and log are on a simulated disk. Only its manifest, network file and genesis are in dir.
 func (m *market) onDisk(dir string, d *memdisk.Disk) *Backup {
-	b := &Backup{dir: dir, Network: m.Network, Genesis: m.Genesis, folder: get(d.Sub("archive"))}
+	b := &Backup{place: inFolder(dir), Network: m.Network, Genesis: m.Genesis, folder: get(d.Sub("archive"))}
 	_ = b.readManifest() // a new backup has none
 	b.archive = get(archive.Open(b.folder))
 	b.log = LogIn(get(d.Sub(entriesFolder)), protocol.NetworkID(m.Network))

@@ -63,7 +63,7 @@ func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
 // storeWith returns the stored epochs, if the given one was sealed by the network of the backup's network file.
 func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 	if number == 0 || number > b.Epoch {
-		return nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.dir, b.Epoch, number)
+		return nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.place.path(""), b.Epoch, number)
 	}
 	store := b.storeOf(b.archive)
 	_, err := store.Epoch(number)

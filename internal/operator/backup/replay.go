@@ -32,6 +32,9 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 		return Books{}, err
 	}
 	err = b.readAll(ctx, last, func(e replica.Entry) error { return replay(replayed, e) })
+	if err := b.checkNotOvertaken(); err != nil {
+		return Books{}, err
+	}
 	if isDamage(err) {
 		return Books{}, fmt.Errorf("%w; a keeper's data folder may still have those entries", err)
 	}
@@ -43,6 +46,17 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	}
 	id, err := readID(ctx, b.log.store)
 	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil}, nil
+}
+
+// checkNotOvertaken fails if a keeper has added an epoch to a backup with no lock. It may have deleted the entries that were to be read.
+func (b *Backup) checkNotOvertaken() error {
+	if _, locks := b.place.(inFolder); locks {
+		return nil
+	}
+	if added, err := b.archive.Has(b.Epoch + 1); !added {
+		return err
+	}
+	return fmt.Errorf("%w: a keeper added an epoch while it was read; stop the keepers, or run this again", ErrIncomplete)
 }
 
 func replay(l *ledger.Ledger, e replica.Entry) error {

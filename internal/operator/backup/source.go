@@ -33,7 +33,7 @@ type source struct {
 }
 
 func (b *Backup) openSource(data string) (*source, error) {
-	folder, err := setup.ReadArchive(data, b.Network)
+	folder, err := setup.ReadArchive(data, b.Network, b.KeepersBucket)
 	if err != nil {
 		return nil, err
 	}

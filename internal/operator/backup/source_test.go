@@ -121,7 +121,7 @@ func TestAfterAnyDamageToItsSourceABackupIsWholeOrFails(t *testing.T) {
 		"another history's": from(otherHistory),
 		"another network's": from(otherNetwork),
 	} {
-		for _, f := range get(archive.List(get(setup.ReadArchive(sound, m.Network)))) {
+		for _, f := range get(archive.List(get(setup.ReadArchive(sound, m.Network, nil)))) {
 			data := copyOf(t, sound)
 			spoil(data, f)
 			for _, dir := range []string{t.TempDir(), copyOf(t, begun)} {
@@ -176,7 +176,7 @@ func TestABackupOfAKeeperThatLacksEpochsOrProofsIsIncomplete(t *testing.T) {
 		"is behind":       func(_ string, b *Backup) { b.AtLeast = 3 },
 		"is being filled": func(data string, _ *Backup) { get(0, os.RemoveAll(filepath.Join(data, setup.LogFolder))) },
 		"has lost all openings": func(data string, _ *Backup) {
-			get(0, archive.View(get(setup.ReadArchive(data, m.Network))).Prune(3))
+			get(0, archive.View(get(setup.ReadArchive(data, m.Network, nil))).Prune(3))
 		},
 	} {
 		data, b := copyOf(t, sound), get(OpenOrCreate(t.TempDir(), m.Network, m.Genesis))

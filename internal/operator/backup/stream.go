@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
+	"path"
 	"strconv"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -24,12 +24,14 @@ const (
 	leastID, mostID = 100_000_000, 999_999_999
 )
 
-// Stream is a backup folder as a running keeper feeds it. Other keepers can feed it too, and commands can read it.
+// Stream is a backup as a running keeper feeds it. Other keepers can feed it too, and commands can read it.
 type Stream struct {
 	// Folder is the backup, and Data the keeper's data folder.
 	Folder, Data string
-	Network      *pb.Network
-	Genesis      *pb.Checkpoint
+	// Bucket, if set, is the backup in place of Folder. KeepersBucket is the one that has the keeper's old epochs, if any.
+	Bucket, KeepersBucket *bucket.Bucket
+	Network               *pb.Network
+	Genesis               *pb.Checkpoint
 	// KeepOpenings is how many of the latest epochs keep their openings.
 	KeepOpenings uint64
 
@@ -40,16 +42,24 @@ type Stream struct {
 	noted uint64
 }
 
+func (s *Stream) place() place {
+	if s.Bucket != nil {
+		return inBucket{Bucket: s.Bucket, scratch: s.Data}
+	}
+	return inFolder(s.Folder)
+}
+
 // CopyEpochs implements [backups.Target].
 func (s *Stream) CopyEpochs(ctx context.Context, listed backups.Listed) error {
 	if err := s.create(ctx, listed); err != nil {
 		return err
 	}
-	b, err := openShared(ctx, s.Folder, s.Network, s.Genesis)
+	b, err := openShared(ctx, s.place(), s.Network, s.Genesis)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
+	b.KeepersBucket = s.KeepersBucket
 	u, err := b.newUpdate(s.Data, s.KeepOpenings)
 	if err != nil {
 		return err
@@ -59,13 +69,13 @@ func (s *Stream) CopyEpochs(ctx context.Context, listed backups.Listed) error {
 
 // create starts the backup and gives it an ID, unless it has one. That takes the lock, so that keepers agree on the ID.
 func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
-	if _, err := os.Stat(filepath.Join(s.Folder, entriesFolder, idFile)); !errors.Is(err, fs.ErrNotExist) {
+	if err := s.place().has(path.Join(entriesFolder, idFile)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := s.checkNoneAwaited(ctx, listed); err != nil {
 		return err
 	}
-	b, err := OpenOrCreate(s.Folder, s.Network, s.Genesis)
+	b, err := openOrCreate(s.place(), s.Network, s.Genesis)
 	if err != nil {
 		return err
 	}
@@ -73,7 +83,7 @@ func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
 	if _, err := readID(ctx, b.log.store); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+rand.N(mostID-leastID+1)))
+	return b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+b.place.newID()%(mostID-leastID+1)))
 }
 
 func readID(ctx context.Context, s store) (uint64, error) {
@@ -102,19 +112,19 @@ func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error
 	}
 	word, err := s.log.Append(ctx, s.start, log)
 	word.Id = id
-	return word, explainForeign(err, s.Data, s.Folder)
+	return word, explainForeign(err, s.Data, s.place().path(""))
 }
 
 // findStart reads where the backup's last epoch ends. It needs no lock, since the manifest is written after the epochs that it names.
 func (s *Stream) findStart() error {
-	b := &Backup{dir: s.Folder, Network: s.Network}
+	b := &Backup{place: s.place(), Network: s.Network}
 	err := b.readManifest()
 	if err != nil || b.Epoch+1 == s.start.GetEpoch() {
 		return err
 	}
 	end := s.Genesis
 	if b.Epoch > 0 {
-		folder, err := archiveFolder(s.Folder)
+		folder, err := b.place.sub(setup.ArchiveFolder)
 		if err != nil {
 			return err
 		}

@@ -117,7 +117,7 @@ func (u update) addLog(ctx context.Context) error {
 	return nil
 }
 
-func (u update) explain(err error) error { return explainForeign(err, u.from.data, u.dir) }
+func (u update) explain(err error) error { return explainForeign(err, u.from.data, u.place.path("")) }
 
 func explainForeign(err error, data, backup string) error {
 	if epochs.IsForeign(err) {

@@ -106,7 +106,7 @@ func set(flags *pflag.FlagSet, f *pflag.Flag, value any, dir string) error {
 func fromFolder(f *pflag.Flag, value, dir string) (string, error) {
 	switch kind, _ := pflag.UnquoteUsage(f); {
 	case value == "" || filepath.IsAbs(value):
-	case kind == "file" || kind == "folder":
+	case isPath(kind, value):
 		return filepath.Join(dir, value), CheckPath(value)
 	case kind == "program":
 		if words := Words(value); len(words) > 0 && strings.Contains(words[0], "/") && !filepath.IsAbs(words[0]) {

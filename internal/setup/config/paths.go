@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+
+	"kestrelgrid.example/assay/internal/storage/bucket"
 )
 
 // urlStart also matches a URL whose two slashes a script has cleaned to one.
@@ -22,11 +24,18 @@ func CheckPath(path string) error {
 	return fmt.Errorf("%s/... is a URL, and only a path on this machine will do: mount or download it, and give that path", scheme)
 }
 
+// IsBucket reports whether a value is a bucket's URL, and its kind of setting takes one. A place is a folder or a bucket.
+func IsBucket(kind, value string) bool { return kind == "place" && bucket.IsURL(value) }
+
+func isPath(kind, value string) bool {
+	return kind == "file" || kind == "folder" || kind == "place" && !IsBucket(kind, value)
+}
+
 // CheckPaths is CheckPath for each flag whose help says that it takes a file or a folder.
 func CheckPaths(flags *pflag.FlagSet) (failure error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		kind, usage := pflag.UnquoteUsage(f)
-		if kind != "file" && kind != "folder" && !strings.Contains(usage, "FILE") {
+		if !isPath(kind, f.Value.String()) && !strings.Contains(usage, "FILE") {
 			return
 		}
 		paths := []string{f.Value.String()}

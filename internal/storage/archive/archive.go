@@ -101,6 +101,9 @@ func FilesOf(epoch uint64) (files []File) {
 	return files
 }
 
+// KeptFilesOf returns those of an epoch's files that are kept for good, in the order of copying.
+func KeptFilesOf(epoch uint64) []File { return []File{{epoch, Record}, {epoch, Index}} }
+
 // Has reports whether an epoch's index and record are durably stored.
 func (a *Archive) Has(epoch uint64) (bool, error) {
 	if has, err := a.Exists(File{epoch, Index}); !has {

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -41,6 +42,7 @@ type Player struct {
 	Relays   []*Member
 	Hosts    []*Member // the processes that a hosts: target chooses among
 	Crowds   []*Member // the processes that run only fakes
+	Bucket   *buckettest.Server
 	Monitor  *monitor.Monitor
 	// Say reports a fault as it begins and ends.
 	Say func(format string, args ...any)

@@ -8,11 +8,18 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 )
 
 // inflict begins a fault, and returns what undoes it. One that is never undone lasts until ctx ends.
 func (p *Player) inflict(ctx context.Context, index int, f scenario.Fault, victims []*Member) (func() error, error) {
 	switch {
+	case f.Target.Kind == scenario.Bucket:
+		p.Bucket.Fail(buckettest.Fault(f.Action))
+		return func() error {
+			p.Bucket.Fail(buckettest.None)
+			return nil
+		}, nil
 	case f.Action.OnLinks():
 		return p.impair(f, victims), nil
 	case f.Action == scenario.Starve:

@@ -14,7 +14,7 @@ import (
 func (p *Player) choose(ctx context.Context, index int) ([]*Member, error) {
 	t, rng := p.Scenario.Faults[index].Target, p.Scenario.Random("fault", index)
 	switch t.Kind {
-	case scenario.All:
+	case scenario.All, scenario.Bucket:
 		return p.Keepers, nil
 	case scenario.OneKeeper:
 		return p.Keepers[t.Keeper-1 : t.Keeper], nil

@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/support/headroom"
 )
 
@@ -45,6 +46,9 @@ type cluster struct {
 	pipes                  closers
 	// binaries has the path of each node's program, by its name.
 	binaries sync.Map
+	// bucket is nil unless the scenario has one. bucketArgs give it to a keeper.
+	bucket     *buckettest.Server
+	bucketArgs []string
 	// weightShares has each host process's part of the weight.
 	weightShares []float64
 }
@@ -55,7 +59,7 @@ func (c *cluster) spec(name string, args []string, nice int) process.Spec {
 
 func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) error {
 	m := &fault.Member{Keeper: id, Data: c.Layout.Data(id)}
-	if err := c.start(ctx, m, pki.KeeperName(id), args, 0); err != nil {
+	if err := c.start(ctx, m, pki.KeeperName(id), slices.Concat(args, c.bucketArgs), 0); err != nil {
 		return err
 	}
 	c.keepers = append(c.keepers, m)

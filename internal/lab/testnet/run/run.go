@@ -198,7 +198,7 @@ func (r *runner) play(ctx context.Context) error {
 func (r *runner) playFaults(ctx context.Context, population *scenario.Population) error {
 	player := fault.Player{
 		Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
-		Crowds: r.hosts[population.Targets():], Monitor: r.monitor, Say: r.say,
+		Crowds: r.hosts[population.Targets():], Bucket: r.bucket, Monitor: r.monitor, Say: r.say,
 	}
 	return player.Record(ctx, r.Folder.History(), r.Network)
 }
@@ -213,6 +213,9 @@ func (r *runner) sayOrdered(c scenario.Change) {
 func (r *runner) startNetwork(ctx context.Context, population *scenario.Population) error {
 	r.say("starting %d keepers, and %d hosts in %d processes", len(r.Network.GetKeepers()), population.Len(), population.Processes())
 	if err := os.MkdirAll(r.Folder.Logs(), 0o700); err != nil {
+		return err
+	}
+	if err := r.startBucket(ctx); err != nil {
 		return err
 	}
 	for _, k := range r.Network.GetKeepers() {
@@ -286,6 +289,9 @@ func (r *runner) export(ctx context.Context) error {
 	}
 	for epoch := uint64(1); epoch <= r.Scenario.Epochs; epoch++ {
 		args := []string{"export", "--network", r.Layout.Network(), "--epoch", strconv.FormatUint(epoch, 10), "--out", r.Folder.Export(epoch)}
+		if r.Scenario.Bucket {
+			args = append(args, "--without-openings")
+		}
 		p, err := process.Start(r.spec("export", args, 0))
 		if err == nil {
 			err = p.Wait(ctx)

@@ -90,6 +90,9 @@ func (s *Scenario) NeedsLinks(hosts bool) bool {
 func (a Action) Is(other Action) bool { return a == other }
 
 func (f Fault) check(s *Scenario) error {
+	if f.Target.Kind == Bucket {
+		return f.checkOnBucket(s)
+	}
 	a := f.Action
 	err := cmp.Or(
 		within("epoch", f.Epoch, 1, s.Epochs),
@@ -194,6 +197,7 @@ const (
 	OneKeeper TargetKind = "keeper"
 	HostShare TargetKind = "hosts"
 	Relay     TargetKind = "relay"
+	Bucket    TargetKind = "bucket"
 )
 
 // Target names a fault's victims.
@@ -209,7 +213,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 	*t = Target{Kind: TargetKind(kind)}
 	var valid bool
 	switch t.Kind {
-	case Leader, Follower, Majority, All, Relay:
+	case Leader, Follower, Majority, All, Relay, Bucket:
 		valid = !hasDetail
 	case OneKeeper:
 		t.Keeper, _ = strconv.Atoi(detail)
@@ -220,7 +224,7 @@ func (t *Target) UnmarshalText(text []byte) error {
 		valid = isPercent && t.Percent > 0 && t.Percent <= 100
 	}
 	if !valid {
-		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "relay", "keeper:N" or "hosts:N%%", not %q`, text)
+		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "relay", "bucket", "keeper:N" or "hosts:N%%", not %q`, text)
 	}
 	return nil
 }

@@ -60,6 +60,8 @@ type Scenario struct {
 	KeeperRunner []string `toml:"keeper_runner,omitempty"`
 	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
 	Relays int `toml:"relays,omitempty"`
+	// Bucket puts the keepers' old epochs and their backup in an object store, which faults can strike.
+	Bucket bool `toml:"bucket,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
 	SteadyWork bool `toml:"steady_work,omitempty"`
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.

@@ -6,6 +6,7 @@ package virtual
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -43,6 +44,9 @@ type world struct {
 
 // Play plays a scenario in an empty folder, and has its history judged. Progress is told of the faults.
 func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Writer) (*report.Report, error) {
+	if s.Bucket {
+		return nil, errors.New("a bucket needs real processes")
+	}
 	for _, f := range s.Faults {
 		if f.Action.SpoilsDisk() || f.Action.OnLog() || f.OnHosts() && f.Action != scenario.Kill && !f.Action.OnLinks() {
 			return nil, fmt.Errorf("%s of %s needs real processes", f.Action, f.Target)

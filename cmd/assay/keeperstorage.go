@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/storage/bucket"
+)
+
+const placeHelp = `
+
+A place is a folder, or the URL of a bucket:
+  ` + bucket.Form + `
+Without a file, the credentials are AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`
+
+// storageFlags say where a keeper's record goes besides its data folder.
+type storageFlags struct {
+	backup, bucket string
+	keepEpochs     uint64
+}
+
+func (f *storageFlags) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.backup, "backup", "", "stream the record to this `place`, off this machine; payments then wait for it")
+	// A bucket stops the disk from growing. It is off since it needs a store and its credentials.
+	// Turn it on before the archive outgrows the disk. See journal/buckets.md.
+	flags.StringVar(&f.bucket, "bucket", "", "copy settled epochs to keeper-ID under this `URL`, and drop the old ones from the disk")
+	flags.Uint64Var(&f.keepEpochs, "keep-epochs", keeper.DefaultKeepEpochs, "with --bucket, how many of the latest `epochs` stay on the disk; at least those of --keep-openings")
+}
+
+func (f *storageFlags) apply(ctx context.Context, data string, config *keeper.Config) error {
+	network, genesis := config.Network, config.Genesis
+	own, err := openBucket(ctx, "bucket", f.bucket)
+	if err != nil {
+		return err
+	}
+	config.Bucket = keeper.BucketConfig{Bucket: own, KeepEpochs: f.keepEpochs, Claim: backup.Claim}
+	if f.backup == "" {
+		return nil
+	}
+	stream := &backup.Stream{Folder: f.backup, Data: data, KeepersBucket: own, Network: network, Genesis: genesis, KeepOpenings: config.KeepOpenings}
+	if bucket.IsURL(f.backup) {
+		stream.Bucket, err = openBucket(ctx, "backup", f.backup)
+	}
+	config.Backup = stream
+	return err
+}
+
+// openBucket returns nil for a flag that was not given.
+func openBucket(ctx context.Context, flag, url string) (*bucket.Bucket, error) {
+	if url == "" {
+		return nil, nil
+	}
+	b, err := bucket.Open(ctx, url, nil)
+	if err != nil {
+		return nil, fmt.Errorf("--%s: %w", flag, err)
+	}
+	return b, nil
+}

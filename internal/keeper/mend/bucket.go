@@ -1,0 +1,107 @@
+package mend
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+const (
+	// ownBucket stands for the keeper's bucket among donors. It is no keeper, so its word counts for nothing.
+	ownBucket = 0
+	// leastKept epochs stay on the disk, since archiving reads the one before.
+	leastKept = 2
+	// mostReturned is how many moved epochs may be back on the disk after a repair. A bucket that is lost must not fill it.
+	mostReturned = 64
+)
+
+var errCrowded = errors.New("its repair waits until the bucket has taken the epochs that were repaired before")
+
+// FirstKept returns the oldest epoch that stays on the disk when the archive ends at a checkpoint.
+// Under earlier rules all stay, since their releases read no bucket.
+func (m *Mender) FirstKept(end *pb.Checkpoint) uint64 {
+	if m.Shelf == nil || end.GetVersion() < protocol.Version5 {
+		return 1
+	}
+	last := end.GetEpoch() - 1
+	return min(last+1-min(last, max(m.KeepEpochs, leastKept)), m.Core.FirstOpenings(last))
+}
+
+// MoveIfSound moves an archived epoch to the bucket, once it has read every byte and found that it leads to the next.
+func (m *Mender) MoveIfSound(number uint64) error {
+	isOnDisk := func(f archive.File) bool { return m.Shelf.Fingerprint(f) == nil }
+	if !slices.ContainsFunc(archive.KeptFilesOf(number), isOnDisk) {
+		return nil
+	}
+	if err := m.findFault(number); err != nil {
+		return err
+	}
+	return m.move(number)
+}
+
+func (m *Mender) move(number uint64) error {
+	for _, f := range archive.KeptFilesOf(number) {
+		if err := m.Shelf.Move(f, m.Core.Store()); err != nil {
+			return err
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.returned, number)
+	return nil
+}
+
+// moveFilled keeps a refill from needing room for the whole archive. What it fails to move stays for later.
+func (m *Mender) moveFilled(from *donors, number uint64) {
+	if number < from.firstKept && !from.hasFailed(ownBucket) && errors.Is(m.move(number), bucket.ErrFailed) {
+		from.demote(ownBucket)
+	}
+}
+
+// donorsOf adds the keeper's bucket: first for an old epoch, and otherwise last.
+func (m *Mender) donorsOf(from *donors, f archive.File) []uint64 {
+	switch {
+	case m.Shelf == nil || f.Part.Prunable():
+		return from.list()
+	case f.Epoch < from.firstKept && !from.hasFailed(ownBucket):
+		return slices.Insert(from.list(), 0, ownBucket)
+	}
+	return append(from.list(), ownBucket)
+}
+
+// admitReturn fails if an epoch is in the bucket, and the disk has no room to take it back.
+func (m *Mender) admitReturn(number uint64) error {
+	moved := m.Shelf.Moved(number)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if moved && !m.returned[number] && len(m.returned) >= mostReturned {
+		return errCrowded
+	}
+	return nil
+}
+
+func (m *Mender) noteReplaced(f archive.File) {
+	if m.Shelf == nil || f.Part.Prunable() {
+		return
+	}
+	firstKept := m.FirstKept(m.Core.LastArchived())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.replaced[f.Epoch] = true
+	if f.Epoch < firstKept {
+		m.returned[f.Epoch] = true
+	}
+}
+
+// TakeReplaced returns the epochs of which an index or a record was replaced since the last call.
+func (m *Mender) TakeReplaced() []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer clear(m.replaced)
+	return slices.Collect(maps.Keys(m.replaced))
+}

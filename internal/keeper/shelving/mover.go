@@ -1,0 +1,209 @@
+// Package shelving copies a keeper's settled epochs to its bucket, and drops the old ones from its disk.
+// Nothing in the keeper waits for it.
+package shelving
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrelgrid.example/assay/internal/keeper/mend"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
+	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
+)
+
+const (
+	// probeEvery is how often one moved file is probed. A year of production epochs then takes four days.
+	probeEvery = 10 * time.Second
+	firstPause = 100 * time.Millisecond
+	warnEvery  = time.Minute
+)
+
+// Mover keeps one keeper's bucket up to date.
+type Mover struct {
+	Shelf *shelf.Shelf
+	// Claim marks the bucket as this network's, and fails if it holds anything else.
+	Claim     func() error
+	Core      mend.Core
+	Mender    *mend.Mender
+	OnArchive *wake.Signal
+	Logger    *slog.Logger
+
+	// copied has the files that the bucket lists, or has taken since. It is nil until the bucket is claimed.
+	copied map[archive.File]bool
+	// listedAfter is how many bad copies had been found before the listing.
+	listedAfter uint64
+	// onDisk has, in order, the epochs up to seen that are not wholly moved.
+	onDisk []uint64
+	seen   uint64
+	probes uint64
+
+	failure atomic.Pointer[error]
+	// copiedUpTo is the last epoch that the bucket has with all before it.
+	copiedUpTo atomic.Uint64
+	probeTook  atomic.Int64
+}
+
+// Status is how a keeper's bucket is doing.
+type Status struct {
+	// Trouble says why the last round failed, if it did.
+	Trouble error
+	// Lacks counts the archived epochs after the last that the bucket has with all before it.
+	Lacks uint64
+	// BadCopies counts how often the bucket has turned out to have lost or changed a file.
+	BadCopies uint64
+	// ProbeTook is how long the last probe took.
+	ProbeTook time.Duration
+}
+
+// Status does not wait for the bucket. A nil Mover has the zero Status.
+func (m *Mover) Status() (s Status) {
+	if m == nil {
+		return s
+	}
+	if failure := m.failure.Load(); failure != nil {
+		s.Trouble = *failure
+	}
+	copied := m.copiedUpTo.Load()
+	s.Lacks, s.BadCopies, s.ProbeTook = m.archived()-copied, m.Shelf.BadCopies(), time.Duration(m.probeTook.Load())
+	return s
+}
+
+func (m *Mover) archived() uint64 { return m.Core.LastArchived().GetEpoch() - 1 }
+
+// Run works until ctx ends. No failure of a bucket halts the keeper.
+func (m *Mover) Run(ctx context.Context) {
+	pauses, warnings := retry.Doubling(firstPause, probeEvery), rate.Sometimes{Interval: warnEvery}
+	m.probes = uint64(rand.Uint32()) // so that restarts do not keep it to the first epochs
+	for ctx.Err() == nil {
+		grown := m.OnArchive.Wait()
+		err := m.round(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		m.failure.Store(&err)
+		pause := probeEvery
+		if err == nil {
+			pauses.Reset()
+		} else {
+			warnings.Do(func() { m.Logger.Warn("cannot keep the bucket up to date", "reason", err) })
+			pause = pauses.NextBackOff()
+		}
+		wake.Sleep(ctx, pause, grown)
+	}
+}
+
+func (m *Mover) round(ctx context.Context) error {
+	if err := m.claim(); err != nil {
+		return err
+	}
+	for last := m.archived(); m.seen < last; m.seen++ {
+		m.onDisk = append(m.onDisk, m.seen+1)
+	}
+	for _, number := range m.Mender.TakeReplaced() {
+		m.forget(number)
+	}
+	err := m.storeAll(ctx)
+	if errors.Is(err, bucket.ErrFailed) {
+		return err
+	}
+	return cmp.Or(err, m.probe())
+}
+
+// claim also lists the bucket. It does both again after each bad copy, since more may be lost.
+func (m *Mover) claim() error {
+	badCopies := m.Shelf.BadCopies()
+	if m.copied != nil && badCopies == m.listedAfter {
+		return nil
+	}
+	if err := m.Claim(); err != nil {
+		return err
+	}
+	files, err := m.Shelf.Copies()
+	if err != nil {
+		return err
+	}
+	m.copied, m.listedAfter = map[archive.File]bool{}, badCopies
+	for _, f := range files {
+		m.copied[f] = true
+	}
+	return nil
+}
+
+// forget has an epoch stored again.
+func (m *Mover) forget(number uint64) {
+	for _, f := range archive.KeptFilesOf(number) {
+		delete(m.copied, f)
+	}
+	if place, listed := slices.BinarySearch(m.onDisk, number); !listed && number <= m.seen {
+		m.onDisk = slices.Insert(m.onDisk, place, number)
+	}
+}
+
+// storeAll goes on past an epoch that fails, unless the bucket is the cause.
+func (m *Mover) storeAll(ctx context.Context) (failure error) {
+	firstKept := m.Mender.FirstKept(m.Core.LastArchived())
+	var left []uint64
+	for i, number := range m.onDisk {
+		err := m.store(number, number < firstKept)
+		if errors.Is(err, bucket.ErrFailed) || ctx.Err() != nil {
+			m.onDisk = slices.Concat(left, m.onDisk[i:])
+			return err
+		}
+		m.Mender.Report(err)
+		failure = cmp.Or(failure, err)
+		if failure == nil {
+			m.copiedUpTo.Store(max(number, m.copiedUpTo.Load()))
+		}
+		if err != nil || number >= firstKept {
+			left = append(left, number)
+		}
+	}
+	m.onDisk = left
+	return failure
+}
+
+func (m *Mover) store(number uint64, isOld bool) error {
+	if isOld {
+		return m.Mender.MoveIfSound(number)
+	}
+	for _, f := range archive.KeptFilesOf(number) {
+		if m.copied[f] {
+			continue
+		}
+		// This refuses an epoch that does not lead to the log.
+		if _, err := m.Core.Store().Epoch(number); err != nil {
+			return err
+		}
+		if err := m.Shelf.Copy(f, m.Core.Store()); err != nil {
+			return err
+		}
+		m.copied[f] = true
+	}
+	return nil
+}
+
+// probe looks at the next moved file, so that a loss is found while other keepers still have theirs.
+func (m *Mover) probe() error {
+	old := m.Mender.FirstKept(m.Core.LastArchived()) - 1
+	if old == 0 {
+		return nil
+	}
+	m.probes++
+	files := archive.KeptFilesOf(m.probes%old + 1)
+	start := time.Now()
+	err := m.Shelf.Probe(files[m.probes/old%uint64(len(files))])
+	m.probeTook.Store(int64(time.Since(start)))
+	m.Mender.Report(err)
+	return err
+}

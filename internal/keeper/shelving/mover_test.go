@@ -1,0 +1,154 @@
+//go:build !race
+
+package shelving_test
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+var secondIndex = archive.File{Epoch: 2, Part: archive.Index}
+
+func (a *archives) forged() *memdisk.Disk {
+	d := a.sound.Clone()
+	get(0, mendtest.Verdicts.Apply(d, secondIndex.Epoch))
+	return d
+}
+
+func TestNoEpochLeavesTheDiskWhileTheStoreFails(t *testing.T) {
+	for _, fault := range buckettest.Faults {
+		withArchives(t, func(t *testing.T, a *archives) {
+			k := a.keepers[0]
+			k.server.Fail(fault)
+			a.runAWhile(k)
+			if took := k.Status().ProbeTook; (took > time.Second) != (fault == buckettest.Slow) {
+				t.Errorf("a probe of a store that is %s took %v", fault, took)
+			}
+			if fault != buckettest.Slow {
+				a.wantWhole(k, 0)
+				if k.Status().Trouble == nil || k.Status().Lacks != settled || k.Mender.Trouble() != nil {
+					t.Errorf("a store that is %s lacks %d epochs, with the trouble %v; the archive has %v", fault, k.Status().Lacks, k.Status().Trouble, k.Mender.Trouble())
+				}
+			}
+			k.server.Fail(buckettest.None)
+			a.runAWhile(k)
+			a.wantWhole(k, old)
+			if k.Status().Trouble != nil || k.Status().Lacks > 0 || len(k.server.Paths()) != 2*settled {
+				t.Errorf("a store that was %s has %q, with the trouble %v", fault, k.server.Paths(), k.Status().Trouble)
+			}
+		})
+	}
+}
+
+func TestAStoreThatFailsLaterIsReportedAndNothingIsLost(t *testing.T) {
+	for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.Hung, buckettest.Wrong} {
+		withArchives(t, func(t *testing.T, a *archives) {
+			a.runAWhile(a.keepers[:]...)
+			for _, now := range []buckettest.Fault{fault, buckettest.None} {
+				for _, k := range a.keepers {
+					k.server.Fail(now)
+				}
+				a.runAWhile(a.keepers[:]...)
+				k := a.keepers[0]
+				get(k.store.Figures(1))
+				_, err := get(k.store.Epoch(1)).Hosts(nil, 1)
+				if fails := now == fault; (err != nil) != fails || (errors.Join(k.Status().Trouble, k.Mender.Trouble()) != nil) != fails {
+					t.Errorf("with the stores %q, a read gives %v, and the trouble is %v and %v", now, err, k.Status().Trouble, k.Mender.Trouble())
+				}
+			}
+			a.wantWhole(a.keepers[0], old)
+		})
+	}
+}
+
+func TestABucketThatIsEmptiedIsFilledAgainFromTheOthers(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		k := a.keepers[0]
+		for _, path := range k.server.Paths() {
+			k.server.Set(path, nil)
+		}
+		a.runAWhile(k)
+		a.wantWhole(k, old)
+		if k.Status().BadCopies == 0 || k.Status().Trouble != nil || k.Mender.Trouble() != nil || len(k.server.Paths()) != 2*settled {
+			t.Errorf("after %d bad copies it has %q, with the trouble %v and %v", k.Status().BadCopies, k.server.Paths(), k.Status().Trouble, k.Mender.Trouble())
+		}
+	})
+}
+
+func TestAForgedCopyIsNeitherServedNorDestroyed(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		k, forged := a.keepers[0], get(disk.ReadFile(a.forged(), secondIndex.Name()))
+		k.server.Set(pathOf(secondIndex), forged)
+		if hosts, err := get(k.store.Epoch(secondIndex.Epoch)).Hosts(nil, 2); !k.Mender.Report(err) {
+			t.Fatalf("the forged index gives %v, %v", hosts, err)
+		}
+		a.runAWhile(k)
+		a.wantWhole(k, old)
+		if trouble := k.Status().Trouble; trouble == nil || !strings.Contains(trouble.Error(), "move it away") || !bytes.Equal(k.server.Get(pathOf(secondIndex)), forged) {
+			t.Errorf("the forged index is gone, or the trouble is %v", trouble)
+		}
+	})
+}
+
+func TestADamagedFileIsRepairedBeforeItIsMoved(t *testing.T) {
+	withArchives(t, func(_ *testing.T, a *archives) {
+		k := a.keepers[0]
+		// The second time, it is the stub that is damaged.
+		for range 2 {
+			damaged := get(disk.ReadFile(k.disk, secondIndex.Name()))
+			damaged[len(damaged)/2] ^= 1
+			get(0, disk.WriteFile(k.disk, secondIndex.Name(), damaged))
+			a.runAWhile(k)
+			a.wantWhole(k, old)
+		}
+	})
+}
+
+func TestAKeeperRefillsFromItsBucketOnTheWordOfTwoOthers(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		server := a.keepers[0].server
+		refill := func() *shelver {
+			k := a.newKeeper(1, memdisk.New(), server)
+			k.end = &pb.Checkpoint{Epoch: 1}
+			get(0, k.Mender.Fill(t.Context(), 2, a.end))
+			return k
+		}
+		a.keepers[1].server.Fail(buckettest.Down)
+		a.keepers[2].server.Fail(buckettest.Down)
+		a.wantWhole(refill(), old)
+		if sent := a.filesSent.Load(); sent > 0 {
+			t.Errorf("it asked the others for %d old files", sent)
+		}
+
+		// The snapshot's sender is faulty, and has written its forgery to this keeper's bucket.
+		a.keepers[1] = a.newKeeper(2, a.forged(), new(buckettest.Server))
+		server.Set(pathOf(secondIndex), get(disk.ReadFile(a.keepers[1].disk, secondIndex.Name())))
+		if !bytes.Equal(get(disk.ReadFile(refill().Shelf, secondIndex.Name())), a.file(secondIndex)) {
+			t.Error("it took the forgery")
+		}
+	})
+}
+
+func TestAKeeperRefillsWhileItsBucketHangs(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		k := a.newKeeper(1, memdisk.New(), a.keepers[0].server)
+		k.server.Fail(buckettest.Hung)
+		k.end = &pb.Checkpoint{Epoch: 1}
+		get(0, k.Mender.Fill(t.Context(), 2, a.end))
+		a.wantWhole(k, 0)
+	})
+}

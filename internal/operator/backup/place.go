@@ -1,0 +1,116 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/bucket"
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+// place is where a backup lies: in a folder, or in a bucket. Names may have a slash.
+type place interface {
+	// path names a file, or with "" the place itself.
+	path(name string) string
+	// has fails with fs.ErrNotExist for a missing file.
+	has(name string) error
+	read(name string) ([]byte, error)
+	// write replaces a file atomically and durably.
+	write(name string, data []byte, mode fs.FileMode) error
+	sub(name string) (disk.FS, error)
+	// isUnused also passes what a first backup leaves if it fails before it has written a file.
+	isUnused() (bool, error)
+	// lock fails with disk.ErrLocked if another process has the lock: at once, or with a context when that ends.
+	lock() (io.Closer, error)
+	awaitLock(context.Context) (io.Closer, error)
+	// newID returns a number for a backup that starts here.
+	newID() uint64
+}
+
+// placeAt takes a folder or a bucket's URL.
+func placeAt(location string) (place, error) {
+	if !bucket.IsURL(location) {
+		return inFolder(location), nil
+	}
+	b, err := bucket.Open(context.Background(), location, nil)
+	return inBucket{Bucket: b}, err
+}
+
+type inFolder string
+
+func (f inFolder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f inFolder) has(name string) error {
+	_, err := os.Stat(f.path(name))
+	return err
+}
+
+func (f inFolder) read(name string) ([]byte, error) { return os.ReadFile(f.path(name)) }
+
+func (f inFolder) write(name string, data []byte, mode fs.FileMode) error {
+	return disk.Replace(f.path(name), data, mode)
+}
+
+func (f inFolder) sub(name string) (disk.FS, error) { return disk.OS(f.path(name)) }
+
+func (f inFolder) isUnused() (bool, error) {
+	empty, err := disk.IsEmpty(string(f), setup.ArchiveFolder)
+	if !empty || err != nil {
+		return false, err
+	}
+	return disk.IsEmpty(f.path(setup.ArchiveFolder))
+}
+
+func (f inFolder) lock() (io.Closer, error) { return disk.Lock(string(f)) }
+
+func (f inFolder) awaitLock(ctx context.Context) (io.Closer, error) {
+	return disk.LockContext(ctx, string(f))
+}
+
+func (inFolder) newID() uint64 { return rand.Uint64() }
+
+// inBucket has no lock. Its keepers agree on the ID without one, and Books notices one that still writes.
+type inBucket struct {
+	*bucket.Bucket
+	// scratch is the local folder for drafts.
+	scratch string
+}
+
+func (b inBucket) path(name string) string { return b.Path(name) }
+
+func (b inBucket) has(name string) error {
+	_, _, err := b.Range(name, 0, 1)
+	return err
+}
+
+func (b inBucket) read(name string) ([]byte, error) { return disk.ReadFile(b.Folder(b.scratch), name) }
+
+func (b inBucket) write(name string, data []byte, _ fs.FileMode) error {
+	return b.Put(name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
+}
+
+func (b inBucket) sub(name string) (disk.FS, error) { return b.Folder(b.scratch).Sub(name) }
+
+// isUnused also passes a backup that has lost its manifest. Whose it is, is checked later.
+func (b inBucket) isUnused() (bool, error) {
+	names, err := b.List()
+	return !slices.ContainsFunc(names, func(name string) bool { return name != networkFile && name != genesisFile }), err
+}
+
+func (inBucket) lock() (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func (b inBucket) awaitLock(context.Context) (io.Closer, error) { return b.lock() }
+
+func (b inBucket) newID() uint64 {
+	sum := sha256.Sum256([]byte(b.Server() + " " + b.Path("")))
+	return binary.BigEndian.Uint64(sum[:])
+}
