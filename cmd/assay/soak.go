@@ -49,6 +49,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.MarkFlagsMutuallyExclusive("classes", "bad-days")
 	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
 	withBucket := cmd.Flags().Bool("bucket", false, "in each schedule, also keep old epochs and the backup in a bucket that fails")
+	market := cmd.Flags().Bool("market", false, "add surprise, a reward pool and leases to each schedule")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Generate = scenario.Generate
@@ -57,6 +58,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		}
 		if *classes {
 			config.Generate = scenario.GenerateWithClasses
+		}
+		if plain := config.Generate; *market {
+			config.Generate = func(seed int64) *scenario.Scenario { return scenario.AsMarket(plain(seed)) }
 		}
 		if err := addRollout(&config, *earlier); err != nil {
 			return err

@@ -10,6 +10,9 @@ import (
 // A lease or a pause excuses a host from claiming: it stays known, and comes back at full pay.
 // Neither forbids anything, or keeps any voting weight. journal/leases.md has the reasons.
 
+// A pace is usual if it falls short of the weight by at most this part.
+const usualPaceDivisor = 10
+
 func checkLeases(leases []*pb.Lease) error {
 	if len(leases) > protocol.MaxLeases {
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d leases, not %d; split it", protocol.MaxLeases, len(leases))
@@ -115,9 +118,10 @@ func (s *state) settleAbsence(of *account, next *pb.Account, convert func(uint64
 }
 
 // nextExcusedWeight takes up all the weight that an excused epoch costs, and gives it back as fast as the weight returns.
+// A pace near the usual one needs no excuse, or a lease would pay a host by its best epochs.
 func nextExcusedWeight(p *pb.Payout) uint64 {
 	fading, paid := protocol.NextWeight(p.GetExcusedWeight(), 0), protocol.PaidWeight(p)
-	if !p.GetExcused() {
+	if !p.GetExcused() || p.GetPace() >= paid-paid/usualPaceDivisor {
 		return fading
 	}
 	return max(fading, paid-min(paid, p.GetNextWeight()))

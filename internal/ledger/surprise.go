@@ -32,7 +32,9 @@ func (s *state) isDrawing() bool {
 }
 
 // drawIsDue reports whether keepers may give their shares of a draw.
-func (s *state) drawIsDue() bool { return s.isDrawing() && s.now >= s.summary.GetDrawAt() }
+func (s *state) drawIsDue() bool {
+	return s.isDrawing() && s.now >= s.summary.GetDrawAt() // guard: draw-is-due
+}
 
 // hasDrawn reports whether the record is past the draw that a share is part of.
 func (s *state) hasDrawn(share *pb.Share) bool {

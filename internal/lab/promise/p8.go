@@ -46,10 +46,13 @@ func rightOutcomes(r *run, result *Result) {
 	}
 	for rec := range r.settled(new(Result)) {
 		checkOvertime(r, rec, result)
+		checkMoment(rec, result)
 		for _, class := range rec.classes {
 			checkNextTable(r, class, result)
 			checkOffences(r, class, result)
 			checkRewards(r, class, result)
+			checkPool(r, class, result)
+			checkExcusedWeights(r, class, result)
 		}
 	}
 	checkSecrecy(r, result)

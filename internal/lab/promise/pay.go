@@ -238,10 +238,6 @@ func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
 
 // checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.
 func checkRewards(r *run, rec *record, result *Result) {
-	rate := rec.summary.GetParams().GetRewardPerUnit()
-	if rec.isTrial() {
-		rate = 0
-	}
 	for _, h := range rec.hosts {
 		payout, pace := h.GetPayout(), rec.pace(h)
 		var owed, done, wrongVotes uint64
@@ -249,12 +245,12 @@ func checkRewards(r *run, rec *record, result *Result) {
 			owed, done = rec.duties[row].nearest(payout)
 			wrongVotes = uint64(rec.duties[row].wrongVotes.Load())
 		}
-		forChecks := rate * min(payout.GetWeight(), pace)
+		forChecks := rec.worth(min(payout.GetWeight()+payout.GetExcusedWeight(), pace))
 		if owed > 0 {
 			forChecks = ratio{done, owed}.of(forChecks)
 		}
 		result.Checked++
-		switch due, fee := (4*rate*pace+forChecks)/5, rec.fee(h.GetClaim()); { // guard: judged-fee
+		switch due, fee := (4*rec.worth(pace)+forChecks)/5, rec.fee(h.GetClaim()); { // guard: judged-fee
 		case payout.GetWrongVotes() != wrongVotes:
 			result.broken(rec.Number, "%s is said to have cast %d wrong votes, and cast %d", r.label(h.GetKey()), payout.GetWrongVotes(), wrongVotes)
 		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:

@@ -66,6 +66,7 @@ func (a *auditor) proposed(p *process, data []byte) {
 	}
 	for _, command := range batch.GetCommands() {
 		a.checkHeartbeat(p, command.GetHeartbeat())
+		a.checkDrawIsDue(p, command.GetShare())
 		if share := command.GetShare(); share.GetPurpose() == pb.Purpose_PURPOSE_SEED {
 			if open := a.ledger.View(); share.GetEpoch() >= open.Number() && open.Summary().GetSealedAt() == 0 {
 				a.w.fail("P6", "keeper %d gave out its share of epoch %d's seed before the seal", p.id, share.GetEpoch())

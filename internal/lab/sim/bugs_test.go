@@ -45,6 +45,7 @@ var bugs = map[string][]bt.Mutation{
 	"count a vote on another's slot":            {bt.Never("outsider-vote")},
 	"take any tag as valid":                     {bt.Always("right-tag")},
 	"give out the seed before the seal":         {bt.Rewrite("seed-after-seal", "$purpose, $a = $seed, $b", "$0; case pb.Phase_PHASE_WORK: $purpose = $seed")},
+	"give out a draw ahead of time":             {bt.Rewrite("draw-is-due", "$drawing && $due", "$drawing")},
 	"ignore outages":                            {bt.Drop("make-up-outage")},
 	"vouch for time without service":            {bt.Rewrite("note-service", "$note($now, $serves, $view)", "$note($now, $serves || true, $view)")},
 	"add most of a phase for every stall":       {bt.Rewrite("bounded-grace", "min($wanted, $left)", "$wanted + 3000")},

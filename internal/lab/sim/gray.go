@@ -37,9 +37,13 @@ func (w *world) planGrayFault() {
 // cripple gives one keeper a lasting fault. The others must carry on, and it alone must send its hosts away and say why.
 func (w *world) cripple(crippled *process) {
 	w.note("crippled", crippled.id)
-	pick(w, w.slowLink, w.jamLink, w.cutOneWay, w.hangDisk)(grayLength, crippled)
-	goal := w.auditor.ledger.View().Number() + 2
-	w.after(grayLength-time.Millisecond, func() {
+	length, from, drawn := grayLength, w.auditor.ledger.View().Number(), w.timeDrawn()
+	if w.genesis.GetParams().GetSurprise() {
+		length *= 2
+	}
+	pick(w, w.slowLink, w.jamLink, w.cutOneWay, w.hangDisk)(length, crippled)
+	w.after(length-time.Millisecond, func() {
+		goal := from + uint64(2*(length-(w.timeDrawn()-drawn))/grayLength)
 		if open := w.auditor.ledger.View().Number(); open < goal {
 			w.fail("progress", "one keeper's fault holds the record in epoch %d", open)
 		}

@@ -33,6 +33,9 @@ func (w *world) history() history.File {
 	}
 	for i, h := range w.hosts {
 		role := &history.Role{Key: h.public(), Name: h.name, Behaviour: string(behaviours[h.manner])}
+		if len(h.rested) > 0 {
+			role.Behaviour, role.Epochs = string(scenario.Offline), h.rested
+		}
 		events = append(events, &history.Event{Host: uint32(i), Kind: &history.Event_Role{Role: role}})
 	}
 	return history.File{Name: "sim", Events: append(events, w.recorded...)}

@@ -41,6 +41,8 @@ type host struct {
 	next   int // the keeper to ask
 	// lateMs is when a tardy host votes, counted from the deadline.
 	lateMs int64
+	// rested lists the epochs in which it has held back a claim, as it was excused.
+	rested []uint64
 
 	trees  map[string]*puzzle.Tree // by challenge
 	signed map[string]ledger.Verified
@@ -91,7 +93,7 @@ func (h *host) plan(view *ledger.View) (commands []ledger.Verified) {
 	standing := view.Standing(h.public())
 	switch view.Phase() {
 	case pb.Phase_PHASE_WORK:
-		if standing.GetScore() == 0 {
+		if standing.GetScore() == 0 && !h.rests(standing, view.Number()) {
 			commands = append(commands, h.claim(view.Summary(), h.classIn(view.Summary(), standing.GetAccount())))
 		}
 	case pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:

@@ -4,6 +4,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os/exec"
 	"regexp"
@@ -31,7 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Fatal(err)
 			}
 			schedules := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0",
-				"-run", "TestSchedules", "-schedules", "5000", "-violations", "1")
+				"-run", cmp.Or(playedBy[name], "TestSchedules"), "-schedules", "5000", "-violations", "1")
 			schedules.Env = append(schedules.Environ(), "TMPDIR="+t.TempDir()) // for the histories that it keeps
 			out, _ := schedules.CombinedOutput()
 			caught := violation.FindAll(out, -1)
@@ -56,3 +57,6 @@ func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// playedBy names the test for each bug that plain schedules cannot meet.
+var playedBy = map[string]string{"give out a draw ahead of time": "TestMarkets"}

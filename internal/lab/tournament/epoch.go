@@ -19,6 +19,7 @@ const (
 func (m *match) playEpoch() ledger.Record {
 	m.playing = m.Open().Number()
 	m.changeSettings()
+	m.excuse()
 	m.work()
 	m.sayGoodbyes()
 	m.open(func(p *player) bool { return p.side != cartelSide && p.shutOut != Opening })
@@ -64,7 +65,7 @@ func (m *match) sayGoodbyes() {
 	var goodbyes []*pb.Command
 	for _, a := range m.Open().Before().GetAccounts() {
 		p := m.byKey[protocol.Key(a.GetKey())]
-		leaves := p.score == 0 && p.shutOut == Nothing
+		leaves := p.score == 0 && p.shutOut == Nothing && !m.move.RivalsRest
 		if p.side == cartelSide {
 			leaves = p.score > 0 && m.move.Leaves || p.score == 0 && m.move.Retires
 		}

@@ -140,10 +140,14 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 		m.honestMachines = slices.Repeat([]float64{setting.Score}, setting.Hosts-own)
 	}
 
+	tune := func(p *pb.Params) {
+		setting.tune(p)
+		strategy.Events.tune(p, work)
+	}
 	params := ledgertest.Params()
-	setting.tune(params)
+	tune(params)
 	name := fmt.Sprint(strategy.Name, setting.Share)
-	config := ledgertest.Config{Weights: m.enrol(params), Tune: setting.tune}
+	config := ledgertest.Config{Weights: m.enrol(params), Tune: tune}
 	if strategy.Events.OnModule {
 		config.Module = triedModule(tb, params.GetCost())
 	}

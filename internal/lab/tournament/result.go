@@ -1,6 +1,7 @@
 package tournament
 
 import (
+	"cmp"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -47,6 +48,8 @@ type Result struct {
 	LongestMs int64
 	// Elapsed runs from the first epoch's work phase to that of the epoch after the last.
 	Elapsed time.Duration
+	// Up is for how much of that the strategy's schedule had its machines run.
+	Up time.Duration
 }
 
 func (m *match) earningsOf(p *player) *Earnings {
@@ -59,7 +62,7 @@ func (m *match) scoreEpoch(e ledger.Record) {
 	weight := m.scorePayouts(e)
 	s.Share, s.CartelNet = float64(weight)/float64(m.Open().Table().Total()), m.Cartel.Net-before
 	for _, p := range m.players {
-		m.earningsOf(p).Worth += int64(p.done * s.GetParams().GetRewardPerUnit())
+		m.earningsOf(p).Worth += int64(protocol.RateOf(s.GetParams(), s.GetPeakPace()).Earned(p.done))
 		if p.side == cartelSide && p.done > 0 && p.done < p.score {
 			m.PaddedExpected += m.chanceOf(float64(p.done) / float64(p.score))
 		}
@@ -67,6 +70,7 @@ func (m *match) scoreEpoch(e ledger.Record) {
 			s.Displaced++
 		}
 	}
+	m.Up += m.timeUp(e, cmp.Or(e.Before().GetStamp(), s.GetWorkAt()), s.GetSettledAt())
 	m.Epochs = append(m.Epochs, s)
 	m.PeakShare = max(m.PeakShare, s.Share)
 	m.Claims = max(m.Claims, int(s.GetCounts().GetClaims()))

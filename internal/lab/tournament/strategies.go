@@ -9,7 +9,7 @@ import (
 
 // Strategies returns every strategy but honest play.
 func Strategies() []Strategy {
-	return slices.Concat(falseClaims(), engineBugs(), dustAndDelay(), votes(), keyChanges(), floods())
+	return slices.Concat(falseClaims(), engineBugs(), dustAndDelay(), votes(), keyChanges(), floods(), excuses(), underAPool())
 }
 
 const (

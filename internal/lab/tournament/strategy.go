@@ -33,6 +33,9 @@ type Strategy struct {
 	// RaisesLast posts the last raise a millisecond before the published seal, with no margin.
 	RaisesLast bool
 	Flood      Flood
+	// Up, if set, says when its machines run. With Borrows its own always do, and Up is for so many times as many more.
+	Up      Schedule
+	Borrows float64
 
 	OpensAt Moment
 	// OpensOnlyLucky leaves a false claim unopened, unless it is sure to be accepted.
@@ -70,6 +73,10 @@ const (
 type Events struct {
 	// OnModule makes the puzzle a module, so that only two samples of a claim carry bonds.
 	OnModule bool
+	// ShortWork gives the work one minute of each period, and Surprise has the keepers draw which.
+	ShortWork, Surprise bool
+	// Pool caps the rewards at half of what all machines would earn.
+	Pool bool
 	// CostDoublesIn is the first epoch in which a unit takes twice as long, or 0.
 	CostDoublesIn int
 	// PuzzleChangesIn is the first epoch of another puzzle, or 0.
@@ -96,6 +103,12 @@ type Move struct {
 	Token bool
 	// Leaves says goodbye with the keys that claim, and Retires with all its others.
 	Leaves, Retires bool
+	// Leased has all its keys leased, and Pauses has those pause that have weight.
+	Leased, Pauses bool
+	// LeasesRivals has every honest host leased. With RivalsRest they have agreed to make no claim then.
+	LeasesRivals, RivalsRest bool
+	// Surge is how many times its own machines it hires on top.
+	Surge float64
 	// Silent casts no vote.
 	Silent bool
 }

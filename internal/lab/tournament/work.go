@@ -101,7 +101,7 @@ func (m *match) claimHonestly(steps ...Step) {
 	for machine, units := range m.workSoFar(m.honestMachines) {
 		p := m.owners[machine][m.setting.ownerOf(machine, m.epoch())]
 		p.speed = m.honestMachines[machine] / unitTime(e.GetParams())
-		if slices.Contains(steps, p.shutOut) {
+		if slices.Contains(steps, p.shutOut) && !m.move.RivalsRest {
 			m.claim(e, p, uint64(units), uint64(units))
 		}
 	}
@@ -117,7 +117,7 @@ func (m *match) claimForCartel() {
 		m.claim(e, keys[len(keys)-1], least, least)
 		return
 	}
-	for i, units := range deal(m.workSoFar(m.cartelMachines), len(keys)) {
+	for i, units := range deal(m.cartelsWorkSoFar(), len(keys)) {
 		m.claim(e, keys[i], padded(units, m.strategy.PadPercent), units)
 	}
 }

@@ -57,7 +57,7 @@ func (s settled) causes(role *history.Role, record *pb.HostRecord, posts []*hist
 		c.Margin = atTheEnd
 	}
 	done, owed := s.calmDuties(role, payout)
-	atWeight := int64(protocol.Reward(s.summary.GetParams().GetRewardPerUnit(), payout.GetPace(), payout.GetWeight(), done, owed))
+	atWeight := int64(s.rate().Reward(payout.GetPace(), protocol.PaidWeight(payout), done, owed))
 	c.Weight = max(reward(payout.GetPace())-atWeight, 0)
 	c.Votes = max(reward(payout.GetPace())-int64(payout.GetReward()), 0) - c.Weight
 	c.Claim = lost - c.Challenge - atTheEnd - c.Weight - c.Votes

@@ -101,11 +101,15 @@ func (s settled) calmReward(role *history.Role, pace uint64, payout *pb.Payout) 
 	weight := pace
 	for epoch := uint64(1); epoch < s.events.Number; epoch++ {
 		if !covers(role, epoch) || role.BehaviourIn(epoch) == scenario.Move {
-			weight = payout.GetWeight()
+			weight = protocol.PaidWeight(payout)
 		}
 	}
 	slotsDone, slotsOwed := s.calmDuties(role, payout)
-	return int64(protocol.Reward(s.summary.GetParams().GetRewardPerUnit(), pace, weight, slotsDone, slotsOwed))
+	return int64(s.rate().Reward(pace, weight, slotsDone, slotsOwed))
+}
+
+func (s settled) rate() protocol.Rate {
+	return protocol.RateOf(s.summary.GetParams(), s.summary.GetPeakPace())
 }
 
 // calmDuties returns the share of its slots that a host means to do.

@@ -16,13 +16,20 @@ import (
 // slack covers starting, reading back and exporting on a busy machine.
 const slack = 2 * time.Minute
 
+// unluckyPeriods is a wait for a surprise that under one epoch in a billion exceeds.
+const unluckyPeriods = 21
+
 // patience returns how long one epoch may stay open: a period, its phases twice over,
 // since an outage can restart them, and on top twice every fault's length,
 // since the record waits as long again after an outage.
 func (r *runner) patience() time.Duration {
 	s := r.Scenario
 	seconds := slack.Seconds() + 2*s.Timing.SinceWork(scenario.Moment{Anchor: scenario.Settle}).Seconds()
-	seconds += float64(protocol.PeriodMs(s.Params())) / 1000
+	periods := 1.0
+	if s.Timing.Surprise {
+		periods = unluckyPeriods
+	}
+	seconds += periods * float64(protocol.PeriodMs(s.Params())) / 1000
 	for _, f := range s.Faults {
 		seconds += max(f.At.Offset, 0).Seconds()
 		if f.For != nil {

@@ -64,6 +64,7 @@ type Group struct {
 	WeightShare float64   `toml:"weight_share,omitempty"`
 	Pick        string    `toml:"pick,omitempty"`
 	Epochs      []uint64  `toml:"epochs,omitempty"`
+	Leased      bool      `toml:"leased,omitempty"`
 	CheckDelay  Duration  `toml:"check_delay,omitempty"` // Slow
 	OnHonest    string    `toml:"on_honest,omitempty"`   // Collude; never empty there
 	Factor      float64   `toml:"factor,omitempty"`      // Inflate
@@ -103,6 +104,7 @@ func (g *Group) check(s *Scenario) error {
 		onlyIf(b == Runner, "serves", g.Serves != "", b),
 		onlyIf(b != Runner, "epochs", g.Epochs != nil, b),
 		onlyIf(b != Fake, "weight_share", g.WeightShare != 0, b),
+		onlyIf(b != Fake, "leased", g.Leased, b),
 		onlyIf(b != Fake, "pick", g.Pick != "", b),
 		oneOf("pick", cmp.Or(g.Pick, pickRandom), pickRandom, pickHeaviest, pickLightest),
 		within("count", g.Count, 0, protocol.MaxClaims),

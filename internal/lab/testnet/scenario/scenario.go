@@ -78,6 +78,8 @@ type Timing struct {
 	Escalation Duration `toml:"escalation"`
 	// Period is the time from one epoch's beginning to the next one's. 0 is the sum of the phases.
 	Period Duration `toml:"period,omitempty"`
+	// Surprise has each epoch begin at a moment that the keepers draw.
+	Surprise bool `toml:"surprise,omitempty"`
 }
 
 // Puzzle selects the work that hosts do.
@@ -97,6 +99,7 @@ type Rules struct {
 	BondPerUnit     uint64  `toml:"bond_per_unit"`
 	SmallBelow      uint32  `toml:"small_below,omitempty"`
 	RewardPerUnit   uint64  `toml:"reward_per_unit"`
+	RewardPool      uint64  `toml:"reward_pool,omitempty"`
 }
 
 // Network holds the conditions that last for a whole run. Delays are one way.
@@ -233,6 +236,7 @@ func (s *Scenario) Params() *pb.Params {
 		PeriodMs:     s.Timing.Period.Milliseconds(),
 		MinScore:     r.MinScore, MaxClaims: r.MaxClaims, SmallBelow: r.SmallBelow, EscalationSlots: r.EscalationSlots,
 		BondFixed: r.BondFixed, BondPerUnit: r.BondPerUnit, RewardPerUnit: r.RewardPerUnit,
+		RewardPool: r.RewardPool, Surprise: s.Timing.Surprise,
 	}
 	p.Fee = *cmp.Or(r.Fee, new(protocol.DefaultFee(p)))
 	return p

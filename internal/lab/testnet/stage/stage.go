@@ -165,6 +165,9 @@ func (st *Stage) release(ctx context.Context, c *client.Client, id string, last 
 	if st.Scenario.SteadyWork {
 		wake.Sleep(ctx, leadIn, nil)
 	}
+	if err := st.lease(ctx, c); err != nil {
+		return err
+	}
 	return st.order(ctx, c, &pb.Order{Id: id, Epoch: 1, HoldEpoch: new(last + 1)})
 }
 

@@ -18,6 +18,7 @@ import (
 var (
 	schedules = flag.Int64("schedules", 3, "how many schedules TestBadDays plays")
 	firstSeed = flag.Int64("first", 2, "the seed of the first schedule")
+	market    = flag.Bool("market", false, "add surprise and a reward pool to those schedules")
 	file      = flag.String("scenario", "", "a scenario for TestAFile to play")
 	keep      = flag.String("keep", "", "a folder that keeps each run's history and logs")
 )
@@ -135,7 +136,11 @@ func TestBadDays(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			play(t, scenario.GenerateBadDay(seed))
+			s := scenario.GenerateBadDay(seed)
+			if *market {
+				s = scenario.AsMarket(s)
+			}
+			play(t, s)
 		})
 	}
 }
