@@ -20,7 +20,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Too few keepers sign the challenge or the seed."}
       - alert: AssayEpochNotBegun
-        # In phase 1 an epoch waits for its due time, or for the end of a hold.
+        # In phase 1 an epoch waits for its due time, for a draw, or for the end of a hold.
         expr: >-
           max((assay_keeper_record_time_seconds - assay_keeper_due_seconds > 60)
           and assay_keeper_phase == 1 and assay_keeper_held == 0 and assay_keeper_ready == 1)
@@ -63,6 +63,14 @@ groups:
         expr: assay:work_rate < 0.9 * max_over_time(assay:work_rate[1w])
         labels: {severity: page}
         annotations: {summary: "Accepted work is over 10% under its peak of the last week."}
+      - alert: AssayMuchExcused
+        expr: max(assay_keeper_excused_work_ratio and assay_keeper_ready == 1) > 1 / 3
+        labels: {severity: ticket}
+        annotations: {summary: "Over a third of the work is leased or paused, so the other hosts gain votes."}
+      - alert: AssayPoolUnderpays
+        expr: max(assay_keeper_pool_used_ratio and assay_keeper_ready == 1) < 0.8
+        labels: {severity: page}
+        annotations: {summary: "A past peak of work holds pay over a fifth under what the pool allows. Run assay params --reset-pool."}
       - record: assay:listed
         expr: max by (keeper) (assay_keeper_listed and ignoring(keeper) assay_keeper_ready == 1)
       - record: assay:removed
@@ -188,6 +196,11 @@ groups:
         expr: assay_host_owner_changing == 1
         labels: {severity: page}
         annotations: {summary: "A key of the owner of host {{ $labels.instance }} is about to be replaced. Run assay owner show."}
+      - alert: AssayHostJobStuck
+        expr: assay_host_job_stuck == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Host {{ $labels.instance }} cannot resume its customer's job. Its log says why."}
       - alert: AssayHostBehind
         expr: assay_host_behind == 1
         for: 1m

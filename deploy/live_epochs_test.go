@@ -198,3 +198,29 @@ func TestAModuleThatFailsAlertsUntilItIsReplaced(t *testing.T) {
 	n.await(n.nodes[0], "assay_keeper_module_fails", 0)
 	p.scrape(1).wantFiring()
 }
+
+func TestAPoolThatAPastPeakHoldsDownAlertsUntilItIsReset(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{})
+	n.change(func(p *pb.Params) { p.RewardPool = keepertest.Score * p.GetRewardPerUnit() })
+	n.play(n.Hosts, n.Hosts)
+	n.play(n.Hosts[2:], n.Hosts)
+	p := n.prometheus()
+	p.scrape(1).wantFiring("AssayPoolUnderpays", "AssayWeightUnbacked")
+	n.change(func(p *pb.Params) { p.PoolResets++ })
+	n.play(n.Hosts[2:], n.Hosts)
+	p.scrape(1).wantFiring("AssayWeightUnbacked")
+}
+
+func TestLeasedHostsAlertOnlyOnceTheyAreMany(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{})
+	p := n.prometheus()
+	n.play(n.Hosts, n.Hosts)
+	p.scrape(1)
+	get(n.AsOperator().Lease(t.Context(), "rent", []string{"host-0", "host-1"}, 5))
+	n.play(n.Hosts[1:], n.Hosts)
+	p.scrape(1).wantFiring()
+	n.play(n.Hosts[2:], n.Hosts)
+	p.scrape(1).wantFiring("AssayMuchExcused")
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/host"
+	"kestrelgrid.example/assay/internal/host/hooks"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -201,4 +202,13 @@ func TestAHostThatIsShortOfFundsAlertsUntilItIsCredited(t *testing.T) {
 	transfer("plenty", ledgertest.Funds, operator.Credit)
 	playEpoch(h, 2, 2*keepertest.Score)
 	n.prometheus().scrape(minutes).wantFiring()
+}
+
+func TestAJobThatCannotBeResumedAlerts(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{})
+	job := &hooks.Hooks{Command: []string{"false"}, Log: n.logger()}
+	defer job.Start(t.Context())()
+	n.await(n.addHost(0, host.Plan{}, nil, func(c *host.Config) { c.Job = job }), "assay_host_job_stuck", 1)
+	n.prometheus().scrape(2).wantFiring("AssayHostJobStuck")
 }

@@ -127,14 +127,18 @@ func (n *network) addRelay() *node {
 }
 
 // addHost starts a host with one core and the key of one of the cluster's. A nil api is the keepers'.
-func (n *network) addHost(key int, plan host.Plan, api host.API) *node {
+func (n *network) addHost(key int, plan host.Plan, api host.API, adjust ...func(*host.Config)) *node {
 	if api == nil {
 		api = n.Client
 	}
-	h := host.New(host.Config{
+	config := host.Config{
 		Network: n.Operator.Network, Seals: host.NewSeals(n.Network), Key: n.Hosts[key].Key, API: api,
 		Plan: func(uint64) host.Plan { return plan }, Pool: host.NewPool(1), Log: n.logger(),
-	})
+	}
+	for _, f := range adjust {
+		f(&config)
+	}
+	h := host.New(config)
 	watcher := monitor.New(h)
 	server := httptest.NewServer(watcher.Handler())
 	return n.add(&node{job: "assay-host", url: server.URL, web: server.Client()}, func(ctx context.Context) error {

@@ -39,6 +39,9 @@ def cpu_seconds(pid: int) -> float:
 class Market:
     def __init__(self, assay: str, stack: contextlib.ExitStack) -> None:
         self.assay, self.stack = assay, stack
+        # Both hold the IDs of processes.
+        self.hosts: dict[str, int] = {}
+        self.paused_jobs: list[int] = []
 
     def call(self, *args: str) -> str:
         return subprocess.run([self.assay, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
@@ -57,15 +60,14 @@ class Market:
             self.start(cores, self.assay, "keeper", "--config", str(config))
         self.call("status", "--wait", "1m")
 
-    def add_host(self, name: str, core: int) -> int:
-        """Returns the ID of its job's process, or 0."""
+    def add_host(self, name: str, core: int) -> None:
         job = 0 if name.startswith("alone") else self.start([core], "sha256sum", "/dev/zero")
         hooks = []
         for flag, signal in (("--before-work", "STOP"), ("--after-work", "CONT")):
             pathlib.Path(name + signal).write_text(f"kill -{signal} {job}\n")
             hooks += [flag, f"sh {name}{signal}"] if name.startswith("hooks") else []
-        self.start([core], self.assay, "host", "--dir", f"hosts/{name}", *hooks)
-        return job
+        self.hosts[name] = self.start([core], self.assay, "host", "--dir", f"hosts/{name}", *hooks)
+        self.paused_jobs += [job] if hooks else []
 
     def await_epoch(self, number: int) -> None:
         while int(json.loads(self.call("params", "--json"))["epoch"]["number"]) < number:
@@ -80,10 +82,11 @@ def measure(market: Market, epochs: int, flags: list[str]) -> None:
     hosts = len(cores) * 3 // 4 // len(KINDS) * len(KINDS)
     names = [f"{KINDS[i % len(KINDS)]}-{i}" for i in range(hosts)]
     market.found(names, cores[:-hosts], flags)
-    jobs = {name: market.add_host(name, core) for name, core in zip(names, cores[-hosts:], strict=True)}
+    for name, core in zip(names, cores[-hosts:], strict=True):
+        market.add_host(name, core)
 
     def time_lost() -> list[float]:
-        return [time.monotonic() - cpu_seconds(job) for name, job in jobs.items() if name.startswith("hooks")]
+        return [time.monotonic() - cpu_seconds(job) for job in market.paused_jobs]
 
     time.sleep(2)
     lost_before = time_lost()
@@ -94,7 +97,10 @@ def measure(market: Market, epochs: int, flags: list[str]) -> None:
     pay = {kind: [r["reward"] - r["fee"] for r in rows if r["name"].startswith(kind)] for kind in KINDS}
     full = statistics.mean(pay["alone"])
     for kind, each in pay.items():
-        print(f"{kind}: {statistics.mean(each) / full:.2%} of full pay ({min(each) / full:.2%} to {max(each) / full:.2%})")
+        # Cores differ in speed, so the time that a host got on its core is the steadier figure.
+        cpu = statistics.mean(cpu_seconds(pid) for name, pid in market.hosts.items() if name.startswith(kind)) / epochs
+        spread = f"{min(each) / full:.1%} to {max(each) / full:.1%}"
+        print(f"{kind}: {statistics.mean(each) / full:.2%} of full pay ({spread}), with {cpu:.2f} s of CPU an epoch")
     print(f"a paused job lost at most {lost:.1f} s an epoch, or {lost / GUIDE_PERIOD_S:.2%} of 30 minutes")
 
 

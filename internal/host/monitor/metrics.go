@@ -49,6 +49,7 @@ var gauges = []struct {
 		func(s status) float64 { return flag(s.Leaving) }},
 	{"outdated", "1 while the network follows other rules than this program.",
 		func(s status) float64 { return flag(s.Outdated) }},
+	{"job_stuck", "1 while --after-work fails.", func(s status) float64 { return flag(s.JobStuck) }},
 	{"restart_safe", "1 while a restart costs nothing.", func(s status) float64 { return flag(s.RestartCost == "") }},
 }
 

@@ -10,17 +10,17 @@ import (
 var classCounts = prometheus.NewDesc("class_counts", "Each class's part in the last settled epoch, if that had several.", []string{"class", "of"}, nil)
 
 // collectClasses sends the figures of a settled epoch that each class has in units of its own.
-func collectClasses(to chan<- prometheus.Metric, settled *pb.Epoch) {
+func collectClasses(to chan<- prometheus.Metric, settled *settlement) {
 	var unbacked float64
 	rates := map[string]float64{}
-	for _, class := range protocol.Classes(settled) {
-		e := protocol.InClass(settled, class)
+	for _, class := range protocol.Classes(settled.Epoch) {
+		e, excused := protocol.InClass(settled.Epoch, class), settled.excused[class]
 		staying, params := e.GetStayingWeight(), e.GetParams()
 		ofValidators := float64(protocol.Validators(e, class)) / float64(max(e.GetCounts().GetValidators(), 1))
-		unbacked += ofValidators * float64(staying-e.GetBackedWeight()) / float64(max(staying, 1))
+		unbacked += ofValidators * float64(staying-e.GetBackedWeight()-excused.weight) / float64(max(staying, 1))
 		if !params.GetTrial() {
 			// The ledger converts weights by the same ratios when the cost or the work phase changes.
-			rates[params.GetPuzzle()] += float64(e.GetTotalPace()) * float64(params.GetCost()) / seconds(params.GetWorkMs())
+			rates[params.GetPuzzle()] += float64(e.GetTotalPace()+excused.pace) * float64(params.GetCost()) / seconds(params.GetWorkMs())
 		}
 		if len(e.GetClasses()) > 0 {
 			collectClass(to, e, class)

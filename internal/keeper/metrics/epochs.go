@@ -31,11 +31,11 @@ var (
 // at an epoch's end would be gone from the open one before any scrape saw it.
 type epochCollector struct {
 	*Sources
-	settled atomic.Pointer[pb.Epoch]
+	settled atomic.Pointer[settlement]
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts, excusedWork, poolUsed} {
 		to <- desc
 	}
 }
@@ -48,11 +48,12 @@ func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
 	open, settled := state.Epoch, c.settled.Load()
 	collectCounts(to, openCounts, open.GetCounts())
 	// Older rules have no pace, and another meaning for backed weight.
-	if settled.GetNumber()+1 != open.GetNumber() || protocol.RulesOf(settled) < protocol.Version3 {
+	if settled == nil || settled.GetNumber()+1 != open.GetNumber() || protocol.RulesOf(settled.Epoch) < protocol.Version3 {
 		return
 	}
 	collectCounts(to, settledCounts, settled.GetCounts())
 	collectClasses(to, settled)
+	collectMarket(to, settled)
 }
 
 // collectCounts sends a series for each number in counts.
@@ -71,7 +72,7 @@ func collectCounts(to chan<- prometheus.Metric, desc *prometheus.Desc, counts *p
 func (c *epochCollector) Run(ctx context.Context) error {
 	for {
 		revised := c.Latest.OnRevision.Wait()
-		if last := c.Latest.OpenEpoch() - 1; last != c.settled.Load().GetNumber() {
+		if last, held := c.Latest.OpenEpoch()-1, c.settled.Load(); last > 0 && (held == nil || held.GetNumber() != last) {
 			c.read(last)
 		}
 		if !wake.Sleep(ctx, rereadGap, revised) {
@@ -81,10 +82,10 @@ func (c *epochCollector) Run(ctx context.Context) error {
 }
 
 func (c *epochCollector) read(number uint64) {
-	epoch, err := c.Core.Epoch(number)
+	settled, err := c.readSettlement(number)
 	if err != nil {
 		c.Logger.Warn("cannot read the last settled epoch for the metrics", "epoch", number, "reason", err)
 		return
 	}
-	c.settled.Store(epoch.Summary())
+	c.settled.Store(settled)
 }

@@ -134,7 +134,9 @@ func epochGauges(s *Sources) []gauge {
 	return []gauge{
 		{"epoch", "The open epoch.", func() float64 { return float64(open().GetNumber()) }},
 		{"phase", "Its phase, numbered as in the schema.", func() float64 { return float64(open().GetPhase()) }},
-		{"due_seconds", "When it is to begin, or was to.", func() float64 { return seconds(open().GetDueAt()) }},
+		{"due_seconds", "When it is to begin, or was to. With surprise, when its latest draw is due.", func() float64 {
+			return seconds(cmp.Or(open().GetDrawAt(), open().GetDueAt()))
+		}},
 		{"seal_seconds", "When its work phase ends, or 0.", func() float64 { return seconds(open().GetSealAt()) }},
 		{"deadline_seconds", "Its deadline, or 0.", func() float64 { return seconds(open().GetDeadline()) }},
 		{"last_wait_seconds", "When its last wait for hosts ends, or 0.", func() float64 { return seconds(open().GetSecondDeadline()) }},
