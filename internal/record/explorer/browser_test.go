@@ -215,6 +215,7 @@ func TestBrowserCutsNothingOffAtAnyWidthInLightAndDark(t *testing.T) {
 		}))
 		for name, path := range map[string]string{
 			"live": "/", "epochs": "/epochs", "hosts": "/hosts", "escalated": "/epochs/1/hosts/host-1", "history": fmt.Sprintf("/hosts/%x", key),
+			"books": "/books", "ranking": "/ranking",
 			"keepers": "/keepers", "odds": "/odds?attacker=1", "not-found": "/epochs/9", "search": "/search?q=o",
 		} {
 			b.expect(path, map[bool]int{true: http.StatusNotFound, false: http.StatusOK}[name == "not-found"])

@@ -46,6 +46,8 @@ type member struct {
 	Owed, Done uint64
 	Settled    bool
 	Offence    pb.Offence
+	// AcceptedScore is 0 unless its claim was accepted when it was counted.
+	AcceptedScore, Reward, Burnt uint64
 }
 
 // PaidOtherwise reports whether the settlement counted other slots than those voted: it leaves out invalid votes and
@@ -63,7 +65,8 @@ type census struct {
 	// final is set if the epoch was settled.
 	final bool
 	// partial is set if it was made from facts alone.
-	partial bool
+	partial  bool
+	rankings [len(criteria)]ranking
 }
 
 // censusTaker keeps an epoch's last census.
@@ -139,6 +142,10 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 			Key: h.GetKey(), Name: h.GetName(), Class: h.GetClass(), Weight: h.GetSeat().GetWeight(),
 			Score: claim.GetScore(), claim: claim.GetIndex(), Offence: h.GetPayout().GetOffence(),
 			Owed: h.GetPayout().GetSlotsOwed(), Done: h.GetPayout().GetSlotsDone(), Settled: h.GetPayout() != nil,
+			Reward: h.GetPayout().GetReward(), Burnt: h.GetPayout().GetBurnt(),
+		}
+		if protocol.ClaimAccepted(claim) {
+			m.AcceptedScore = m.Score
 		}
 		c.members = append(c.members, m)
 		if claim == nil {

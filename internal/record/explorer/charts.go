@@ -70,17 +70,23 @@ func (t tally) total() (sum int) {
 
 func hundredths(x float64) float64 { return math.Round(100*x) / 100 }
 
-// column adds the i-th of n columns. A part too small to see is drawn as 1.5% high.
+// column adds the i-th of n columns.
 func (c *chart) column(i, n int, parts []part, top int, title string) {
-	width, y := 100/float64(n), 100.0
+	y := 100.0
 	for _, p := range parts {
-		height := max(share(p.Count, top), 1.5)
-		y = max(y-height, 0)
-		c.Bars = append(c.Bars, bar{
-			X: hundredths((float64(i) + 0.08) * width), Y: hundredths(y), Width: hundredths(0.84 * width), Height: hundredths(height),
-			Class: p.Class, Title: fmt.Sprintf("%s: %s %s", title, number(p.Count), p.Name),
-		})
+		y = c.stack(i, n, y, share(p.Count, top), p.Class, fmt.Sprintf("%s: %s %s", title, number(p.Count), p.Name))
 	}
+}
+
+// stack puts a bar on a base in the i-th of n columns, and returns its upper end. One too small to see is drawn as 1.5% high.
+func (c *chart) stack(i, n int, base, height float64, class, title string) float64 {
+	width, height := 100/float64(n), max(height, 1.5)
+	y := max(base-height, 0)
+	c.Bars = append(c.Bars, bar{
+		X: hundredths((float64(i) + 0.08) * width), Y: hundredths(y), Width: hundredths(0.84 * width), Height: hundredths(height),
+		Class: class, Title: title,
+	})
+	return y
 }
 
 // strip lays parts side by side, as one bar.

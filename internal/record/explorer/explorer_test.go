@@ -120,7 +120,7 @@ func TestOnlyAHostThatLostItsBondIsShownAsBurnt(t *testing.T) {
 	s.Open(e, honest...)
 	s.RunTo(2, pb.Phase_PHASE_WORK)
 
-	s.expect("/escalations", http.StatusOK, "host-0 bond burnt ? undecided", "host-1 ? undecided – abandoned")
+	s.expect("/escalations", http.StatusOK, "host-0 bond burnt 15,120: bad claim ? undecided", "host-1 ? undecided – abandoned")
 	s.expect("/epochs/1/hosts?show=punished", http.StatusOK, "host-0 bond burnt", "1 to 1 of 1")
 	for path, phrase := range map[string]string{"/hosts/": "bad claim", "/epochs/1/hosts/": "bond burnt"} {
 		s.expect(path+fake.Name, http.StatusOK, phrase)

@@ -31,6 +31,7 @@ var functions = template.FuncMap{
 	"pool":    func(e *pb.Epoch) string { return explain.Pool(protocol.RateOf(e.GetParams(), e.GetPeakPace())) },
 	"locked":  func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
 	"list":    func(items ...any) []any { return items },
+	"plus":    func(a, b any) int64 { return integer(a) + integer(b) },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.

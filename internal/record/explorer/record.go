@@ -62,6 +62,7 @@ type reads struct {
 	names   *lru.Cache[string, []byte]
 
 	summaries *lru.Cache[uint64, *pb.Epoch]
+	figures   *lru.Cache[uint64, *pb.Figures]
 	details   *lru.Cache[uint64, *detail]
 	studied   *lru.Cache[moment, *sealed]
 	directory directory
@@ -84,6 +85,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
+	r.figures, _ = lru.New[uint64, *pb.Figures](keptSummaries)
 	r.details, _ = lru.New[uint64, *detail](keptEpochs)
 	r.studied, _ = lru.New[moment, *sealed](keptMoments)
 	r.answers, _ = lru.New[question, any](keptAnswers)

@@ -175,7 +175,7 @@ func (s *site) timePages(state string) {
 	fmt.Printf("%-8s first page %.0f ms, whole after %.0f ms\n", state, ms(first), ms(time.Since(start)))
 	for _, path := range []string{
 		"/", "/epochs", "/epochs/1", "/epochs/1/hosts", "/epochs/1/hosts?page=2000", "/epochs/1/hosts?show=escalated", "/epochs/1/hosts?q=host-9",
-		"/epochs/1/hosts/host-7", "/hosts/host-7", "/search?q=host-7", "/search?q=ost-9", "/keepers", "/odds",
+		"/epochs/1/hosts/host-7", "/hosts/host-7", "/search?q=host-7", "/search?q=ost-9", "/keepers", "/odds", "/books", "/epochs/1/ranking?by=weight",
 	} {
 		var times []time.Duration
 		var size int

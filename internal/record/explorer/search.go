@@ -105,9 +105,10 @@ func matcher(text string) func(name string, key []byte) bool {
 	// A shorter start of a key would match many hosts by chance.
 	const shortestKey = 6
 	text = strings.ToLower(protocol.CanonicalHost(strings.TrimSpace(text)))
-	mayBeKey := len(text) >= shortestKey && strings.Trim(text, "0123456789abcdef") == ""
+	keyStart := strings.TrimSuffix(text, "…") // as label shows it
+	mayBeKey := len(keyStart) >= shortestKey && strings.Trim(keyStart, "0123456789abcdef") == ""
 	return func(name string, key []byte) bool {
 		return text == "" || strings.Contains(strings.ToLower(name), text) ||
-			mayBeKey && strings.HasPrefix(hex.EncodeToString(key), text)
+			mayBeKey && strings.HasPrefix(hex.EncodeToString(key), keyStart)
 	}
 }
