@@ -77,7 +77,7 @@ func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsReque
 		return nil, err
 	}
 	return confirm(ctx, c, (*Client).listAccountsOfOneEpoch, which, func(answer *pb.ListAccountsResponse) string {
-		return fmt.Sprint(answer.GetPayoutDelayMs(), gistOf(answer.GetAccounts(), amount))
+		return fmt.Sprint(answer.GetPayoutDelayMs(), answer.GetBooks().GetTotals(), gistOf(answer.GetAccounts(), amount))
 	})
 }
 

@@ -128,6 +128,8 @@ type Event struct {
 	//	*Event_StatementRead
 	//	*Event_Paid
 	//	*Event_Debited
+	//	*Event_FeedRead
+	//	*Event_BooksRead
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -464,6 +466,24 @@ func (x *Event) GetDebited() *Paid {
 	return nil
 }
 
+func (x *Event) GetFeedRead() *FeedRead {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_FeedRead); ok {
+			return x.FeedRead
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetBooksRead() *BooksRead {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_BooksRead); ok {
+			return x.BooksRead
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -581,6 +601,14 @@ type Event_Debited struct {
 	Debited *Paid `protobuf:"bytes,71,opt,name=debited,proto3,oneof"`
 }
 
+type Event_FeedRead struct {
+	FeedRead *FeedRead `protobuf:"bytes,72,opt,name=feed_read,json=feedRead,proto3,oneof"`
+}
+
+type Event_BooksRead struct {
+	BooksRead *BooksRead `protobuf:"bytes,73,opt,name=books_read,json=booksRead,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -636,6 +664,10 @@ func (*Event_StatementRead) isEvent_Kind() {}
 func (*Event_Paid) isEvent_Kind() {}
 
 func (*Event_Debited) isEvent_Kind() {}
+
+func (*Event_FeedRead) isEvent_Kind() {}
+
+func (*Event_BooksRead) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -2453,11 +2485,117 @@ func (x *StatementRead) GetWhole() bool {
 	return false
 }
 
+// The next items that one follower of the feed was given.
+type FeedRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Follower      string                 `protobuf:"bytes,1,opt,name=follower,proto3" json:"follower,omitempty"`
+	Items         []*v1.FeedItem         `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRead) Reset() {
+	*x = FeedRead{}
+	mi := &file_history_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRead) ProtoMessage() {}
+
+func (x *FeedRead) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRead.ProtoReflect.Descriptor instead.
+func (*FeedRead) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *FeedRead) GetFollower() string {
+	if x != nil {
+		return x.Follower
+	}
+	return ""
+}
+
+func (x *FeedRead) GetItems() []*v1.FeedItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// A list of all accounts: the books that came with it, and the sum of the accounts.
+type BooksRead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Books         *v1.Books              `protobuf:"bytes,1,opt,name=books,proto3" json:"books,omitempty"`
+	Held          uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BooksRead) Reset() {
+	*x = BooksRead{}
+	mi := &file_history_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BooksRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BooksRead) ProtoMessage() {}
+
+func (x *BooksRead) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BooksRead.ProtoReflect.Descriptor instead.
+func (*BooksRead) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *BooksRead) GetBooks() *v1.Books {
+	if x != nil {
+		return x.Books
+	}
+	return nil
+}
+
+func (x *BooksRead) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xca\r\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xc3\x0e\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -2494,7 +2632,10 @@ const file_history_proto_rawDesc = "" +
 	"\rright_outputs\x18\x1f \x01(\v2\x1e.assay.history.v1.RightOutputsH\x00R\frightOutputs\x12H\n" +
 	"\x0estatement_read\x182 \x01(\v2\x1f.assay.history.v1.StatementReadH\x00R\rstatementRead\x12,\n" +
 	"\x04paid\x18F \x01(\v2\x16.assay.history.v1.PaidH\x00R\x04paid\x122\n" +
-	"\adebited\x18G \x01(\v2\x16.assay.history.v1.PaidH\x00R\adebitedB\x06\n" +
+	"\adebited\x18G \x01(\v2\x16.assay.history.v1.PaidH\x00R\adebited\x129\n" +
+	"\tfeed_read\x18H \x01(\v2\x1a.assay.history.v1.FeedReadH\x00R\bfeedRead\x12<\n" +
+	"\n" +
+	"books_read\x18I \x01(\v2\x1b.assay.history.v1.BooksReadH\x00R\tbooksReadB\x06\n" +
 	"\x04kind\"\xab\x01\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -2626,7 +2767,13 @@ const file_history_proto_rawDesc = "" +
 	"\rStatementRead\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12$\n" +
 	"\x05lines\x18\x02 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x14\n" +
-	"\x05whole\x18\x03 \x01(\bR\x05whole*^\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\"P\n" +
+	"\bFeedRead\x12\x1a\n" +
+	"\bfollower\x18\x01 \x01(\tR\bfollower\x12(\n" +
+	"\x05items\x18\x02 \x03(\v2\x12.assay.v1.FeedItemR\x05items\"F\n" +
+	"\tBooksRead\x12%\n" +
+	"\x05books\x18\x01 \x01(\v2\x0f.assay.v1.BooksR\x05books\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x04R\x04held*^\n" +
 	"\x04Flaw\x12\x14\n" +
 	"\x10FLAW_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2648,7 +2795,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_history_proto_goTypes = []any{
 	(Flaw)(0),                 // 0: assay.history.v1.Flaw
 	(*Event)(nil),             // 1: assay.history.v1.Event
@@ -2681,20 +2828,24 @@ var file_history_proto_goTypes = []any{
 	(*Readback)(nil),          // 28: assay.history.v1.Readback
 	(*Accounts)(nil),          // 29: assay.history.v1.Accounts
 	(*StatementRead)(nil),     // 30: assay.history.v1.StatementRead
-	nil,                       // 31: assay.history.v1.Role.ScoresEntry
-	(v1.Reason)(0),            // 32: assay.v1.Reason
-	(*v1.Network)(nil),        // 33: assay.v1.Network
-	(*anypb.Any)(nil),         // 34: google.protobuf.Any
-	(*v1.Seat)(nil),           // 35: assay.v1.Seat
-	(*v1.Fact)(nil),           // 36: assay.v1.Fact
-	(*v1.Epoch)(nil),          // 37: assay.v1.Epoch
-	(*v1.HostRecord)(nil),     // 38: assay.v1.HostRecord
-	(*v1.ExportResponse)(nil), // 39: assay.v1.ExportResponse
-	(*v1.Account)(nil),        // 40: assay.v1.Account
-	(*v1.Line)(nil),           // 41: assay.v1.Line
+	(*FeedRead)(nil),          // 31: assay.history.v1.FeedRead
+	(*BooksRead)(nil),         // 32: assay.history.v1.BooksRead
+	nil,                       // 33: assay.history.v1.Role.ScoresEntry
+	(v1.Reason)(0),            // 34: assay.v1.Reason
+	(*v1.Network)(nil),        // 35: assay.v1.Network
+	(*anypb.Any)(nil),         // 36: google.protobuf.Any
+	(*v1.Seat)(nil),           // 37: assay.v1.Seat
+	(*v1.Fact)(nil),           // 38: assay.v1.Fact
+	(*v1.Epoch)(nil),          // 39: assay.v1.Epoch
+	(*v1.HostRecord)(nil),     // 40: assay.v1.HostRecord
+	(*v1.ExportResponse)(nil), // 41: assay.v1.ExportResponse
+	(*v1.Account)(nil),        // 42: assay.v1.Account
+	(*v1.Line)(nil),           // 43: assay.v1.Line
+	(*v1.FeedItem)(nil),       // 44: assay.v1.FeedItem
+	(*v1.Books)(nil),          // 45: assay.v1.Books
 }
 var file_history_proto_depIdxs = []int32{
-	32, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
+	34, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
 	19, // 1: assay.history.v1.Event.sent:type_name -> assay.history.v1.Sent
 	20, // 2: assay.history.v1.Event.answer:type_name -> assay.history.v1.Answer
 	14, // 3: assay.history.v1.Event.claimed:type_name -> assay.history.v1.Claimed
@@ -2723,29 +2874,33 @@ var file_history_proto_depIdxs = []int32{
 	30, // 26: assay.history.v1.Event.statement_read:type_name -> assay.history.v1.StatementRead
 	7,  // 27: assay.history.v1.Event.paid:type_name -> assay.history.v1.Paid
 	7,  // 28: assay.history.v1.Event.debited:type_name -> assay.history.v1.Paid
-	33, // 29: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	3,  // 30: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
-	34, // 31: assay.history.v1.Call.request:type_name -> google.protobuf.Any
-	34, // 32: assay.history.v1.Call.response:type_name -> google.protobuf.Any
-	31, // 33: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
-	11, // 34: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
-	35, // 35: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 36: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	36, // 37: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	36, // 38: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	36, // 39: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	36, // 40: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	37, // 41: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	38, // 42: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	39, // 43: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
-	37, // 44: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	40, // 45: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	41, // 46: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	31, // 29: assay.history.v1.Event.feed_read:type_name -> assay.history.v1.FeedRead
+	32, // 30: assay.history.v1.Event.books_read:type_name -> assay.history.v1.BooksRead
+	35, // 31: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	3,  // 32: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
+	36, // 33: assay.history.v1.Call.request:type_name -> google.protobuf.Any
+	36, // 34: assay.history.v1.Call.response:type_name -> google.protobuf.Any
+	33, // 35: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
+	11, // 36: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
+	37, // 37: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 38: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	38, // 39: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	38, // 40: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	38, // 41: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	38, // 42: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	39, // 43: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	40, // 44: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	41, // 45: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
+	39, // 46: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	42, // 47: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	43, // 48: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	44, // 49: assay.history.v1.FeedRead.items:type_name -> assay.v1.FeedItem
+	45, // 50: assay.history.v1.BooksRead.books:type_name -> assay.v1.Books
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -2782,6 +2937,8 @@ func file_history_proto_init() {
 		(*Event_StatementRead)(nil),
 		(*Event_Paid)(nil),
 		(*Event_Debited)(nil),
+		(*Event_FeedRead)(nil),
+		(*Event_BooksRead)(nil),
 	}
 	file_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
@@ -2790,7 +2947,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

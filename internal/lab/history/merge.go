@@ -37,6 +37,9 @@ type History struct {
 	Faults, Breaches []*Event
 	// Payments are what the operator's bank has sent, and Debits what the record has for them.
 	Payments, Debits []*Paid
+	// Feeds holds what each follower of the feed was given.
+	Feeds      map[string][]*pb.FeedItem
+	BooksReads []*BooksRead
 	// Connections counts those that hosts with weight made to keepers.
 	Connections int
 	// Logs holds what keepers logged, by the name of the file, if that is at hand.
@@ -89,7 +92,7 @@ type Observed struct {
 
 // Merge joins the files of one run. It refuses files of different runs.
 func Merge(files []File) (*History, error) {
-	h := &History{Roles: map[uint32]*Role{}}
+	h := &History{Roles: map[uint32]*Role{}, Feeds: map[string][]*pb.FeedItem{}}
 	files = slices.DeleteFunc(slices.Clone(files), func(f File) bool { return len(f.Events) == 0 })
 	for _, f := range files {
 		if err := h.begin(f); err != nil {
@@ -175,6 +178,11 @@ func (h *History) add(events []*Event) error {
 			h.Payments = append(h.Payments, e.GetPaid())
 		case e.GetDebited() != nil:
 			h.Debits = append(h.Debits, e.GetDebited())
+		case e.GetFeedRead() != nil:
+			follower := fmt.Sprintf("%s (%d)", e.GetFeedRead().GetFollower(), file.process)
+			h.Feeds[follower] = append(h.Feeds[follower], e.GetFeedRead().GetItems()...)
+		case e.GetBooksRead() != nil:
+			h.BooksReads = append(h.BooksReads, e.GetBooksRead())
 		case e.GetEnd() != nil:
 			process.End = e.GetEnd()
 		case e.GetConnected() != nil:

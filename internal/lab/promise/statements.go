@@ -137,8 +137,7 @@ func statementsAddUp(r *run, result *Result) {
 		result.Checked++
 		name, before := r.label(read.GetHost()), new(pb.Line)
 		for _, line := range read.GetLines() {
-			next := rank(line) == rank(before)+1 || line.GetEpoch() > before.GetEpoch() && line.GetIndex() == 0
-			if !next || line.GetAmount() == 0 || before.GetTotal()+uint64(line.GetAmount()) != line.GetTotal() {
+			if !follows(line, before) {
 				result.broken(line.GetEpoch(), "the statement of %s does not add up: {%v} does not follow {%v}", name, line, before)
 			}
 			before = line
@@ -149,6 +148,12 @@ func statementsAddUp(r *run, result *Result) {
 		}
 		checkPayoutLines(r, read, result)
 	}
+}
+
+// follows reports whether a line can be the next after another of its account's, which is empty before the first.
+func follows(line, before *pb.Line) bool {
+	next := rank(line) == rank(before)+1 || line.GetEpoch() > before.GetEpoch() && line.GetIndex() == 0
+	return next && line.GetAmount() != 0 && before.GetTotal()+uint64(line.GetAmount()) == line.GetTotal()
 }
 
 func checkPayoutLines(r *run, read *history.StatementRead, result *Result) {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/bookkeeper"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
@@ -81,6 +82,9 @@ func run() error {
 	go w.learnRelays(ctx)
 	w.poll(ctx, w.relayed)
 	go w.readEveryKeeper(ctx)
+	direct, relayed := bookkeeper.Start(ctx, "direct", w.roaming, w.calls), bookkeeper.Start(ctx, "relayed", w.relayed, w.calls)
+	defer direct.Stop()
+	defer relayed.Stop()
 	// If the record has lost a key or an order, clients can wait for good. What it has must still be read back, to show that.
 	working, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -90,6 +94,8 @@ func run() error {
 		w.breach("progress", "the clients' orders or the last epoch did not end: %v", err)
 		last = w.lastSettled(ctx)
 	}
+	direct.Await(last)
+	relayed.Await(last)
 	return errors.Join(w.copyReleasedCalls(), w.readBack(ctx, last), w.calls.Err())
 }
 

@@ -12,11 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/bookkeeper"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/support/dial"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// followedHosts is the most that a run may have for its feed to be followed. Larger ones measure what hosts cost keepers.
+const followedHosts = 1000
 
 // Config describes an observer.
 type Config struct {
@@ -70,6 +74,12 @@ func Run(ctx context.Context, c Config) (err error) {
 		defer close(metered)
 		o.meter(ctx)
 	})
+	awaitFeed := func(uint64) {}
+	if population.Len() <= followedHosts {
+		books := bookkeeper.Start(ctx, "observer's", c.Client, record)
+		defer books.Stop()
+		awaitFeed = books.Await
+	}
 	if c.Ready != nil {
 		c.Ready()
 	}
@@ -88,6 +98,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	o.readLogs(ctx)
+	awaitFeed(c.Scenario.Epochs)
 	keys := population.PublicKeys(population.Weighted())
 	if err := o.readStatements(ctx, keys); err != nil {
 		return err
