@@ -7,6 +7,7 @@
 //	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
 //	B/timing --assay B/assay --year    # 70 million stored verdicts; needs 16 GB
 //	B/timing --assay B/assay --hosts 1000000    # needs about 15 GB of memory and 15 GB of disk
+//	B/timing --assay B/assay --books   # needs about 12 GB of memory
 package main
 
 import (
@@ -26,6 +27,7 @@ var (
 	yearHosts = pflag.Uint64("year-hosts", 4000, "the hosts in that year")
 	inBucket  = pflag.Bool("bucket", false, "keep all but the last day of that year in a store 30 ms away")
 	keep      = pflag.Bool("keep", false, "keep the files")
+	books     = pflag.Bool("books", false, "time only the feed and the books, and with five keepers")
 
 	ctx = context.Background()
 )
@@ -54,6 +56,11 @@ func main() {
 func timeMarket(dir string, hosts int, results *table) {
 	m := found(dir, hosts, results)
 	defer m.stop()
+	if *books {
+		m.play(func() {})
+		m.booksCommands()
+		return
+	}
 	m.offlineCommands()
 	m.play(func() {
 		m.nodeCalls()

@@ -36,14 +36,14 @@ const (
 	inFlight = 512
 )
 
-// market is a network of one keeper process, with its hosts played from here.
+// market is a network of keeper processes, with its hosts played from here.
 type market struct {
 	*table
-	dir    string
-	layout setup.Layout
-	keeper *process.Process
-	clock  skew.File
-	client *client.Client
+	dir     string
+	layout  setup.Layout
+	keepers []*process.Process
+	clock   skew.File
+	client  *client.Client
 	// hosts are in order of key, as are the rows of seats.
 	hosts    []*host
 	heaviest *host
@@ -96,8 +96,19 @@ func (m *market) init(dir, hosts string) {
 		reserved = append(reserved, reservation)
 		return must(address, err)
 	}
-	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), "init", "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
-		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", "10m", "--validation", "30m", "--deal", address()+","+address())
+	deal := []string{"init"}
+	for range keeperCount() {
+		deal = append(deal, "--deal", address()+","+address())
+	}
+	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), append(deal, "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
+		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", "10m", "--validation", "30m")...)
+}
+
+func keeperCount() uint64 {
+	if *books {
+		return 5
+	}
+	return 1
 }
 
 var reserved []any
@@ -138,9 +149,12 @@ func (m *market) says(want string, args ...string) {
 
 // start returns once the keeper answers a quorum read.
 func (m *market) start() {
-	m.keeper = must(process.Start(process.Spec{Binary: *assay, Log: m.path("keeper.log"), Env: []string{"GOMAXPROCS=8"}, Args: append([]string{
-		"keeper", "--network", m.layout.Network(), "--keys", string(m.layout.Keys(1)), "--data", m.layout.Data(1), "--clock-offset-file", m.clock.Path,
-	}, m.bucketArgs...)}))
+	m.keepers = make([]*process.Process, keeperCount())
+	for i := range keeperCount() {
+		m.keepers[i] = must(process.Start(process.Spec{Binary: *assay, Log: m.path(fmt.Sprint("keeper-", i+1, ".log")), Env: []string{"GOMAXPROCS=8"}, Args: append([]string{
+			"keeper", "--network", m.layout.Network(), "--keys", string(m.layout.Keys(i + 1)), "--data", m.layout.Data(i + 1), "--clock-offset-file", m.clock.Path,
+		}, m.bucketArgs...)}))
+	}
 	until(func() bool {
 		// A new client has no memory of failures to wait out.
 		c := must(client.New(m.client.Network(), client.Options{}))
@@ -150,16 +164,20 @@ func (m *market) start() {
 	})
 }
 
-// stop ends the keeper, and returns the peak of its resident memory in MB.
+// stop ends the keepers, and returns the peak of the first one's resident memory in MB.
 func (m *market) stop() uint64 {
 	limited, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	m.keeper.Stop(limited)
-	return m.keeper.Usage().PeakRSSBytes / 1e6
+	for _, k := range m.keepers {
+		k.Stop(limited)
+	}
+	return m.keepers[0].Usage().PeakRSSBytes / 1e6
 }
 
 func (m *market) restart(row string) {
-	m.keeper.Kill()
+	for _, k := range m.keepers {
+		k.Kill()
+	}
 	m.once("`keeper`, "+row, m.start)
 	m.status()
 }
@@ -177,7 +195,9 @@ func until(holds func() bool) {
 // hurry moves the keeper's clock until the record has reached a time or left a
 // phase. Each step is short of the jump that counts as an outage, and the keeper gets time to see it.
 func (m *market) hurry(phase pb.Phase, stamp int64) {
-	const step, rest = 2 * time.Second, 30 * time.Millisecond
+	const step = 2 * time.Second
+	// Several keepers must also agree on the time.
+	rest := time.Duration(2*keeperCount()-1) * 30 * time.Millisecond
 	until(func() bool {
 		s := m.status()
 		if s.GetEpoch().GetPhase() != phase || s.GetAppliedAt() >= stamp {

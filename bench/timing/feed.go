@@ -1,0 +1,38 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// coldRuns is how often the feed is timed just after all keepers have started.
+const coldRuns = 3
+
+func (m *market) booksCommands() {
+	var feed []byte
+	follow := func() { feed = m.command("follow", "--json", "--to", "1") }
+	for range coldRuns {
+		m.restart("restart before the feed")
+		m.once("`follow`, the first after a start", follow)
+	}
+	m.times("`follow`, again", coldRuns, func(int) { follow() })
+	var items, passed, sum int
+	for text := range bytes.Lines(feed) {
+		var item struct {
+			Outcome string
+			Amount  int
+		}
+		check(json.Unmarshal(text, &item))
+		items, sum = items+1, sum+item.Amount
+		if item.Outcome == "passed" {
+			passed++
+		}
+	}
+	expect(passed == len(m.hosts), passed)
+	m.note("size of that feed", "%d items, %.1f MB", items, float64(len(feed))/1e6)
+	m.timeCommand("`books`", fmt.Sprintf(`"held": %d`, sum), "books", "--json")
+	m.repeat("`accounts --csv`", func(int) { m.isTable(m.command("accounts", "--csv"), 1) })
+}
