@@ -71,6 +71,25 @@ groups:
         expr: max(assay_keeper_pool_used_ratio and assay_keeper_ready == 1) < 0.8
         labels: {severity: page}
         annotations: {summary: "A past peak of work holds pay over a fifth under what the pool allows. Run assay params --reset-pool."}
+      - record: assay:rewards
+        expr: max(assay_keeper_settled_rewards and assay_keeper_ready == 1) or (assay:rewards and on() up{job="assay-keeper"})
+      - alert: AssayRewardsJumped
+        expr: assay:rewards > 1.5 * (max_over_time(assay:rewards[1w] offset 1h) > 0)
+        labels: {severity: page}
+        annotations: {summary: "The last epoch's rewards are over 1.5 times the most of the week before."}
+      - record: assay:funds
+        expr: >-
+          max by (total) (assay_keeper_funds and ignoring(total) assay_keeper_ready == 1)
+          or on() (assay:funds and on() up{job="assay-keeper"})
+      - record: assay:funds_moved_1h
+        expr: assay:funds{total=~"credited|debited|burnt"} - assay:funds offset 1h
+      - alert: AssayFundsJumped
+        # Eight days hold the last weekly payout.
+        expr: >-
+          assay:funds_moved_1h > 0.1 * scalar(assay:funds{total="held"} offset 1h)
+          unless assay:funds_moved_1h <= 2 * max_over_time(assay:funds_moved_1h[8d] offset 1h)
+        labels: {severity: page}
+        annotations: {summary: "Over a tenth of all funds was {{ $labels.total }} in an hour, and over twice as much as in any hour of the last 8 days."}
       - record: assay:listed
         expr: max by (keeper) (assay_keeper_listed and ignoring(keeper) assay_keeper_ready == 1)
       - record: assay:removed

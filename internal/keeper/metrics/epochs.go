@@ -35,7 +35,7 @@ type epochCollector struct {
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts, excusedWork, poolUsed} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts, excusedWork, poolUsed, funds, settledRewards} {
 		to <- desc
 	}
 }
@@ -44,6 +44,9 @@ func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
 	state := c.Latest.State()
 	for _, k := range state.Keepers() {
 		to <- prometheus.MustNewConstMetric(listed, prometheus.GaugeValue, 1, fmt.Sprint(k.GetId()))
+	}
+	if view := c.Core.View(); !view.Upgrading() {
+		collectFunds(to, view.Figures().GetBooks().GetTotals())
 	}
 	open, settled := state.Epoch, c.settled.Load()
 	collectCounts(to, openCounts, open.GetCounts())
@@ -54,6 +57,7 @@ func (c *epochCollector) Collect(to chan<- prometheus.Metric) {
 	collectCounts(to, settledCounts, settled.GetCounts())
 	collectClasses(to, settled)
 	collectMarket(to, settled)
+	to <- prometheus.MustNewConstMetric(settledRewards, prometheus.GaugeValue, float64(settled.rewards))
 }
 
 // collectCounts sends a series for each number in counts.
@@ -83,6 +87,9 @@ func (c *epochCollector) Run(ctx context.Context) error {
 
 func (c *epochCollector) read(number uint64) {
 	settled, err := c.readSettlement(number)
+	if err == nil {
+		settled.rewards, err = c.rewardsOf(number)
+	}
 	if err != nil {
 		c.Logger.Warn("cannot read the last settled epoch for the metrics", "epoch", number, "reason", err)
 		return

@@ -19,6 +19,7 @@ var (
 // settlement is a settled epoch, with what was excused in each class. That is no sign of a flood, so it raises no alert for one.
 type settlement struct {
 	*pb.Epoch
+	rewards uint64
 	excused map[string]excused
 }
 
