@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,8 +74,8 @@ type follower struct {
 
 func (f *follower) askOwnServer(ctx context.Context) {
 	for ctx.Err() == nil {
-		if err := f.drain(ctx, f.client); isFinalRefusal(err) {
-			f.confirmRefusal(ctx)
+		if err := f.drain(ctx, f.client); pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			f.checkPlace(ctx)
 		}
 		sleep(ctx, feedPause)
 	}
@@ -131,16 +132,20 @@ func (f *follower) take(ctx context.Context, page []proof.Item) bool {
 	return true
 }
 
-// confirmRefusal ends the feed if two keepers refuse its next place.
-func (f *follower) confirmRefusal(ctx context.Context) {
+// checkPlace ends the feed if two keepers deny its next place. Any other refusal may pass, such as that of an older release.
+func (f *follower) checkPlace(ctx context.Context) {
 	request := &pb.GetFeedRequest{From: f.next.Load(), PageSize: 1}
-	_, err := agreement[[]proof.Item]{
-		ask:     func(ctx context.Context, keeper *Client) ([]proof.Item, error) { return keeper.GetFeed(ctx, request) },
-		gist:    func([]proof.Item) string { return "" },
-		keepers: secondOpinion,
-	}.reach(ctx, f.client)
-	if isFinalRefusal(err) {
-		f.stop(fmt.Errorf("the cursor %v is of another network or history: %w", f.after, err))
+	denies := func(ctx context.Context, keeper *Client) (bool, error) {
+		_, err := keeper.GetFeed(ctx, request)
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			return true, nil
+		}
+		return false, err
+	}
+	denied, err := agreement[bool]{ask: denies, gist: strconv.FormatBool, keepers: secondOpinion}.reach(ctx, f.client)
+	if err == nil && denied {
+		f.stop(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the cursor is of another network or history: this feed has no item %d in epoch %d",
+			request.GetFrom().GetIndex(), request.GetFrom().GetEpoch()))
 	}
 }
 

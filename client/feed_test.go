@@ -164,3 +164,33 @@ func TestAFeedResumesAfterItsOwnCursorsAndNoOthers(t *testing.T) {
 		})
 	})
 }
+
+func TestAFeedWaitsForKeepersToBeUpgraded(t *testing.T) {
+	t.Run(onlyConnect, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c, mocks, f := startFeed(t)
+			upgradeAt := time.Now().Add(30 * time.Second)
+			for _, m := range mocks {
+				m.feed = func(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+					if time.Now().Before(upgradeAt) {
+						return m.UnimplementedProofServiceHandler.GetFeed(ctx, r)
+					}
+					return f.serve(ctx, r)
+				}
+			}
+			if items, err := followAll(t, c, proof.Cursor{}, 1); err != nil || !sameItems(items, f.items[:itemsAnEpoch]) {
+				t.Errorf("got %v: %v", items, err)
+			}
+		})
+	})
+}
+
+// An older release ignores the request for all accounts, and lists those with weight.
+func TestOnlyAListThatAddsUpPassesForAllAccounts(t *testing.T) {
+	accounts := []*pb.Account{{Balance: 3, Bond: 2}}
+	for books, want := range map[*pb.Books]bool{nil: false, {Totals: &pb.Totals{Credited: 6}}: false, {Totals: &pb.Totals{Credited: 6, Fees: 1}}: true} {
+		if addsUp(&pb.ListAccountsResponse{Accounts: accounts, Books: books}) != want {
+			t.Errorf("with the books %v it is not %v", books, want)
+		}
+	}
+}

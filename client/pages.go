@@ -118,5 +118,16 @@ func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest
 		}
 		all.Accounts = append(all.Accounts, account)
 	}
+	if which.GetAll() && !addsUp(all) {
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "its accounts do not add up to its books; it may run a release that cannot list them all")
+	}
 	return all, nil
+}
+
+func addsUp(all *pb.ListAccountsResponse) bool {
+	var held uint64
+	for _, a := range all.GetAccounts() {
+		held += protocol.Total(a)
+	}
+	return all.GetBooks() != nil && held == protocol.AllHeld(all.GetBooks().GetTotals())
 }

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func init() { root.AddCommand(followCommand()) }
@@ -60,7 +61,7 @@ To go on after a stop, give the cursor of the last item that you have.`,
 func failureReporter(cmd *cobra.Command) func(client.Attempt) {
 	rarely := &rate.Sometimes{Interval: 10 * time.Second}
 	return func(a client.Attempt) {
-		if client.Retryable(a.Err) {
+		if client.Retryable(a.Err) || pb.ReasonOf(a.Err) == pb.Reason_REASON_MALFORMED {
 			rarely.Do(func() { cmd.PrintErrf("assay: trying again: %v\n", a.Err) })
 		}
 	}

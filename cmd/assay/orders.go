@@ -17,7 +17,7 @@ func ordersCommand() *cobra.Command {
 		Use:   "orders",
 		Short: "List the operator's past orders",
 		Long: `List the orders that were carried out, oldest first and through the open epoch, with what each did and which key signed it.
-With --json each comes whole, but for its transfers and modules. assay follow and assay statement have the transfers.`,
+With --json each comes whole, but for its transfers, modules and long lists. assay follow and assay statement have the transfers.`,
 		Args: cobra.NoArgs,
 	}
 	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)

@@ -61,7 +61,7 @@ func SettledFigures(epoch *pb.Epoch, after *pb.Checkpoint) *pb.Figures {
 func Summarize(o *pb.Order, past *pb.PastOrder, stamp int64) *pb.OrderSummary {
 	s := &pb.OrderSummary{Epoch: past.GetEpoch(), Stamp: stamp, Order: &pb.Order{Id: past.GetId()}, LeftOut: uint32(len(past.GetShort()))}
 	copyBriefly(s.Order, o)
-	s.Order.Signature = nil
+	s.Order.Signature, s.LongLists = nil, dropLongLists(s.Order.ProtoReflect())
 	for i, t := range o.GetTransfers() {
 		if _, leftOut := slices.BinarySearch(past.GetShort(), uint32(i)); !leftOut {
 			s.Transfers++
@@ -86,6 +86,19 @@ func copyBriefly(to, from proto.Message) {
 		}
 		return true
 	})
+}
+
+// dropLongLists returns the names of the lists that it clears.
+func dropLongLists(m protoreflect.Message) (names []string) {
+	const longest = 16
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		if field := fields.Get(i); field.IsList() && m.Get(field).List().Len() > longest {
+			m.Clear(field)
+			names = append(names, string(field.Name()))
+		}
+	}
+	return names
 }
 
 // listRestarted gives readers the accounts, lines and orders that a restarted epoch got under earlier rules.

@@ -65,7 +65,7 @@ var checkers = []checker{
 	{"P10", "honest bonds stay", honestBondsStay, nil, everyRun},
 	{"P11", "one faulty keeper does no harm", oneFaultyKeeperHarmsNobody, nil, someRuns},
 	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
-	{"books", "the feed and the books balance", booksBalance, nil, marketRuns},
+	{"books", "the feed and books balance", booksBalance, nil, marketRuns},
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
 	{"cash", "cash waits, and is paid once", cashWaits, nil, someRuns},

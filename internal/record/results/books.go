@@ -70,7 +70,7 @@ type Order struct {
 }
 
 // formalities are the fields of an order that do nothing.
-var formalities = []string{"id", "epoch", "signer", "seen_index", "replaces_params", "sets_params", "skip_short", "list_hash", "names_machines"}
+var formalities = []string{"id", "epoch", "signer", "seen_index", "replaces_params", "sets_params", "skip_short", "list_hash", "names_machines", "prepared"}
 
 // NewOrder flattens an order of a network.
 func NewOrder(network *pb.Network, s *pb.OrderSummary) Order {
@@ -92,7 +92,7 @@ func NewOrder(network *pb.Network, s *pb.OrderSummary) Order {
 			parts = append(parts, name)
 		}
 	}
-	o.Does = strings.Join(parts, " ")
+	o.Does = strings.Join(append(parts, s.GetLongLists()...), " ")
 	return o
 }
 

@@ -215,10 +215,12 @@ type OrderSummary struct {
 	// The order without its transfers, modules and recall, and so without its signature.
 	Order *Order `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
 	// How many transfers were carried out and left out, and the sums of the former.
-	Transfers     uint32 `protobuf:"varint,4,opt,name=transfers,proto3" json:"transfers,omitempty"`
-	LeftOut       uint32 `protobuf:"varint,5,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	Credited      uint64 `protobuf:"varint,6,opt,name=credited,proto3" json:"credited,omitempty"`
-	Debited       uint64 `protobuf:"varint,7,opt,name=debited,proto3" json:"debited,omitempty"`
+	Transfers uint32 `protobuf:"varint,4,opt,name=transfers,proto3" json:"transfers,omitempty"`
+	LeftOut   uint32 `protobuf:"varint,5,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	Credited  uint64 `protobuf:"varint,6,opt,name=credited,proto3" json:"credited,omitempty"`
+	Debited   uint64 `protobuf:"varint,7,opt,name=debited,proto3" json:"debited,omitempty"`
+	// The names of any other lists that `order` lacks, since they had over 16 items.
+	LongLists     []string `protobuf:"bytes,8,rep,name=long_lists,json=longLists,proto3" json:"long_lists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *OrderSummary) GetDebited() uint64 {
 		return x.Debited
 	}
 	return 0
+}
+
+func (x *OrderSummary) GetLongLists() []string {
+	if x != nil {
+		return x.LongLists
+	}
+	return nil
 }
 
 // Where an item stands in the feed.
@@ -475,7 +484,7 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\x06weight\x18\x06 \x01(\x04R\x06weight\x12\x1a\n" +
 	"\bheaviest\x18\a \x01(\x04R\bheaviest\x12!\n" +
 	"\fheaviest_ten\x18\b \x01(\x04R\vheaviestTen\x12&\n" +
-	"\x0fhosts_with_half\x18\t \x01(\x04R\rhostsWithHalf\"\xd0\x01\n" +
+	"\x0fhosts_with_half\x18\t \x01(\x04R\rhostsWithHalf\"\xef\x01\n" +
 	"\fOrderSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12%\n" +
@@ -483,7 +492,9 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\ttransfers\x18\x04 \x01(\rR\ttransfers\x12\x19\n" +
 	"\bleft_out\x18\x05 \x01(\rR\aleftOut\x12\x1a\n" +
 	"\bcredited\x18\x06 \x01(\x04R\bcredited\x12\x18\n" +
-	"\adebited\x18\a \x01(\x04R\adebited\"7\n" +
+	"\adebited\x18\a \x01(\x04R\adebited\x12\x1d\n" +
+	"\n" +
+	"long_lists\x18\b \x03(\tR\tlongLists\"7\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
