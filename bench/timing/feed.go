@@ -34,5 +34,8 @@ func (m *market) booksCommands() {
 	expect(passed == len(m.hosts), passed)
 	m.note("size of that feed", "%d items, %.1f MB", items, float64(len(feed))/1e6)
 	m.timeCommand("`books`", fmt.Sprintf(`"held": %d`, sum), "books", "--json")
-	m.repeat("`accounts --csv`", func(int) { m.isTable(m.command("accounts", "--csv"), 1) })
+	m.repeat("`accounts --csv`", func(int) {
+		rows := bytes.Count(m.command("accounts", "--csv"), []byte(",host-"))
+		expect(rows == len(m.hosts), rows)
+	})
 }

@@ -96,12 +96,16 @@ func (m *market) init(dir, hosts string) {
 		reserved = append(reserved, reservation)
 		return must(address, err)
 	}
+	work, validation := "10m", "30m"
+	if *books {
+		work, validation = "4m", "12m" // five keepers cannot be hurried as much
+	}
 	deal := []string{"init"}
 	for range keeperCount() {
 		deal = append(deal, "--deal", address()+","+address())
 	}
 	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), append(deal, "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
-		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", "10m", "--validation", "30m")...)
+		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", work, "--validation", validation)...)
 }
 
 func keeperCount() uint64 {
