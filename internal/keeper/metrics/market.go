@@ -31,7 +31,7 @@ func (c *epochCollector) readSettlement(number uint64) (*settlement, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &settlement{epoch.Summary(), map[string]excused{}}
+	s := &settlement{Epoch: epoch.Summary(), excused: map[string]excused{}}
 	for _, a := range c.Core.View().Before().GetAccounts() {
 		if a.GetAbsence().GetExcusedWeight() == 0 {
 			continue
