@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -36,19 +37,19 @@ func postAndConfirm[T any](ctx context.Context, c *Client, post func(context.Con
 	return agreement[T]{ask: post, gist: func(T) string { return "" }, keepers: secondOpinion}.reach(ctx, c)
 }
 
-// Instruct dates and signs a host's instruction, and has it carried out once.
+// Instruct dates and signs a host's instruction, and has it carried out once. It rests on no one keeper's word.
 func (c *Client) Instruct(ctx context.Context, host protocol.Signer, parts *pb.Instruction) error {
-	follows, err := c.lastInstruction(ctx, host)
+	before, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(host.Public())})
 	if err != nil {
 		return err
 	}
 	for {
-		now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
+		epoch, err := c.confirmOpenEpoch(ctx)
 		if err != nil {
 			return err
 		}
 		instruction := proto.CloneOf(parts)
-		instruction.Epoch, instruction.Follows = now.GetEpoch().GetNumber(), follows
+		instruction.Epoch, instruction.Follows = epoch, before.GetAccount().GetPayee().GetLastInstruction()
 		_, refusal := c.PostInstruction(ctx, &pb.PostInstructionRequest{Instruction: host.Instruction(instruction)})
 		// The epoch may have just settled. Every try follows the same instruction, so only one of them can count.
 		if pb.ReasonOf(refusal) != pb.Reason_REASON_TOO_LATE {
@@ -57,14 +58,13 @@ func (c *Client) Instruct(ctx context.Context, host protocol.Signer, parts *pb.I
 	}
 }
 
-func (c *Client) lastInstruction(ctx context.Context, host protocol.Signer) ([]byte, error) {
-	ask := &pb.GetAccountRequest{Host: hex.EncodeToString(host.Public())}
-	return agreement[[]byte]{
-		ask: func(ctx context.Context, keeper *Client) ([]byte, error) {
-			answer, err := keeper.GetAccount(ctx, ask)
-			return answer.GetAccount().GetPayee().GetLastInstruction(), err
+func (c *Client) confirmOpenEpoch(ctx context.Context) (uint64, error) {
+	return agreement[uint64]{
+		ask: func(ctx context.Context, keeper *Client) (uint64, error) {
+			now, err := keeper.GetSettings(ctx, new(pb.GetSettingsRequest))
+			return now.GetEpoch().GetNumber(), err
 		},
-		gist:    hex.EncodeToString,
+		gist:    func(epoch uint64) string { return fmt.Sprint(epoch) },
 		keepers: secondOpinion, changes: true,
 	}.reach(ctx, c)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -106,7 +106,12 @@ func (f *hostFlags) instruct(cmd *cobra.Command, draft instructor) *cobra.Comman
 
 // ownAccount returns the account of a host that is paid in its own right.
 func (m *machine) ownAccount(ctx context.Context) (*pb.Account, error) {
-	account, err := owner.Account(ctx, m.client, hex.EncodeToString(m.signer.Public()))
+	// The network file may list keepers that have gone.
+	if _, err := m.client.GetSettings(ctx, new(pb.GetSettingsRequest)); client.Retryable(err) {
+		return nil, err
+	}
+	answer, err := m.client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(m.signer.Public())})
+	account := answer.GetAccount()
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
 		return nil, fmt.Errorf("key %x has no account until the market has credited its deposit", m.signer.Public())

@@ -79,6 +79,11 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 
 	asHost(0, "", "address", "thief")
 	expectOn(t, c, accountCommand(), 0, "CHANGES  to thief", "rig")
+	page := httptest.NewRecorder()
+	site.Config.Handler.ServeHTTP(page, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/hosts/"+key, nil))
+	if !strings.Contains(page.Body.String(), "The new address thief waits") {
+		t.Errorf("the host's page is %s", page.Body)
+	}
 	asHost(0, "due      600", "close")
 	c.Play()
 	list(0, "frozen")

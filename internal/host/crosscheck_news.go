@@ -90,7 +90,10 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchRespons
 	if falseTime(said, other) {
 		return untrue
 	}
-	if poorer(said.WatchResponse, earlier) && poorer(said.WatchResponse, later) {
+	isWorse := func(than *pb.WatchResponse) bool {
+		return poorer(said.WatchResponse, than) || hidesAddress(said.WatchResponse, than)
+	}
+	if isWorse(earlier) && isWorse(later) {
 		return doubtful
 	}
 	x.mu.Lock()

@@ -109,3 +109,13 @@ func TestOneOrderChangesManyMachinesOrNone(t *testing.T) {
 		equal(t, "its signer", string(machine.GetSigner()), string(c.GetNewSigner()))
 	}
 }
+
+func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
+	g := newGuardedOwner(t)
+	accept(t, g.Order(&pb.Order{Id: "delay", PayoutDelayMs: payoutDelayMs}))
+	accept(t, g.Post(g.order(g.owner, &pb.OwnerOrder{Address: "thief", Withdrawal: new(uint64(1)), Token: ledgertest.Token("thief", 1, 1, math.MaxInt64)})))
+	accept(t, g.Post(g.takeover()))
+	if a := g.AccountOf(g.owner.Public()); a.GetPayee() != nil || len(a.GetTokens()) > 0 {
+		t.Errorf("the account is %v", a)
+	}
+}

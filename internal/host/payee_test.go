@@ -1,0 +1,53 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func (r *record) instruct(i *pb.Instruction) {
+	r.write(func() {
+		r.net.Order(&pb.Order{Id: "delay", PayoutDelayMs: uint64(protocol.MaxPayoutDelay.Milliseconds())})
+		if err := r.net.Hosts[0].Instruct(i).Err; err != nil {
+			r.tb.Error(err)
+		}
+	})
+}
+
+func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		keepers := newFiveKeepers(r)
+		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Standing.Account.Payee = nil })
+		h := r.start(0, honest, keepers.install)
+		r.until(sealed)
+		r.instruct(&pb.Instruction{Address: new("thief")})
+		r.settle()
+		r.settle()
+		// An alert needs it at whatever moment the metrics are read.
+		for range 30 {
+			time.Sleep(10 * time.Second)
+			if h.Status().Account.GetPayee().GetNextAddress() != "thief" {
+				t.Fatalf("the host does not show the address:\n%s", h.log.String())
+			}
+		}
+	})
+}
+
+func TestAHostDoesNotStakeWhatItWithdraws(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		const lower = testScore - 100
+		withdrawal := r.account(0).GetBalance() - protocol.Stake(r.until(working).GetParams(), lower)
+		r.instruct(&pb.Instruction{Withdrawal: &withdrawal})
+		r.start(0, honest)
+		r.until(sealed)
+		if a := r.account(0); a.GetBalance() != withdrawal {
+			t.Errorf("it has asked for %d, and its account is %v", withdrawal, a)
+		}
+	})
+}
