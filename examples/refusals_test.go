@@ -44,6 +44,7 @@ func TestKeepersRefuseAsThePageSays(t *testing.T) {
 	})
 	r := refusals{readPage(newWire(t, c)), c, c.Hosts[0], c.NewHost("stranger")}
 	r.ofOrders()
+	r.ofInstructions()
 	r.ofKeeperCare()
 	r.ofMalformedLookUps()
 	claim := r.inWork()
@@ -75,6 +76,18 @@ func (r refusals) ofOrders() {
 	r.expect("WRONG_KEY", &pb.PostOrderRequest{Order: &pb.Order{Id: "stranger's", Signer: r.stranger.Public()}})
 	r.expect("TOO_EARLY", r.order(&pb.Order{Epoch: farAhead}))
 	r.expect("BAD_SIGNATURE", &pb.PostOrderRequest{Order: r.stranger.Order(&pb.Order{Id: "forged"})})
+}
+
+func (r refusals) ofInstructions() {
+	signed := func(h *keepertest.Host, epoch uint64, follows []byte) proto.Message {
+		return &pb.PostInstructionRequest{Instruction: h.Instruction(&pb.Instruction{Epoch: epoch, Follows: follows, Address: new("home")})}
+	}
+	r.expect("MALFORMED", new(pb.PostInstructionRequest), new(pb.PostEnrolmentRequest))
+	r.expect("UNFUNDED", signed(r.stranger, 1, nil))
+	r.expect("TOO_LATE", signed(r.member, 0, nil))
+	r.expect("CONFLICT", signed(r.member, 1, []byte("other")))
+	r.expect("LIMIT", signed(r.member, 1, nil))
+	r.expect("NOT_FOUND", &pb.PostEnrolmentRequest{Enrolment: r.stranger.Enrolment(&pb.Enrolment{Epoch: 1, Owner: r.member.Public()}, r.stranger.Key)})
 }
 
 func (r refusals) ofKeeperCare() {

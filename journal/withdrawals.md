@@ -65,6 +65,7 @@ The delay is no field of `Params`, as was first planned. Hosts check the hash of
 - `internal/ledger/payee_test.go` launders a credit through rewards, an allowance, a sweep and an adoption.
 - `deploy/withdrawal_test.go` kills the page's script at ever later points, with a dead leader, an overtaken file and a refounding.
 - `internal/lab/customers` sends replays and greedy payouts beside the simulation's faults. The checker `cash` catches its four planted bugs. Its first version began the storm too early, and judged only 54 things in 16 schedules; it now judges 207 in 10.
+- The test of the page of refusals found that a request with no instruction in it crashed a keeper. Every earlier test had built its messages whole.
 
 ## What stays
 

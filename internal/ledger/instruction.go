@@ -9,7 +9,7 @@ import (
 )
 
 func checkInstructionShape(i *pb.Instruction) error {
-	if hasPart := i.Address != nil || i.Withdrawal != nil; hasPart == i.GetClose() {
+	if hasPart := i != nil && (i.Address != nil || i.Withdrawal != nil); hasPart == i.GetClose() {
 		return malformed("an instruction either closes, or has an address, a withdrawal or both")
 	}
 	return cmp.Or(checkKey(i.GetHost()), checkAnyAddress(i.GetAddress()))
