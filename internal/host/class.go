@@ -41,7 +41,7 @@ func matchClass(e *pb.Epoch, standing *pb.Standing) error {
 	}
 	part, seat := protocol.PartOf(e.GetSeal(), class), standing.GetSeat()
 	seated := seat == nil || len(e.GetClasses())+len(e.GetSeal().GetClasses()) == 0 || seat.GetOffset()-part.Stretch.Offset < part.Stretch.Weight
-	if !seated || !bytes.Equal(part.ParamsHash, protocol.ParamsHash(protocol.ClassParams(e, class))) { // guard: match-class
+	if !seated || !bytes.Equal(part.ParamsHash, protocol.ParamsHash(protocol.ClassParams(e, class))) {
 		return errors.New("the seal does not match the host's class")
 	}
 	return protocol.CheckParts(e.GetSeal())

@@ -170,12 +170,13 @@ func roll(slots map[string]int) string {
 func (t *text) rulings(epoch *pb.Epoch, host *pb.HostRecord) {
 	c := host.GetClaim()
 	picks := puzzle.Pick(epoch.GetSeal().GetId(), host.GetKey(), c.GetScore())
+	small := protocol.PartOf(epoch.GetSeal(), host.GetClass()).Small
 	for _, r := range c.GetRulings() {
 		if r.GetScope() != pb.Scope_SCOPE_UNSPECIFIED {
 			t.oldRuling(r, &picks)
 			continue
 		}
-		if clean := vote.ParseSamples(r.GetClean()); !clean.Empty() {
+		if clean := vote.ParseSamples(r.GetClean()); !clean.Empty() && !small {
 			t.say("Keeper %d ran %s, and found no fault there.", r.GetKeeper(), sampleList(clean))
 		}
 		if r.GetWrong() {

@@ -19,6 +19,9 @@ func TestCheckpointsOfAnySizeFitGRPCAndAreJoinedAgain(t *testing.T) {
 			c.Accounts = append(c.Accounts, &Account{Key: hash, Name: name, Balance: math.MaxInt64, Weight: i})
 			c.Orders = append(c.Orders, &PastOrder{Id: name, ContentHash: hash, Epoch: i})
 		}
+		for range min(size/partItems, 16) {
+			c.Classes = append(c.Classes, &Class{Name: name, Module: make([]byte, 1<<20)})
+		}
 		return c
 	}
 	for _, size := range []int{0, 1, partItems / 2, partItems, partItems + 1, 30_000} {

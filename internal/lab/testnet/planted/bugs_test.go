@@ -29,6 +29,7 @@ const (
 	thinVotes = `group = [{ behaviour = "silent", count = 27 }]`
 	lazy      = `group = [{ behaviour = "lazy", count = 8 }]`
 	captured  = `group = [{ behaviour = "collude", count = 72 }, { behaviour = "fake", count = 5 }]`
+	trial     = `class = [{ name = "gpu", trial = true, count = 3, mean_score = 512 }]`
 )
 
 // These mutations are no bugs. They bring about what a bug needs in order to show.
@@ -138,6 +139,7 @@ var bugs = []struct {
 	{"a bond leaves the account after its payout", absent, "P10", "the account of honest", []bt.Mutation{
 		bt.Rewrite("payout", "$a, $b = $c, $account.GetBond()", "$0; ${total-burnt} += $account.GetBond(); $account.Bond = 0"),
 	}},
+	{"a trial pays", trial, "P8", "was due 0", []bt.Mutation{bt.Rewrite("trial-pays-nothing", "$paced && $real", "$paced")}},
 	{"a statement leaves out the fee", "", "P10", "does not add up", []bt.Mutation{bt.Rewrite("fee-line", "", "total -= p.GetFee()")}},
 	{"a line has the time at which it is read", "", "P4", "was shown as", []bt.Mutation{
 		bt.Rewrite("line-index", "$line.Index = $place", "$0; $line.Stamp = inject.WallClock()"),
