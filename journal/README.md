@@ -180,6 +180,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The keeper's layout](layout.md) | Why the keeper is nine packages, each heuristic with and without, and the lines before and after. |
 | [The order of imports](layers.md) | One test states the layers. |
 | [The court](court.md) | Counting is a package that cannot see an account. |
+| [Classes of machine](classes.md) | A class is a run of the one sealed list, and keepers check a small one alone. |
 | [Planted bugs that survive a rename](planting-bugs.md) | A comment marks the line, and a pattern finds the code. |
 | [The tests' time](test-time.md) | It went to waiting in turn, not to sleeps. |
 
