@@ -42,3 +42,8 @@ From then on the takeover cannot be cancelled, since that word may be out.
 
 **What is left.** Freezing is a rule of the ledger. Until the recovery ends, the thief can still sign lists of relays, renewals and vouches, and show clients successions that were never logged.
 Clients that followed those need the new network file. Letting a recovery outrank such a fork would not reach them, as they then talk only to the thief.
+
+## What was run
+
+Among real processes, five keepers, a relay and three hosts with the first network file went through a joint key, a new keeper, a theft, two killed keepers and a recovery. The two epochs that held those steps passed the audit, with all three claims accepted in each.
+In virtual time, a recovery fell due near the seal on 20 bad days, and no promise was broken. At seeds 12 and 15 hosts lost up to 0.55% of their pay, which is over the limit. Without the recovery they lost up to 0.92% there.

@@ -434,3 +434,7 @@ In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up t
 ## An owner with a signer, and an alert on a change of keepers
 
 `TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused` refused an owner with a `signer`. That is now how a recovered owner is stored. The case became three: an owner with an allowance, an owner with a malformed recovery, and a recovery on an account that is no owner. `TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved` lists all alerts that fire, and now has `AssayKeysChanged` too. No second reader has seen these two changes.
+
+## A change of keepers beside a lone gray fault
+
+The simulation's new schedules for keys first added a change of keepers to every kind of schedule. Two of 300 failed, at seeds 52 and 204. Both were schedules of one gray fault, whose checks want every other running keeper to serve, and no election. Each named a keeper that had been removed, and rightly served nobody. Those checks stay as they are. The schedules for keys now all play storms, which have gray faults too. No second reader has seen this change.

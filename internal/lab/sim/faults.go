@@ -7,8 +7,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// planFaults draws a storm. Each schedule uses only some kinds of fault, which
-// lets rare combinations come up far more often than an even mix would.
+// planFaults draws a storm, or one lasting fault.
 func (w *world) planFaults() {
 	if w.chance(graySchedules) {
 		w.planGrayFault()
@@ -18,6 +17,11 @@ func (w *world) planFaults() {
 		w.planChronicFault()
 		return
 	}
+	w.planStorm()
+}
+
+// planStorm uses only some kinds of fault, which lets rare combinations come up far more often than an even mix would.
+func (w *world) planStorm() {
 	var faults []func()
 	unsound := w.keepers[w.rand.IntN(len(w.founders))]
 	for _, fault := range []func(){

@@ -114,13 +114,13 @@ func TestKeysKeepToTheirGrantsBesideFaults(t *testing.T) {
 		k := &keyholders{answers: map[string]bool{}, recovers: seed%2 == 1}
 		result, err := run(seed, nil, phase, func(w *world) {
 			k.world, w.operator.changed = w, k.recovers
-			w.planFaults()
+			w.planStorm()
 			w.after(w.between(0, phase), w.changeKeepers)
 			w.every(pollInterval, k.act)
 		})
 		judged := promise.CheckGrants(k.network, k.auditor.logs())
 		if err != nil || judged.Violations > 0 {
-			t.Fatalf("seed %d: %v %v", seed, err, judged.Details)
+			t.Errorf("seed %d: %v %v", seed, err, judged.Details)
 		}
 		total.add(result, nil)
 		total.counts["judged"] += judged.Checked

@@ -42,8 +42,11 @@ type world struct {
 	keepers, relays, hosts []*fault.Member
 }
 
+// A Procedure is something that the operator does beside the faults, once the scenario's own orders are given.
+type Procedure func(context.Context, *stage.Stage, *client.Client) error
+
 // Play plays a scenario in an empty folder, and has its history judged. Progress is told of the faults.
-func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Writer) (*report.Report, error) {
+func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Writer, procedures ...Procedure) (*report.Report, error) {
 	if s.Bucket {
 		return nil, errors.New("a bucket needs real processes")
 	}
@@ -59,7 +62,7 @@ func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Wri
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
 	defer time.AfterFunc(longestRun, func() { w.fail(fmt.Errorf("the run has not ended after %v", longestRun)) }).Stop()
-	err := w.play()
+	err := w.play(procedures)
 	err = cmp.Or(context.Cause(w.ctx), err)
 	for _, m := range slices.Concat(w.hosts, w.relays, w.keepers) {
 		m.Stop(ctx)
@@ -90,7 +93,7 @@ func (w *world) prepare(s *scenario.Scenario, dir string) (err error) {
 }
 
 // play returns when the observer has read the last epoch back.
-func (w *world) play() error {
+func (w *world) play(procedures []Procedure) error {
 	outsider := newProgram(w.ctx)
 	connect := func(_ context.Context, _, address string) (net.Conn, error) {
 		return w.dial(outsider, new(proxy.Link), address)
@@ -123,7 +126,13 @@ func (w *world) play() error {
 		if err := w.Release(ctx, operator); err != nil {
 			return err
 		}
-		return w.OrderChanges(ctx, operator, status, func(scenario.Change) {})
+		if err := w.OrderChanges(ctx, operator, status, func(scenario.Change) {}); err != nil {
+			return err
+		}
+		for _, procedure := range procedures {
+			group.Go(func() error { return procedure(ctx, w.Stage, operator) })
+		}
+		return nil
 	})
 	return group.Wait()
 }
