@@ -49,7 +49,7 @@ func (m *market) age(last uint64) (whole []uint64) {
 		}
 	})
 	check(store.Prune(math.MaxUint64))
-	advanceCheckpoint(data, last, facts)
+	advanceCheckpoint(data, must(setup.ReadSettled(m.layout.Data(1))), last, facts)
 	check(data.Log.Close())
 
 	var size int64
@@ -137,14 +137,13 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 }
 
 // advanceCheckpoint replaces the log with the checkpoint that follows epoch last.
-func advanceCheckpoint(data *setup.Data, last, facts uint64) {
-	// The replica puts a format byte and a stamp before the state.
-	const prefix = 9
-	snapshot, checkpoint := proto.CloneOf(must(data.Log.Snapshot())), new(pb.Checkpoint)
-	check(proto.Unmarshal(snapshot.GetData()[prefix:], checkpoint))
+func advanceCheckpoint(data *setup.Data, checkpoint *pb.Checkpoint, last, facts uint64) {
+	// The replica still reads a snapshot with no signatures: this byte, a stamp and the state.
+	const unsigned = 3
+	snapshot, prefix := proto.CloneOf(must(data.Log.Snapshot())), binary.BigEndian.AppendUint64([]byte{unsigned}, uint64(checkpoint.GetStamp()))
 	expect(checkpoint.GetFactCount() == facts, checkpoint.GetFactCount())
 	index := must(data.Log.LastIndex()) + 1
 	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*facts
-	snapshot.Data, snapshot.Metadata.Index = slices.Concat(snapshot.GetData()[:prefix], must(proto.Marshal(checkpoint))), &index
+	snapshot.Data, snapshot.Metadata.Index = slices.Concat(prefix, must(proto.Marshal(checkpoint))), &index
 	check(data.Log.Install(snapshot, new(raftpb.HardState)))
 }
