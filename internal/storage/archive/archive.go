@@ -5,7 +5,7 @@
 // streams, keyed by position. The proofs are written apart from the rest, and
 // later. They and the openings can be pruned; the other two are kept for good. An
 // Archive holds no file open, and only a few large files' directories in memory, so its
-// cost does not grow with its age. It starts no goroutine and is safe for concurrent use.
+// cost does not grow with its age. No goroutine outlasts a call, and it is safe for concurrent use.
 //
 // A missing file is an error that matches fs.ErrNotExist, a damaged one is a
 // *disk.CorruptError, and one of another format is a *disk.VersionError.

@@ -15,6 +15,8 @@ import (
 const (
 	// These are sizes before packing. A look-up unpacks one block of an index. A record is read from end to end.
 	packedIndexBlock, packedRecordBlock = 32 << 10, 1 << 20
+	// packedAtOnce is enough blocks for a keeper's cores.
+	packedAtOnce = 8 * packedRecordBlock
 	// maxBasisBytes is room for the most claims that an epoch can have.
 	maxBasisBytes = 1 << 30
 )

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/parallel"
 )
 
 // Writer streams one epoch to disk, from one goroutine. Once a call has failed,
@@ -136,13 +137,21 @@ func (w *Writer) attempt(work func() error) error {
 	return w.failure
 }
 
-// tableWriter holds only the open block and the directory in memory.
+// tableWriter holds only a few blocks and the directory in memory.
 type tableWriter struct {
 	draft                     *disk.Draft
 	size, rows                uint64
 	block, lastKey, directory []byte
 	// packer is nil for a plain file.
 	packer *packer
+	// closed has the blocks that wait to be packed side by side.
+	closed      []closedBlock
+	closedBytes int
+}
+
+type closedBlock struct {
+	kind          kind
+	lastKey, data []byte
 }
 
 func (t *tableWriter) begin(f File, packing *Packing) error {
@@ -192,12 +201,33 @@ func (t *tableWriter) closeBlock() error {
 	if len(t.block) == 0 {
 		return nil
 	}
-	k, data := kindPlain, t.block
-	if t.packer != nil {
-		k, data = t.packer.pack(data)
-	}
+	full := t.block
 	t.block = t.block[:0]
-	return t.writeBlock(k, t.lastKey, data)
+	if t.packer == nil {
+		return t.writeBlock(kindPlain, t.lastKey, full)
+	}
+	t.closed = append(t.closed, closedBlock{lastKey: bytes.Clone(t.lastKey), data: bytes.Clone(full)})
+	t.closedBytes += len(full)
+	if t.closedBytes < packedAtOnce {
+		return nil
+	}
+	return t.packClosed()
+}
+
+func (t *tableWriter) packClosed() error {
+	blocks := t.closed
+	t.closed, t.closedBytes = nil, 0
+	parallel.Runs(len(blocks), 1, func(from, to int) {
+		for i := from; i < to; i++ {
+			blocks[i].kind, blocks[i].data = t.packer.pack(blocks[i].data)
+		}
+	})
+	for _, b := range blocks {
+		if err := t.writeBlock(b.kind, b.lastKey, b.data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *tableWriter) writeBlock(k kind, lastKey, data []byte) error {
@@ -212,6 +242,9 @@ func (t *tableWriter) writeBlock(k kind, lastKey, data []byte) error {
 
 func (t *tableWriter) finish() error {
 	if err := t.closeBlock(); err != nil {
+		return err
+	}
+	if err := t.packClosed(); err != nil {
 		return err
 	}
 	directory, err := t.write(t.directory)
