@@ -2,11 +2,13 @@ package basis
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -163,6 +165,7 @@ func (e *ballotEditor) placesOf(host int, number uint32) []uint32 {
 
 // validTags returns the tag that each of a ballot's votes has if it agrees with the opening.
 func (e *ballotEditor) validTags(ballot *pb.Ballot, round *vote.Round) []vote.Tag {
+	e.fetch(ballot.GetVotes(), round)
 	key := round.Key(ballot.GetValidator())
 	for i := range len(ballot.GetVotes()) / vote.Size {
 		place, outputs := round.PlaceAt(ballot.GetVotes(), i), &e.unopened
@@ -173,6 +176,21 @@ func (e *ballotEditor) validTags(ballot *pb.Ballot, round *vote.Round) []vote.Ta
 		e.tagger.Add(round, &key, place, claim.listedIn(round), outputs)
 	}
 	return e.tagger.Tags()
+}
+
+// fetch only reads what some votes' tags and briefs will need, so that the misses of the cache overlap.
+func (e *ballotEditor) fetch(votes []byte, round *vote.Round) {
+	var sum byte
+	for i := range len(votes) / vote.Size {
+		place := round.PlaceAt(votes, i)
+		c, first := &e.Claims[place.Claim], round.Position(place.Slot)
+		sum += e.keys.At(c.Host)[0]
+		if len(c.Outputs) > 0 {
+			outputs := (*vote.Outputs)(c.Outputs)
+			sum += outputs.At(first % puzzle.Samples)[0] + outputs.At((first + vote.Window - 1) % puzzle.Samples)[0]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (c *Claim) listedIn(round *vote.Round) vote.Samples {
