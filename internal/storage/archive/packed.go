@@ -54,23 +54,24 @@ func (p *packer) joins(first, row Row, size int) bool {
 func (p *packer) pack(plain []byte) (kind, []byte) {
 	rows, _ := cutRows(plain)
 	if p.strips(rows[0]) {
-		stripped, err := p.basis.Strip(rows)
+		editor := p.basis.NewEditor()
+		stripped, err := editor.Strip(rows)
 		data := columns.Pack(stripped, p.keys)
-		if err == nil && p.givesBack(rows, kindStripped, data) {
+		if err == nil && p.givesBack(rows, data, editor) {
 			return kindStripped, data
 		}
 	}
 	data := columns.Pack(rows, p.keys)
-	if p.givesBack(rows, kindColumns, data) {
+	if p.givesBack(rows, data, nil) {
 		return kindColumns, data
 	}
 	return kindPlain, plain
 }
 
-func (p *packer) givesBack(rows []Row, k kind, data []byte) bool {
+func (p *packer) givesBack(rows []Row, data []byte, stripped *basis.Editor) bool {
 	back, err := unpackAll(data, p.keys)
-	if err == nil && k == kindStripped {
-		back, err = p.basis.Restore(back)
+	if err == nil && stripped != nil {
+		back, err = stripped.Restore(back)
 	}
 	return err == nil && slices.EqualFunc(rows, back, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) })
 }
@@ -114,7 +115,7 @@ func (t *Table) restore(b block, data []byte) ([]Row, error) {
 	}
 	rows, err := unpackAll(data, keys)
 	if err == nil {
-		rows, err = parsed.Restore(rows)
+		rows, err = parsed.NewEditor().Restore(rows)
 	}
 	return rows, t.blame(b, err)
 }

@@ -202,11 +202,12 @@ func (t *tableWriter) closeBlock() error {
 		return nil
 	}
 	full := t.block
-	t.block = t.block[:0]
 	if t.packer == nil {
+		t.block = t.block[:0]
 		return t.writeBlock(kindPlain, t.lastKey, full)
 	}
-	t.closed = append(t.closed, closedBlock{lastKey: bytes.Clone(t.lastKey), data: bytes.Clone(full)})
+	t.closed = append(t.closed, closedBlock{lastKey: bytes.Clone(t.lastKey), data: full})
+	t.block = make([]byte, 0, min(len(full), packedRecordBlock)*9/8)
 	t.closedBytes += len(full)
 	if t.closedBytes < packedAtOnce {
 		return nil

@@ -33,27 +33,19 @@ const (
 	placeSize = vote.Size - tagSize
 )
 
-// ballotEditor has the working memory for a run of ballots.
-type ballotEditor struct {
-	*Basis
-	tagger   vote.Tagger
-	drawn    []committee.Place
-	kinds    []uint64
-	unopened vote.Outputs
-}
-
-func (e *ballotEditor) strip(ballot *pb.Ballot) {
+func (e *Editor) strip(ballot *pb.Ballot) {
 	round := e.rounds[ballot.GetRound()]
 	host, found := e.keys.Find(ballot.GetValidator())
 	if round == nil || !found || !e.areSealed(round, ballot.GetVotes()) {
 		ballot.Votes = append([]byte{votesWhole}, ballot.GetVotes()...)
 		return
 	}
-	e.swapHeader(ballot, round, host)
+	expected := e.derive(ballot, round)
+	swapHeader(ballot, e.Seats[host], expected.briefsHash)
 	form, numbers := e.number(ballot, host)
-	out, next := []byte{form}, uint64(0)
-	for i, valid := range e.validTags(ballot, round) {
-		passed := (numbers[i] - next) * tagKinds
+	out, next := append(make([]byte, 0, 1+len(numbers)), form), uint32(0)
+	for i, valid := range expected.tags {
+		passed := uint64(numbers[i]-next) * tagKinds
 		next = numbers[i] + 1
 		switch tag := vote.TagAt(ballot.GetVotes(), i); tag {
 		case valid:
@@ -68,29 +60,29 @@ func (e *ballotEditor) strip(ballot *pb.Ballot) {
 }
 
 // number returns where each vote stands among the validator's own places or, if one is not among them, among all.
-func (e *ballotEditor) number(ballot *pb.Ballot, host int) (form byte, numbers []uint64) {
+func (e *Editor) number(ballot *pb.Ballot, host int) (form byte, numbers []uint32) {
 	own := e.placesOf(host, ballot.GetRound())
-	var amongOwn []uint64
+	e.amongAll, e.amongOwn = e.amongAll[:0], e.amongOwn[:0]
 	next := 0
 	for v := range slices.Chunk(ballot.GetVotes(), vote.Size) {
 		place := binary.BigEndian.Uint32(v)
-		numbers = append(numbers, uint64(place))
+		e.amongAll = append(e.amongAll, place)
 		if next < len(own) && own[next] < place {
 			next, _ = slices.BinarySearch(own, place)
 		}
 		if next < len(own) && own[next] == place {
-			amongOwn = append(amongOwn, uint64(next))
+			e.amongOwn = append(e.amongOwn, uint32(next))
 			next++
 		}
 	}
-	if len(amongOwn) == len(numbers) {
-		return votesAmongOwn, amongOwn
+	if len(e.amongOwn) == len(e.amongAll) {
+		return votesAmongOwn, e.amongOwn
 	}
-	return votesAmongSlots, numbers
+	return votesAmongSlots, e.amongAll
 }
 
 // restore reports whether the ballot is one that strip can have made.
-func (e *ballotEditor) restore(ballot *pb.Ballot) bool {
+func (e *Editor) restore(ballot *pb.Ballot) bool {
 	in := &reader{rest: ballot.GetVotes()}
 	form := in.number()
 	if form == votesWhole {
@@ -106,17 +98,18 @@ func (e *ballotEditor) restore(ballot *pb.Ballot) bool {
 	if in.failed || !e.areSealed(round, ballot.GetVotes()) {
 		return false
 	}
-	for i, valid := range e.validTags(ballot, round) {
+	expected := e.derive(ballot, round)
+	for i, valid := range expected.tags {
 		if e.kinds[i] == tagValid {
 			copy(ballot.GetVotes()[i*vote.Size+placeSize:], valid[:])
 		}
 	}
-	e.swapHeader(ballot, round, host)
+	swapHeader(ballot, e.Seats[host], expected.briefsHash)
 	return true
 }
 
 // readVotes returns votes in which the valid tags are still zero, and notes the kind of each.
-func (e *ballotEditor) readVotes(in *reader, form uint64, own []uint32) []byte {
+func (e *Editor) readVotes(in *reader, form uint64, own []uint32) []byte {
 	votes := make([]byte, 0, min(len(in.rest), protocol.MaxVotes)*vote.Size)
 	e.kinds = e.kinds[:0]
 	for next := uint64(0); len(in.rest) > 0 && in.require(len(e.kinds) < protocol.MaxVotes); {
@@ -137,13 +130,13 @@ func (e *ballotEditor) readVotes(in *reader, form uint64, own []uint32) []byte {
 }
 
 // areSealed reports whether some votes are whole, in order, and on sealed claims.
-func (e *ballotEditor) areSealed(round *vote.Round, votes []byte) bool {
+func (e *Editor) areSealed(round *vote.Round, votes []byte) bool {
 	count := len(votes) / vote.Size
 	return count > 0 && len(votes)%vote.Size == 0 && vote.Sorted(votes) && int(round.PlaceAt(votes, count-1).Claim) < len(e.Claims)
 }
 
 // placesOf returns a host's places in the first round. It has none for the second, where few of them are called as a rule.
-func (e *ballotEditor) placesOf(host int, number uint32) []uint32 {
+func (e *Editor) placesOf(host int, number uint32) []uint32 {
 	if number != protocol.FirstRound {
 		return nil
 	}
@@ -163,23 +156,42 @@ func (e *ballotEditor) placesOf(host int, number uint32) []uint32 {
 	return places
 }
 
-// validTags returns the tag that each of a ballot's votes has if it agrees with the opening.
-func (e *ballotEditor) validTags(ballot *pb.Ballot, round *vote.Round) []vote.Tag {
-	e.fetch(ballot.GetVotes(), round)
+// derived is what a ballot has if it agrees with the record.
+type derived struct {
+	tags       []vote.Tag
+	briefsHash []byte
+}
+
+// derive depends only on a ballot's round, validator and places. It keeps its result under those, for the trial of Restore.
+func (e *Editor) derive(ballot *pb.Ballot, round *vote.Round) derived {
+	votes := ballot.GetVotes()
+	e.inputs = append(append(e.inputs[:0], byte(round.Number)), ballot.GetValidator()...)
+	for v := range slices.Chunk(votes, vote.Size) {
+		e.inputs = append(e.inputs, v[:placeSize]...)
+	}
+	if known, found := e.derived[string(e.inputs)]; found {
+		return known
+	}
+	e.fetch(votes, round)
 	key := round.Key(ballot.GetValidator())
-	for i := range len(ballot.GetVotes()) / vote.Size {
-		place, outputs := round.PlaceAt(ballot.GetVotes(), i), &e.unopened
+	for i := range len(votes) / vote.Size {
+		place, outputs := round.PlaceAt(votes, i), &e.unopened
 		claim := &e.Claims[place.Claim]
 		if len(claim.Outputs) > 0 {
 			outputs = (*vote.Outputs)(claim.Outputs)
 		}
 		e.tagger.Add(round, &key, place, claim.listedIn(round), outputs)
 	}
-	return e.tagger.Tags()
+	result := derived{tags: slices.Clone(e.tagger.Tags()), briefsHash: round.BriefsHash(votes, func(index uint32) vote.Brief {
+		c := &e.Claims[index]
+		return vote.Brief{Claim: index, Host: protocol.Key(e.keys.At(c.Host)), Score: c.Score, Listed: c.listedIn(round)}
+	})}
+	e.derived[string(e.inputs)] = result
+	return result
 }
 
 // fetch only reads what some votes' tags and briefs will need, so that the misses of the cache overlap.
-func (e *ballotEditor) fetch(votes []byte, round *vote.Round) {
+func (e *Editor) fetch(votes []byte, round *vote.Round) {
 	var sum byte
 	for i := range len(votes) / vote.Size {
 		place := round.PlaceAt(votes, i)
@@ -200,14 +212,11 @@ func (c *Claim) listedIn(round *vote.Round) vote.Samples {
 	return vote.ParseSamples(c.Listed)
 }
 
-// swapHeader swaps a ballot's seat and the hash of its briefs. The ballot must have its votes.
-func (e *ballotEditor) swapHeader(ballot *pb.Ballot, round *vote.Round, host int) {
+// swapHeader swaps a ballot's seat and the hash of its briefs.
+func swapHeader(ballot *pb.Ballot, sealed committee.Seat, briefsHash []byte) {
 	if seat := ballot.GetSeat(); seat != nil {
-		seat.Offset ^= e.Seats[host].Offset
-		seat.Weight ^= e.Seats[host].Weight
+		seat.Offset ^= sealed.Offset
+		seat.Weight ^= sealed.Weight
 	}
-	swap(&ballot.BriefsHash, round.BriefsHash(ballot.GetVotes(), func(index uint32) vote.Brief {
-		c := &e.Claims[index]
-		return vote.Brief{Claim: index, Host: protocol.Key(e.keys.At(c.Host)), Score: c.Score, Listed: c.listedIn(round)}
-	}))
+	swap(&ballot.BriefsHash, briefsHash)
 }

@@ -7,23 +7,40 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/storage/columns"
 	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/vote"
 )
 
 const hashSize = sha256.Size
 
+// Editor has the working memory for one block of a record. It is for one goroutine.
+type Editor struct {
+	*Basis
+	derived map[string]derived
+
+	tagger             vote.Tagger
+	drawn              []committee.Place
+	amongOwn, amongAll []uint32
+	kinds              []uint64
+	inputs             []byte
+	unopened           vote.Outputs
+}
+
+// NewEditor returns one that has seen no block.
+func (b *Basis) NewEditor() *Editor { return &Editor{Basis: b, derived: map[string]derived{}} }
+
 // Strip returns rows of a record, each an ExportResponse with an entry, without what follows from the basis.
 // Restore undoes that for any entry that the rules accept. The caller must try it before it drops the rows.
-func (b *Basis) Strip(rows []columns.Row) ([]columns.Row, error) {
+func (e *Editor) Strip(rows []columns.Row) ([]columns.Row, error) {
 	return edit(rows, func(batches []*pb.Batch) error {
-		b.stripWitnesses(batches)
-		ballots := ballotEditor{Basis: b}
+		e.stripWitnesses(batches)
 		for command := range commandsOf(batches) {
-			b.swapSealed(command)
+			e.swapSealed(command)
 			if ballot := command.GetBallot(); ballot != nil {
-				ballots.strip(ballot)
+				e.strip(ballot)
 			}
 		}
 		return nil
@@ -31,12 +48,12 @@ func (b *Basis) Strip(rows []columns.Row) ([]columns.Row, error) {
 }
 
 // Restore undoes Strip.
-func (b *Basis) Restore(rows []columns.Row) ([]columns.Row, error) {
+func (e *Editor) Restore(rows []columns.Row) ([]columns.Row, error) {
 	return edit(rows, func(batches []*pb.Batch) error {
-		ballots, size := ballotEditor{Basis: b}, 0
+		size := 0
 		for command := range commandsOf(batches) {
-			b.swapSealed(command)
-			if ballot := command.GetBallot(); ballot != nil && !ballots.restore(ballot) {
+			e.swapSealed(command)
+			if ballot := command.GetBallot(); ballot != nil && !e.restore(ballot) {
 				return ErrMalformed
 			}
 			size += len(command.GetBallot().GetVotes()) + len(command.GetOpening().GetOutputs())
@@ -44,7 +61,7 @@ func (b *Basis) Restore(rows []columns.Row) ([]columns.Row, error) {
 				return ErrMalformed
 			}
 		}
-		return b.restoreWitnesses(batches)
+		return e.restoreWitnesses(batches)
 	})
 }
 

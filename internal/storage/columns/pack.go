@@ -18,10 +18,11 @@ var compressors = sync.Pool{New: func() any {
 	return w
 }}
 
-// column holds either numbers or data.
 type column struct {
-	numbers []uint64
-	data    []byte
+	data []byte
+	// In a column of numbers, stepBytes is what they would take as steps.
+	last      uint64
+	stepBytes int
 }
 
 type packer struct {
@@ -73,7 +74,9 @@ func (p *packer) column(f *field[column], r role) *column {
 
 func (p *packer) number(f *field[column], r role, n uint64) {
 	c := p.column(f, r)
-	c.numbers = append(c.numbers, n)
+	c.data = binary.AppendUvarint(c.data, n)
+	c.stepBytes += protowire.SizeVarint(protowire.EncodeZigZag(int64(n - c.last)))
+	c.last = n
 }
 
 func (p *packer) literal(f *field[column], data []byte) {
@@ -156,18 +159,17 @@ func (p *packer) compress(head []byte) []byte {
 
 // encode stores numbers as the steps between them, if that is shorter.
 func (c *column) encode() []byte {
-	if c.numbers == nil {
+	switch {
+	case c.stepBytes == 0:
 		return c.data
+	case c.stepBytes >= len(c.data):
+		return append([]byte{numbersWhole}, c.data...)
 	}
-	whole, steps := []byte{numbersWhole}, []byte{numbersAsSteps}
-	var last uint64
-	for _, n := range c.numbers {
-		whole = binary.AppendUvarint(whole, n)
+	steps := append(make([]byte, 0, 1+c.stepBytes), numbersAsSteps)
+	for last, rest := uint64(0), c.data; len(rest) > 0; {
+		n, size := binary.Uvarint(rest)
 		steps = binary.AppendVarint(steps, int64(n-last))
-		last = n
+		last, rest = n, rest[size:]
 	}
-	if len(steps) < len(whole) {
-		return steps
-	}
-	return whole
+	return steps
 }
