@@ -98,7 +98,7 @@ func TestARestoredKeeperHasTheModule(t *testing.T) {
 
 	// Before it has heard from any other keeper, its disk has the module.
 	restored := Backup{Manifest: b.Manifest, Network: b.Network, place: inFolder(data)}
-	get(0, restored.findEpochs())
+	get(0, restored.findEpochs(get(restored.place.archiveToExtend(0))))
 	if got := get(restored.Checkpoint()).GetModule(); !bytes.Equal(got, module) {
 		t.Errorf("the restored folder has %d bytes of a module of %d", len(got), len(module))
 	}

@@ -46,7 +46,7 @@ func OpenOrCreate(location string, network *pb.Network, genesis *pb.Checkpoint) 
 
 // Claim starts a network's backup in a bucket, unless there is one. The epochs that a keeper copies there are then a part of it.
 func Claim(in *bucket.Bucket, network *pb.Network, genesis *pb.Checkpoint) error {
-	b, err := openOrCreate(inBucket{Bucket: in}, network, genesis)
+	b, err := openOrCreate(inBucket{Bucket: in, ofOneKeeper: true}, network, genesis)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,11 @@ func (b *Backup) read() error {
 	if err := b.readGenesis(); err != nil {
 		return err
 	}
-	if err := b.findEpochs(); err != nil {
+	folder, err := b.place.sub(setup.ArchiveFolder)
+	if err != nil {
+		return err
+	}
+	if err := b.findEpochs(folder); err != nil {
 		return err
 	}
 	return b.openLog()
@@ -175,7 +179,11 @@ func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint) error {
 			return err
 		}
 	}
-	if err := b.findEpochs(); err != nil {
+	folder, err := b.place.archiveToExtend(b.Epoch)
+	if err != nil {
+		return err
+	}
+	if err := b.findEpochs(folder); err != nil {
 		return err
 	}
 	// With no network file, only a seal shows whose the epochs are.
@@ -208,10 +216,8 @@ func (b *Backup) readManifest() error {
 
 // findEpochs opens the archive. Its files outrank a manifest that names fewer
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
-func (b *Backup) findEpochs() (err error) {
-	if b.folder, err = b.place.sub(setup.ArchiveFolder); err != nil {
-		return err
-	}
+func (b *Backup) findEpochs(folder disk.FS) error {
+	b.folder = folder
 	if !b.unlocked {
 		// A keeper that is writing one of these without the lock tries again.
 		if _, err := disk.RemoveDrafts(b.folder); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -27,6 +27,8 @@ type place interface {
 	// write replaces a file atomically and durably.
 	write(name string, data []byte, mode fs.FileMode) error
 	sub(name string) (disk.FS, error)
+	// archiveToExtend returns the archive's folder, in which each file after the given epoch is whole.
+	archiveToExtend(proven uint64) (disk.FS, error)
 	// isUnused also passes what a first backup leaves if it fails before it has written a file.
 	isUnused() (bool, error)
 	// lock fails with disk.ErrLocked if another process has the lock: at once, or with a context when that ends.
@@ -62,6 +64,8 @@ func (f inFolder) write(name string, data []byte, mode fs.FileMode) error {
 
 func (f inFolder) sub(name string) (disk.FS, error) { return disk.OS(f.path(name)) }
 
+func (f inFolder) archiveToExtend(uint64) (disk.FS, error) { return f.sub(setup.ArchiveFolder) }
+
 func (f inFolder) isUnused() (bool, error) {
 	empty, err := disk.IsEmpty(string(f), setup.ArchiveFolder)
 	if !empty || err != nil {
@@ -83,6 +87,10 @@ type inBucket struct {
 	*bucket.Bucket
 	// scratch is the local folder for drafts.
 	scratch string
+	// ofOneKeeper is set for a keeper's own place, whose files that keeper checks.
+	ofOneKeeper bool
+	// doubted, if it is not 0, is the first epoch that a failed write may have damaged.
+	doubted uint64
 }
 
 func (b inBucket) path(name string) string { return b.Path(name) }
@@ -99,6 +107,17 @@ func (b inBucket) write(name string, data []byte, _ fs.FileMode) error {
 }
 
 func (b inBucket) sub(name string) (disk.FS, error) { return b.Folder(b.scratch).Sub(name) }
+
+func (b inBucket) archiveToExtend(proven uint64) (disk.FS, error) {
+	folder, err := b.sub(setup.ArchiveFolder)
+	if err != nil || b.ofOneKeeper {
+		return folder, err
+	}
+	if b.doubted > 0 {
+		proven = min(proven, b.doubted-1)
+	}
+	return hideUnproven(folder, proven)
+}
 
 // isUnused also passes a backup that has lost its manifest. Whose it is, is checked later.
 func (b inBucket) isUnused() (bool, error) {

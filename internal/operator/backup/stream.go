@@ -8,6 +8,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/setup"
@@ -40,11 +41,13 @@ type Stream struct {
 	start *pb.Checkpoint
 	// noted is the ID that Append last put in fedFile.
 	noted uint64
+	// doubted is that of inBucket. Only CopyEpochs changes it.
+	doubted atomic.Uint64
 }
 
 func (s *Stream) place() place {
 	if s.Bucket != nil {
-		return inBucket{Bucket: s.Bucket, scratch: s.Data}
+		return inBucket{Bucket: s.Bucket, scratch: s.Data, doubted: s.doubted.Load()}
 	}
 	return inFolder(s.Folder)
 }
@@ -64,7 +67,14 @@ func (s *Stream) CopyEpochs(ctx context.Context, listed backups.Listed) error {
 	if err != nil {
 		return err
 	}
-	return u.run(ctx)
+	first := max(b.Epoch, 1)
+	err = u.run(ctx)
+	if errors.Is(err, bucket.ErrFailed) {
+		s.doubted.CompareAndSwap(0, first)
+	} else if err == nil {
+		s.doubted.Store(0)
+	}
+	return err
 }
 
 // create starts the backup and gives it an ID, unless it has one. That takes the lock, so that keepers agree on the ID.
