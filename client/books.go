@@ -17,22 +17,17 @@ func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
 		return nil, err
 	}
-	return agreement[*pb.Books]{
-		ask: func(ctx context.Context, keeper *Client) (*pb.Books, error) {
-			figures, err := keeper.Figures(ctx, []uint64{epoch})
-			if err != nil {
-				return nil, err
-			}
-			return figures[0].GetBooks(), nil
-		},
-		gist: func(books *pb.Books) string {
-			if !books.GetSettled() {
-				books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
-			}
-			return books.String()
-		},
-		keepers: secondOpinion, changes: true,
-	}.reach(ctx, c)
+	figures, err := confirm(ctx, c, (*Client).Figures, []uint64{epoch}, func(figures []*pb.Figures) string {
+		books := figures[0].GetBooks()
+		if !books.GetSettled() {
+			books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
+		}
+		return books.String()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return figures[0].GetBooks(), nil
 }
 
 // Figures returns the figures of each of some epochs, as one keeper gives them.

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Nothing here is hashed or decides anything. It is what readers of the books are shown.
@@ -29,14 +30,22 @@ func (v *View) Figures() *pb.Figures {
 
 // SettledFigures returns the figures of an epoch of any rules, given the checkpoint that it ended in.
 func SettledFigures(epoch *pb.Epoch, after *pb.Checkpoint) *pb.Figures {
-	const ten = 10
 	f := &pb.Figures{
 		Books:    &pb.Books{Epoch: epoch.GetNumber(), Settled: true, Stamp: epoch.GetSettledAt(), Totals: totalsOf(after.GetTotals()).message()},
-		Accepted: epoch.GetCounts().GetPassed() + epoch.GetCounts().GetUpheld(), Work: epoch.GetTotalPace(), Accounts: uint64(len(after.GetAccounts())),
+		Accepted: epoch.GetCounts().GetPassed() + epoch.GetCounts().GetUpheld(), Accounts: uint64(len(after.GetAccounts())),
 	}
+	for _, class := range protocol.Classes(epoch) {
+		f.Classes = append(f.Classes, classFigures(class, protocol.InClass(epoch, class).GetTotalPace(), after.GetAccounts()))
+	}
+	return f
+}
+
+func classFigures(class string, work uint64, accounts []*pb.Account) *pb.ClassFigures {
+	const ten = 10
+	f := &pb.ClassFigures{Name: class, Work: work}
 	var weights []uint64
-	for _, a := range after.GetAccounts() {
-		if a.GetWeight() > 0 {
+	for _, a := range accounts {
+		if a.GetWeight() > 0 && a.GetClass() == class {
 			weights = append(weights, a.GetWeight())
 			f.Weight += a.GetWeight()
 		}

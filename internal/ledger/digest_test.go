@@ -33,8 +33,13 @@ func TestFiguresSayHowTheWeightIsSpread(t *testing.T) {
 	for _, weight := range []uint64{1, 1, 12, 1, 1, 1, 0, 1, 1, 1, 1, 1, 2} {
 		after.Accounts = append(after.Accounts, &pb.Account{Weight: weight})
 	}
-	got := ledger.SettledFigures(nil, after)
-	if want := (&pb.Figures{Books: got.GetBooks(), Accounts: 13, Hosts: 12, Weight: 24, Heaviest: 12, HeaviestTen: 22, HostsWithHalf: 2}); !proto.Equal(got, want) {
+	after.Accounts = append(after.Accounts, &pb.Account{Weight: 900, Class: "gpu"})
+	got := ledger.SettledFigures(&pb.Epoch{TotalPace: 5, Classes: []*pb.ClassEpoch{{Name: "gpu", TotalPace: 7}}}, after)
+	want := &pb.Figures{Books: got.GetBooks(), Accounts: 14, Classes: []*pb.ClassFigures{
+		{Work: 5, Hosts: 12, Weight: 24, Heaviest: 12, HeaviestTen: 22, HostsWithHalf: 2},
+		{Name: "gpu", Work: 7, Hosts: 1, Weight: 900, Heaviest: 900, HeaviestTen: 900, HostsWithHalf: 1},
+	}}
+	if !proto.Equal(got, want) {
 		t.Errorf("the figures are %v", got)
 	}
 }

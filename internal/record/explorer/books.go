@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -19,6 +20,8 @@ const trendColumns = 48
 type period struct {
 	*pb.Figures
 	before *pb.Figures
+	// class is the part of its last epoch that is plotted.
+	class *pb.ClassFigures
 }
 
 func (p period) First() uint64 { return p.before.GetBooks().GetEpoch() + 1 }
@@ -54,11 +57,34 @@ type booksView struct {
 	Spans []uint64
 	Span  uint64
 	All   bool
+	// Class is the one whose work and weight are plotted. Classes has all, if there are several.
+	Class   string
+	Classes []classLink
+}
+
+type classLink struct{ Name, Address string }
+
+func classLinks(r *http.Request, figures []*pb.Figures) (links []classLink) {
+	names := map[string]bool{}
+	for _, f := range figures {
+		for _, class := range f.GetClasses() {
+			names[class.GetName()] = true
+		}
+	}
+	if len(names) == 1 {
+		return nil
+	}
+	query := r.URL.Query()
+	for _, class := range slices.Sorted(maps.Keys(names)) {
+		query.Set("class", protocol.ClassName(class))
+		links = append(links, classLink{protocol.ClassName(class), "?" + query.Encode()})
+	}
+	return links
 }
 
 // books needs no quorum, since it shows only settled epochs.
 func (x *Explorer) books(ctx context.Context, r *http.Request) (page, error) {
-	h, view := x.record.head(), booksView{All: r.URL.RawQuery == ""}
+	h, view := x.record.head(), booksView{}
 	settled := x.record.settled.Load()
 	p := page{template: "books", Title: "Books", Section: "Books", Data: &view, Live: !r.URL.Query().Has("to")}
 	if settled == 0 {
@@ -68,16 +94,22 @@ func (x *Explorer) books(ctx context.Context, r *http.Request) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	view.Step = (last-first)/trendColumns + 1
+	view.Class = cmp.Or(r.URL.Query().Get("class"), protocol.MainClassName)
+	class, err := protocol.ParseClass(view.Class)
+	if err != nil {
+		return page{}, err
+	}
+	view.All, view.Step = first == 1 && last == settled, (last-first)/trendColumns+1
 	figures, err := x.record.figuresOf(ctx, columnEnds(first, last, view.Step))
 	if err != nil {
 		return page{}, err
 	}
 	columns := make([]period, len(figures)-1)
 	for i := range columns {
-		columns[i] = period{figures[i+1], figures[i]}
+		columns[i] = period{figures[i+1], figures[i], protocol.FindClass(figures[i+1].GetClasses(), class)}
 	}
-	view.Whole, view.Trends = &period{figures[len(columns)], figures[0]}, trendsOver(columns)
+	view.Whole, view.Trends = &period{Figures: figures[len(columns)], before: figures[0]}, trendsOver(columns)
+	view.Classes = classLinks(r, figures)
 	view.Spans = slices.DeleteFunc([]uint64{trendColumns, 7 * trendColumns, 30 * trendColumns}, func(n uint64) bool { return n >= settled })
 	return p, nil
 }

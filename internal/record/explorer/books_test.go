@@ -25,6 +25,8 @@ func TestTheBooksArePlottedAndHostsRanked(t *testing.T) {
 		"Epoch 1: 1,024 Epoch 2: 1,280", "Epoch 1: 25%", "Fewest hosts with over half the weight last 3")
 	s.expect("/books?last=1", http.StatusOK, "Epoch 2 until", " 1,000,000,000,000 ", held)
 	s.expect("/books?from=1&to=1", http.StatusOK, "Rewards an epoch last 10,240")
+	s.expect("/books?class=gpu", http.StatusOK, "Accepted work last 0")
+	s.expect("/books?class=GPU", http.StatusBadRequest)
 	s.expect("/books?from=3", http.StatusNotFound)
 	s.expect("/books?last=0", http.StatusBadRequest)
 
@@ -48,7 +50,7 @@ func TestAPlotCoversItsEpochsWithFewColumns(t *testing.T) {
 	after := func(epoch, rewarded uint64) *pb.Figures {
 		return &pb.Figures{Books: &pb.Books{Epoch: epoch, Totals: &pb.Totals{Rewarded: rewarded}}}
 	}
-	trends := trendsOver([]period{{after(12, 500), after(8, 100)}})
+	trends := trendsOver([]period{{Figures: after(12, 500), before: after(8, 100)}})
 	if !slices.ContainsFunc(trends, func(t trend) bool { return t.Title == "Rewards an epoch" && t.Latest == "100" }) {
 		t.Errorf("400 in four epochs is plotted as %v", trends)
 	}

@@ -14,22 +14,22 @@ type measure struct {
 const wholeWeight = 1_000_000
 
 func shareOfWeight(p period, weight uint64) uint64 {
-	return uint64(share(weight, p.GetWeight()) / 100 * wholeWeight)
+	return uint64(share(weight, p.class.GetWeight()) / 100 * wholeWeight)
 }
 
 func showShare(n any) string { return percent(n, wholeWeight) }
 
 var measures = []measure{
-	{"Accepted work", period.GetWork, number},
+	{"Accepted work", func(p period) uint64 { return p.class.GetWork() }, number},
 	{"Hosts with an accepted claim", func(p period) uint64 { return uint64(p.GetAccepted()) }, number},
 	{"Rewards an epoch", func(p period) uint64 { return p.Moved().GetRewarded() / p.epochs() }, number},
 	{"Paid out an epoch", func(p period) uint64 { return p.Moved().GetDebited() / p.epochs() }, number},
 	{"Held in all accounts", period.Held, number},
 	{"Burnt an epoch", func(p period) uint64 { return p.Moved().GetBurnt() / p.epochs() }, number},
-	{"Weight of the heaviest host", func(p period) uint64 { return shareOfWeight(p, p.GetHeaviest()) }, showShare},
-	{"Weight of the ten heaviest", func(p period) uint64 { return shareOfWeight(p, p.GetHeaviestTen()) }, showShare},
-	{"Hosts with weight", period.GetHosts, number},
-	{"Fewest hosts with over half the weight", period.GetHostsWithHalf, number},
+	{"Weight of the heaviest host", func(p period) uint64 { return shareOfWeight(p, p.class.GetHeaviest()) }, showShare},
+	{"Weight of the ten heaviest", func(p period) uint64 { return shareOfWeight(p, p.class.GetHeaviestTen()) }, showShare},
+	{"Hosts with weight", func(p period) uint64 { return p.class.GetHosts() }, number},
+	{"Fewest hosts with over half the weight", func(p period) uint64 { return p.class.GetHostsWithHalf() }, number},
 }
 
 // trend is the plot of a measure.

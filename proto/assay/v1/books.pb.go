@@ -97,18 +97,12 @@ func (x *Books) GetTotals() *Totals {
 type Figures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Books *Books                 `protobuf:"bytes,1,opt,name=books,proto3" json:"books,omitempty"`
-	// The claims that were accepted, and the sum of their pace. Rules 1 and 2 had no pace.
+	// The claims that were accepted.
 	Accepted uint32 `protobuf:"varint,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	Work     uint64 `protobuf:"varint,3,opt,name=work,proto3" json:"work,omitempty"`
-	// The rest is as the settlement left it: all accounts, and those that have weight.
-	Accounts uint64 `protobuf:"varint,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
-	Hosts    uint64 `protobuf:"varint,5,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	// The weight of all hosts, of the heaviest, and of the ten heaviest.
-	Weight      uint64 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
-	Heaviest    uint64 `protobuf:"varint,7,opt,name=heaviest,proto3" json:"heaviest,omitempty"`
-	HeaviestTen uint64 `protobuf:"varint,8,opt,name=heaviest_ten,json=heaviestTen,proto3" json:"heaviest_ten,omitempty"`
-	// The fewest hosts that have more than half of the weight.
-	HostsWithHalf uint64 `protobuf:"varint,9,opt,name=hosts_with_half,json=hostsWithHalf,proto3" json:"hosts_with_half,omitempty"`
+	// Each of its classes, the main one first. Their work and weight are in different units.
+	Classes []*ClassFigures `protobuf:"bytes,3,rep,name=classes,proto3" json:"classes,omitempty"`
+	// The accounts that the settlement left.
+	Accounts      uint64 `protobuf:"varint,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,11 +151,11 @@ func (x *Figures) GetAccepted() uint32 {
 	return 0
 }
 
-func (x *Figures) GetWork() uint64 {
+func (x *Figures) GetClasses() []*ClassFigures {
 	if x != nil {
-		return x.Work
+		return x.Classes
 	}
-	return 0
+	return nil
 }
 
 func (x *Figures) GetAccounts() uint64 {
@@ -171,35 +165,97 @@ func (x *Figures) GetAccounts() uint64 {
 	return 0
 }
 
-func (x *Figures) GetHosts() uint64 {
+// The work of one class in an epoch, and its weight as the settlement left it.
+type ClassFigures struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The sum of all pace. Rules 1 and 2 had none.
+	Work uint64 `protobuf:"varint,2,opt,name=work,proto3" json:"work,omitempty"`
+	// The accounts that have weight.
+	Hosts uint64 `protobuf:"varint,3,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The weight of all hosts, of the heaviest, and of the ten heaviest.
+	Weight      uint64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Heaviest    uint64 `protobuf:"varint,5,opt,name=heaviest,proto3" json:"heaviest,omitempty"`
+	HeaviestTen uint64 `protobuf:"varint,6,opt,name=heaviest_ten,json=heaviestTen,proto3" json:"heaviest_ten,omitempty"`
+	// The fewest hosts that have more than half of the weight.
+	HostsWithHalf uint64 `protobuf:"varint,7,opt,name=hosts_with_half,json=hostsWithHalf,proto3" json:"hosts_with_half,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassFigures) Reset() {
+	*x = ClassFigures{}
+	mi := &file_assay_v1_books_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassFigures) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassFigures) ProtoMessage() {}
+
+func (x *ClassFigures) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_books_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassFigures.ProtoReflect.Descriptor instead.
+func (*ClassFigures) Descriptor() ([]byte, []int) {
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClassFigures) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClassFigures) GetWork() uint64 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
+func (x *ClassFigures) GetHosts() uint64 {
 	if x != nil {
 		return x.Hosts
 	}
 	return 0
 }
 
-func (x *Figures) GetWeight() uint64 {
+func (x *ClassFigures) GetWeight() uint64 {
 	if x != nil {
 		return x.Weight
 	}
 	return 0
 }
 
-func (x *Figures) GetHeaviest() uint64 {
+func (x *ClassFigures) GetHeaviest() uint64 {
 	if x != nil {
 		return x.Heaviest
 	}
 	return 0
 }
 
-func (x *Figures) GetHeaviestTen() uint64 {
+func (x *ClassFigures) GetHeaviestTen() uint64 {
 	if x != nil {
 		return x.HeaviestTen
 	}
 	return 0
 }
 
-func (x *Figures) GetHostsWithHalf() uint64 {
+func (x *ClassFigures) GetHostsWithHalf() uint64 {
 	if x != nil {
 		return x.HostsWithHalf
 	}
@@ -227,7 +283,7 @@ type OrderSummary struct {
 
 func (x *OrderSummary) Reset() {
 	*x = OrderSummary{}
-	mi := &file_assay_v1_books_proto_msgTypes[2]
+	mi := &file_assay_v1_books_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +295,7 @@ func (x *OrderSummary) String() string {
 func (*OrderSummary) ProtoMessage() {}
 
 func (x *OrderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[2]
+	mi := &file_assay_v1_books_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +308,7 @@ func (x *OrderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderSummary.ProtoReflect.Descriptor instead.
 func (*OrderSummary) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{2}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OrderSummary) GetEpoch() uint64 {
@@ -323,7 +379,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_assay_v1_books_proto_msgTypes[3]
+	mi := &file_assay_v1_books_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +391,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[3]
+	mi := &file_assay_v1_books_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +404,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FeedPlace) GetEpoch() uint64 {
@@ -380,7 +436,7 @@ type FeedItem struct {
 
 func (x *FeedItem) Reset() {
 	*x = FeedItem{}
-	mi := &file_assay_v1_books_proto_msgTypes[4]
+	mi := &file_assay_v1_books_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +448,7 @@ func (x *FeedItem) String() string {
 func (*FeedItem) ProtoMessage() {}
 
 func (x *FeedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[4]
+	mi := &file_assay_v1_books_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +461,7 @@ func (x *FeedItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedItem.ProtoReflect.Descriptor instead.
 func (*FeedItem) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedItem) GetKind() isFeedItem_Kind {
@@ -474,17 +530,20 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\bR\asettled\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12(\n" +
-	"\x06totals\x18\x04 \x01(\v2\x10.assay.v1.TotalsR\x06totals\"\x91\x02\n" +
+	"\x06totals\x18\x04 \x01(\v2\x10.assay.v1.TotalsR\x06totals\"\x9a\x01\n" +
 	"\aFigures\x12%\n" +
 	"\x05books\x18\x01 \x01(\v2\x0f.assay.v1.BooksR\x05books\x12\x1a\n" +
-	"\baccepted\x18\x02 \x01(\rR\baccepted\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x04R\x04work\x12\x1a\n" +
-	"\baccounts\x18\x04 \x01(\x04R\baccounts\x12\x14\n" +
-	"\x05hosts\x18\x05 \x01(\x04R\x05hosts\x12\x16\n" +
-	"\x06weight\x18\x06 \x01(\x04R\x06weight\x12\x1a\n" +
-	"\bheaviest\x18\a \x01(\x04R\bheaviest\x12!\n" +
-	"\fheaviest_ten\x18\b \x01(\x04R\vheaviestTen\x12&\n" +
-	"\x0fhosts_with_half\x18\t \x01(\x04R\rhostsWithHalf\"\xef\x01\n" +
+	"\baccepted\x18\x02 \x01(\rR\baccepted\x120\n" +
+	"\aclasses\x18\x03 \x03(\v2\x16.assay.v1.ClassFiguresR\aclasses\x12\x1a\n" +
+	"\baccounts\x18\x04 \x01(\x04R\baccounts\"\xcb\x01\n" +
+	"\fClassFigures\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04work\x18\x02 \x01(\x04R\x04work\x12\x14\n" +
+	"\x05hosts\x18\x03 \x01(\x04R\x05hosts\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x04R\x06weight\x12\x1a\n" +
+	"\bheaviest\x18\x05 \x01(\x04R\bheaviest\x12!\n" +
+	"\fheaviest_ten\x18\x06 \x01(\x04R\vheaviestTen\x12&\n" +
+	"\x0fhosts_with_half\x18\a \x01(\x04R\rhostsWithHalf\"\xef\x01\n" +
 	"\fOrderSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12%\n" +
@@ -516,30 +575,32 @@ func file_assay_v1_books_proto_rawDescGZIP() []byte {
 	return file_assay_v1_books_proto_rawDescData
 }
 
-var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_assay_v1_books_proto_goTypes = []any{
 	(*Books)(nil),        // 0: assay.v1.Books
 	(*Figures)(nil),      // 1: assay.v1.Figures
-	(*OrderSummary)(nil), // 2: assay.v1.OrderSummary
-	(*FeedPlace)(nil),    // 3: assay.v1.FeedPlace
-	(*FeedItem)(nil),     // 4: assay.v1.FeedItem
-	(*Totals)(nil),       // 5: assay.v1.Totals
-	(*Order)(nil),        // 6: assay.v1.Order
-	(*Fact)(nil),         // 7: assay.v1.Fact
-	(*Line)(nil),         // 8: assay.v1.Line
+	(*ClassFigures)(nil), // 2: assay.v1.ClassFigures
+	(*OrderSummary)(nil), // 3: assay.v1.OrderSummary
+	(*FeedPlace)(nil),    // 4: assay.v1.FeedPlace
+	(*FeedItem)(nil),     // 5: assay.v1.FeedItem
+	(*Totals)(nil),       // 6: assay.v1.Totals
+	(*Order)(nil),        // 7: assay.v1.Order
+	(*Fact)(nil),         // 8: assay.v1.Fact
+	(*Line)(nil),         // 9: assay.v1.Line
 }
 var file_assay_v1_books_proto_depIdxs = []int32{
-	5, // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
+	6, // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
 	0, // 1: assay.v1.Figures.books:type_name -> assay.v1.Books
-	6, // 2: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
-	7, // 3: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
-	8, // 4: assay.v1.FeedItem.line:type_name -> assay.v1.Line
-	0, // 5: assay.v1.FeedItem.books:type_name -> assay.v1.Books
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
+	7, // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
+	8, // 4: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
+	9, // 5: assay.v1.FeedItem.line:type_name -> assay.v1.Line
+	0, // 6: assay.v1.FeedItem.books:type_name -> assay.v1.Books
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_books_proto_init() }
@@ -549,7 +610,7 @@ func file_assay_v1_books_proto_init() {
 	}
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_books_proto_msgTypes[4].OneofWrappers = []any{
+	file_assay_v1_books_proto_msgTypes[5].OneofWrappers = []any{
 		(*FeedItem_Fact)(nil),
 		(*FeedItem_Line)(nil),
 		(*FeedItem_Books)(nil),
@@ -560,7 +621,7 @@ func file_assay_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_books_proto_rawDesc), len(file_assay_v1_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
