@@ -3,18 +3,19 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func init() { root.AddCommand(followCommand()) }
@@ -59,10 +60,18 @@ To go on after a stop, give the cursor of the last item that you have.`,
 
 // failureReporter says now and then why a command that never gives up prints nothing.
 func failureReporter(cmd *cobra.Command) func(client.Attempt) {
-	rarely := &rate.Sometimes{Interval: 10 * time.Second}
+	const quietFor = 10 * time.Second
+	var mu sync.Mutex
+	quietSince := time.Now()
 	return func(a client.Attempt) {
-		if client.Retryable(a.Err) || pb.ReasonOf(a.Err) == pb.Reason_REASON_MALFORMED {
-			rarely.Do(func() { cmd.PrintErrf("assay: trying again: %v\n", a.Err) })
+		mu.Lock()
+		defer mu.Unlock()
+		switch {
+		case a.Err == nil:
+			quietSince = a.End
+		case a.End.Sub(quietSince) > quietFor && !errors.Is(a.Err, context.Canceled):
+			quietSince = a.End
+			cmd.PrintErrf("assay: still trying: %v\n", a.Err)
 		}
 	}
 }

@@ -5,7 +5,6 @@ package feed
 import (
 	"context"
 	"crypto/sha256"
-	"math"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
@@ -18,15 +17,19 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// The settled epochs that were read last are kept, within these bounds, and always one. docs/limits.md states them.
+// The settled epochs that were read last are kept, within these bounds. docs/limits.md states them.
 const (
 	keptEpochs = 256
 	keptBytes  = 128 << 20
+	// leastKept are kept however large, or a page across two epochs would load both at each try, and never be signed in time.
+	leastKept = 2
 )
 
 // Record is a keeper's own copy of the record.
 type Record interface {
 	View() *ledger.View
+	// InMemory returns a settled epoch that waits for the store, and otherwise nil.
+	InMemory(epoch uint64) ledger.Record
 	Store() *epochs.Store
 	// AwaitArchived returns once a settled epoch is in the store.
 	AwaitArchived(ctx context.Context, epoch uint64) error
@@ -110,8 +113,11 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 	if items, kept := f.settled.Get(number); kept {
 		return items, nil
 	}
-	if err := f.record.AwaitArchived(ctx, number); err != nil {
-		return nil, err
+	// Only the store has all lines of an epoch of earlier rules.
+	if _, inMemory := f.record.InMemory(number).(*ledger.View); !inMemory {
+		if err := f.record.AwaitArchived(ctx, number); err != nil {
+			return nil, err
+		}
 	}
 	turn := f.loading
 	if f.record.Store().Moved(number) {
@@ -139,33 +145,8 @@ func (f *Feed) evict() {
 	for _, items := range f.settled.Values() {
 		held += items.bytes()
 	}
-	for held > keptBytes && f.settled.Len() > 1 {
+	for held > keptBytes && f.settled.Len() > leastKept {
 		_, oldest, _ := f.settled.RemoveOldest()
 		held -= oldest.bytes()
 	}
-}
-
-func (f *Feed) load(number uint64) (*sequence, error) {
-	store := f.record.Store()
-	epoch, err := store.Epoch(number)
-	if err != nil {
-		return nil, err
-	}
-	facts, err := epoch.Facts(epoch.Summary().GetFirstFact(), math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	lines, err := store.AllLines(number)
-	if err != nil {
-		return nil, err
-	}
-	figures, err := store.Figures(number)
-	if err != nil {
-		return nil, err
-	}
-	items := new(sequence)
-	if err := items.extend(f.network, facts, lines); err != nil {
-		return nil, err
-	}
-	return items, items.add(f.network, &pb.FeedItem{Kind: &pb.FeedItem_Books{Books: figures.GetBooks()}})
 }

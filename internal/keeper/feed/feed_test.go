@@ -36,6 +36,13 @@ type record struct {
 
 func (r record) Store() *epochs.Store { return r.store }
 
+// unarchived is a record whose last settled epoch is still in memory.
+type unarchived struct{ record }
+
+func (r unarchived) InMemory(uint64) ledger.Record { return r.Settled }
+
+func (record) InMemory(uint64) ledger.Record { return nil }
+
 func (record) AwaitArchived(context.Context, uint64) error { return nil }
 
 func newRecord(t *testing.T, hosts int) record {
@@ -111,9 +118,10 @@ func playBusyEpoch(r record, random *rand.Rand) {
 func TestItemsKeepTheirPlacesOnceTheirEpochIsStoredAndAddUpToTheBooks(t *testing.T) {
 	r := newRecord(t, 5)
 	live, random := r.newReader(), rand.New(rand.NewPCG(1, 2))
+	live.record = unarchived{r}
 	r.OnEntry = func(*pb.Entry) {
-		r.archive()
 		live.catchUp(t, 3)
+		r.archive()
 	}
 	var facts []*pb.Fact
 	statements := map[protocol.Key][]*pb.Line{}
@@ -189,14 +197,14 @@ func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
 	}
 }
 
-func TestOneEpochIsKeptHoweverLarge(t *testing.T) {
+func TestTwoEpochsAreKeptHoweverLarge(t *testing.T) {
 	f := New(nil, nil)
 	large := &sequence{encoded: make([]byte, 0, keptBytes+1)}
 	f.settled.Add(1, new(sequence))
 	f.settled.Add(2, large)
 	f.settled.Add(3, large)
 	f.evict()
-	if kept := f.settled.Keys(); !slices.Equal(kept, []uint64{3}) {
+	if kept := f.settled.Keys(); !slices.Equal(kept, []uint64{2, 3}) {
 		t.Errorf("epochs %v are kept", kept)
 	}
 }
