@@ -6,16 +6,22 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"time"
 )
 
-// coldRuns is how often the feed is timed just after all keepers have started.
-const coldRuns = 3
+const (
+	// coldRuns is how often the feed is timed while no keeper has loaded its epoch.
+	coldRuns = 3
+	// startUp lets keepers finish what they do after a start.
+	startUp = 15 * time.Second
+)
 
 func (m *market) booksCommands() {
 	var feed []byte
 	follow := func() { feed = m.command("follow", "--json", "--to", "1") }
 	for range coldRuns {
 		m.restart("restart before the feed")
+		time.Sleep(startUp)
 		m.once("`follow`, the first after a start", follow)
 	}
 	m.times("`follow`, again", coldRuns, func(int) { follow() })

@@ -59,6 +59,7 @@ type Page struct {
 	// Loaded is how many items had to be read from the store for it.
 	Loaded  uint64
 	encoded [][]byte
+	onLoad  func(epoch uint64)
 }
 
 // Len returns the number of items.
@@ -75,9 +76,18 @@ func (p *Page) Decode() (*pb.GetFeedResponse, error) {
 	return answer, nil
 }
 
-// Read returns up to size items from a place on. A place past the end of this keeper's feed is refused with REASON_NOT_FOUND.
-func (f *Feed) Read(ctx context.Context, from *pb.FeedPlace, size uint64) (*Page, error) {
-	page, index := new(Page), from.GetIndex()
+// Query asks for a page.
+type Query struct {
+	From *pb.FeedPlace
+	Size uint64
+	// OnLoad, if set, is told of each epoch that is about to be loaded for it.
+	OnLoad func(epoch uint64)
+}
+
+// Read returns up to Size items from a place on. A place past the end of this keeper's feed is refused with REASON_NOT_FOUND.
+func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
+	from, size := q.From, q.Size
+	page, index := &Page{onLoad: q.OnLoad}, from.GetIndex()
 	for number := from.GetEpoch(); page.Len() < size && number-from.GetEpoch() < proof.MaxFeedEpochs; number++ {
 		items, open, err := f.epoch(ctx, number, page)
 		if err != nil {
@@ -129,6 +139,9 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 	defer turn.Leave()
 	if items, kept := f.settled.Get(number); kept {
 		return items, nil
+	}
+	if page.onLoad != nil {
+		page.onLoad(number)
 	}
 	items, err := f.load(number)
 	if err != nil {

@@ -70,7 +70,7 @@ func (r record) newReader() *reader {
 
 func (r *reader) catchUp(t *testing.T, size uint64) {
 	t.Helper()
-	for page := get(r.Read(t.Context(), r.next, size)); page.Len() > 0; page = get(r.Read(t.Context(), r.next, size)) {
+	for page := get(r.Read(t.Context(), Query{From: r.next, Size: size})); page.Len() > 0; page = get(r.Read(t.Context(), Query{From: r.next, Size: size})) {
 		var hashes []byte
 		for _, item := range get(page.Decode()).GetItems() {
 			r.next = proof.Item{FeedItem: item, Cursor: proof.Cursor{Epoch: r.next.GetEpoch(), Index: r.next.GetIndex()}}.Next()
@@ -184,14 +184,19 @@ func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
 	}
 	f, open := r.newReader(), r.Open().Number()
 	// An epoch with no claim has its settlement and its books.
-	if page := get(f.Read(t.Context(), &pb.FeedPlace{Epoch: 2}, proof.MaxFeedItems)); page.Len() != 2*proof.MaxFeedEpochs || page.Loaded != page.Len() {
+	if page := get(f.Read(t.Context(), Query{From: &pb.FeedPlace{Epoch: 2}, Size: proof.MaxFeedItems})); page.Len() != 2*proof.MaxFeedEpochs || page.Loaded != page.Len() {
 		t.Errorf("a page has %d items, of which %d were loaded", page.Len(), page.Loaded)
 	}
-	if page := get(f.Read(t.Context(), &pb.FeedPlace{Epoch: 2}, proof.MaxFeedItems)); page.Loaded != 0 {
+	if page := get(f.Read(t.Context(), Query{From: &pb.FeedPlace{Epoch: 2}, Size: proof.MaxFeedItems})); page.Loaded != 0 {
 		t.Errorf("%d items were loaded again", page.Loaded)
 	}
+	var loaded []uint64
+	get(f.Read(t.Context(), Query{From: &pb.FeedPlace{Epoch: 1}, Size: 9, OnLoad: func(epoch uint64) { loaded = append(loaded, epoch) }}))
+	if !slices.Equal(loaded, []uint64{1}) {
+		t.Errorf("it told of loading epochs %v", loaded)
+	}
 	for _, place := range []*pb.FeedPlace{{Epoch: 2, Index: 2}, {Epoch: open, Index: 1}, {Epoch: open + 1}, {Epoch: 1 << 63, Index: 1 << 63}} {
-		if _, err := f.Read(t.Context(), place, 1); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		if _, err := f.Read(t.Context(), Query{From: place, Size: 1}); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
 			t.Errorf("%v gives %v", place, err)
 		}
 	}

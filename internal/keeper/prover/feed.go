@@ -18,8 +18,8 @@ const FeedPeerPath = "/cosign-feed/1"
 // feedQuery names a page to another keeper.
 const feedQuery = "epoch=%d&index=%d&items=%d"
 
-// ReadFeed returns this keeper's copy of up to most items from a place on. A quorum confirms that there are fewer than least.
-type ReadFeed func(ctx context.Context, from *pb.FeedPlace, least, most uint64) (*feed.Page, error)
+// ReadFeed returns this keeper's copy of a page. A quorum confirms that it has fewer items than least.
+type ReadFeed func(ctx context.Context, q feed.Query, least uint64) (*feed.Page, error)
 
 // GetFeed has a majority of keepers sign a page of the feed.
 func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
@@ -27,15 +27,17 @@ func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeed
 	if from.GetEpoch() == 0 {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "give a place in the feed, which starts with epoch 1")
 	}
-	page, err := p.Feed(ctx, from, 1, uint64(min(cmp.Or(r.GetPageSize(), proof.MaxFeedItems), proof.MaxFeedItems)))
+	size := uint64(min(cmp.Or(r.GetPageSize(), proof.MaxFeedItems), proof.MaxFeedItems))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	page, err := p.Feed(ctx, feed.Query{From: from, Size: size, OnLoad: func(epoch uint64) { p.havePeersLoad(ctx, epoch) }}, 1)
 	if err != nil {
 		return nil, err
 	}
 	if page.Len() == 0 {
 		return new(pb.GetFeedResponse), nil
 	}
-	path := FeedPeerPath + "?" + fmt.Sprintf(feedQuery, from.GetEpoch(), from.GetIndex(), page.Len())
-	signature, err := p.signWithPeers(ctx, proof.FeedMessage(p.network, from, page.Hashes), path)
+	signature, err := p.signWithPeers(ctx, proof.FeedMessage(p.network, from, page.Hashes), feedPath(from, page.Len()))
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no majority of keepers signed the page: %v", err)
 	}
@@ -47,11 +49,28 @@ func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeed
 	return answer, nil
 }
 
+// havePeersLoad lets the others load an epoch while this keeper does, and not only once they are asked to sign.
+func (p *Prover) havePeersLoad(ctx context.Context, epoch uint64) {
+	for _, k := range p.Record.Roster().GetKeepers() {
+		if k.GetId() != p.ID {
+			// A failure shows when the page is signed.
+			go func() {
+				_ = peer.Get(ctx, p.Peers, k.GetId(), feedPath(&pb.FeedPlace{Epoch: epoch}, 0), new(pb.Cosignature))
+			}()
+		}
+	}
+}
+
+func feedPath(from *pb.FeedPlace, items uint64) string {
+	return FeedPeerPath + "?" + fmt.Sprintf(feedQuery, from.GetEpoch(), from.GetIndex(), items)
+}
+
 // FeedPeerHandler signs this keeper's own copy of a page. It is told only where that starts and ends.
+// A page of no items only has its epoch loaded.
 func (p *Prover) FeedPeerHandler(w http.ResponseWriter, r *http.Request) {
 	from, items := new(pb.FeedPlace), uint64(0)
 	_, err := fmt.Sscanf(r.URL.RawQuery, feedQuery, &from.Epoch, &from.Index, &items)
-	if err != nil || from.GetEpoch() == 0 || items == 0 || items > proof.MaxFeedItems {
+	if err != nil || from.GetEpoch() == 0 || items > proof.MaxFeedItems {
 		http.Error(w, "give an epoch, an index and a number of items", http.StatusBadRequest)
 		return
 	}
@@ -60,9 +79,9 @@ func (p *Prover) FeedPeerHandler(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *Prover) cosignFeed(ctx context.Context, from *pb.FeedPlace, items uint64) (*pb.Cosignature, error) {
-	page, err := p.Feed(ctx, from, items, items)
-	if err != nil {
-		return nil, err
+	page, err := p.Feed(ctx, feed.Query{From: from, Size: max(items, 1)}, max(items, 1))
+	if err != nil || items == 0 {
+		return new(pb.Cosignature), err
 	}
 	if page.Len() < items {
 		return nil, fmt.Errorf("its feed has only %d of the %d items", page.Len(), items)

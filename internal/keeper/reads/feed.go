@@ -38,20 +38,20 @@ func (r feedRecord) AwaitArchived(ctx context.Context, epoch uint64) error {
 	return r.service.needArchived(ctx, epoch)
 }
 
-// Read returns up to most items from a place on, and halts the keeper if they are damaged. A quorum confirms that there are fewer than least.
-func (f Feed) Read(ctx context.Context, from *pb.FeedPlace, least, most uint64) (*feed.Page, error) {
-	page, err := f.readOwn(ctx, from, most)
+// Read returns a page, and halts the keeper if that is damaged. A quorum confirms that it has fewer items than least.
+func (f Feed) Read(ctx context.Context, q feed.Query, least uint64) (*feed.Page, error) {
+	page, err := f.readOwn(ctx, q)
 	if err == nil && page.Len() >= least || err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
 		return page, err
 	}
 	if err := f.service.Health.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	return f.readOwn(ctx, from, most)
+	return f.readOwn(ctx, q)
 }
 
-func (f Feed) readOwn(ctx context.Context, from *pb.FeedPlace, most uint64) (*feed.Page, error) {
-	page, err := f.items.Read(ctx, from, most)
+func (f Feed) readOwn(ctx context.Context, q feed.Query) (*feed.Page, error) {
+	page, err := f.items.Read(ctx, q)
 	work := time.Duration(page.Loaded) * loadedItemWork
 	if page.Len() > 0 {
 		work += signatureWork + time.Duration(page.Len())*servedItemWork
