@@ -32,7 +32,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Fatal(err)
 			}
 			schedules := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0",
-				"-run", cmp.Or(playedBy[name], "TestSchedules"), "-schedules", "5000", "-violations", "1")
+				"-run", cmp.Or(playedBy[name], "TestSchedules$"), "-schedules", "5000", "-violations", "1")
 			schedules.Env = append(schedules.Environ(), "TMPDIR="+t.TempDir()) // for the histories that it keeps
 			out, _ := schedules.CombinedOutput()
 			caught := violation.FindAll(out, -1)
