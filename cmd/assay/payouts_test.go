@@ -23,18 +23,12 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 	site := httptest.NewServer(explorer.New(t.Context(), c.Client))
 	defer site.Close()
 	url, id := site.URL+"/network.json", fmt.Sprintf("%x", protocol.NetworkID(c.Network))
-	// A name, unlike an address, may lead anywhere.
-	byName := strings.Replace(url, "127.0.0.1", "localhost", 1)
-	detour := httptest.NewServer(http.RedirectHandler(byName, http.StatusFound))
-	defer detour.Close()
 	asHost := func(code int, text string, args ...string) string {
 		t.Helper()
 		return strings.TrimSpace(expectOn(t, c, hostCommand(), code, text, append(args, "--dir", filepath.Join(dir, "host"))...))
 	}
 	asHost(exitBadInput, "go together", "join", url)
 	asHost(exitBadInput, "has the network with the ID "+id, "join", url, "--network-id", strings.Repeat("0", len(id)))
-	asHost(exitBadInput, "must start with https", "join", byName, "--network-id", id)
-	asHost(exitBadInput, "must start with https", "join", detour.URL, "--network-id", id)
 	asHost(exitBadInput, "has a slash", "join", url, "--network-id", id, "--name", "acme/1")
 	application := asHost(0, "", "join", url, "--network-id", id, "--name", "rig")
 	// This one finds the network in the host's folder.
@@ -129,8 +123,7 @@ func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
 	asOwner(exitBadInput, "wrong number of fields", "apply", fileHolding(t, "machine,allowance\nnew,60,000\n"))
 	asOwner(exitBadInput, "given twice", "apply", fileHolding(t, "machine,allowance\nnew,1\nacme/new,2\n"))
 	asOwner(0, "carried out", "apply", fileHolding(t, "machine,allowance\nnew,60 000\nstopped,0\n"))
-	founders := c.Hosts
-	c.Hosts = append(founders[:len(founders):len(founders)], machines["missing"])
+	c.Hosts = append(c.Hosts, machines["missing"])
 	c.Play()
 	e := c.Seal(machines["working"], machines["failed"])
 	c.Open(e, machines["working"])
@@ -169,5 +162,29 @@ func TestAWithdrawalAboveThePaymentsKeysLimitStopsNobodysPay(t *testing.T) {
 	expectOn(t, c, debitCommand(), 0, "2 debited", "--payments-key", keyFile, "--id", "day", "--csv", file, "--total", fmt.Sprint(limit))
 	if text, err := os.ReadFile(file); !strings.Contains(string(text), fmt.Sprintf(",%d,host-0", modest.GetEarnings())) {
 		t.Errorf("host-0 has earned %d, and the file is %q (%v)", modest.GetEarnings(), text, err)
+	}
+}
+
+func TestAHostJoinsByNoURLThatCouldBeTamperedWith(t *testing.T) {
+	t.Parallel()
+	site := httptest.NewServer(http.NotFoundHandler())
+	defer site.Close()
+	// A name, unlike an address, may lead anywhere.
+	byName := strings.Replace(site.URL, "127.0.0.1", "localhost", 1)
+	detour := httptest.NewServer(http.RedirectHandler(byName, http.StatusFound))
+	defer detour.Close()
+	for _, url := range []string{byName, detour.URL} {
+		_, err := outputOf(hostCommand(), "join", url, "--network-id", strings.Repeat("0", 64), "--dir", t.TempDir())
+		if !strings.Contains(fmt.Sprint(err), "must start with https") {
+			t.Errorf("joining by %s gives: %v", url, err)
+		}
+	}
+}
+
+func TestANetworkIsFoundedWithNoHosts(t *testing.T) {
+	t.Parallel()
+	out, err := outputOf(initCommand(), "--deal", "--dir", t.TempDir(), "127.0.0.1:7410")
+	if err != nil || !strings.Contains(out, "with 0 hosts") {
+		t.Errorf("it prints %q, %v", out, err)
 	}
 }

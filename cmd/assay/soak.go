@@ -50,6 +50,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
 	withBucket := cmd.Flags().Bool("bucket", false, "in each schedule, also keep old epochs and the backup in a bucket that fails")
 	market := cmd.Flags().Bool("market", false, "add surprise, a reward pool and leases to each schedule")
+	customers := cmd.Flags().Bool("customers", false, "add deposits, withdrawals, payouts and enrolments to each schedule")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config.Generate = scenario.Generate
@@ -68,6 +69,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		if *withBucket {
 			addBucket(&config)
 		}
+		if *customers {
+			addCustomers(&config)
+		}
 		if !*printOnly {
 			return playSoak(cmd, config, *asJSON)
 		}
@@ -79,6 +83,16 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	}
 	cmd.AddCommand(spinCommand())
 	return cmd
+}
+
+func addCustomers(config *soak.Config) {
+	generate := config.Generate
+	config.Generate = func(seed int64) *scenario.Scenario {
+		const epochsToClear = 2
+		s := generate(seed)
+		s.Customers, s.Epochs = true, s.Epochs+epochsToClear
+		return s
+	}
 }
 
 func addBucket(config *soak.Config) {

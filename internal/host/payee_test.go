@@ -9,10 +9,10 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func (r *record) instruct(i *pb.Instruction) {
+func (r *record) instruct(host int, i *pb.Instruction) {
 	r.write(func() {
 		r.net.Order(&pb.Order{Id: "delay", PayoutDelayMs: uint64(protocol.MaxPayoutDelay.Milliseconds())})
-		if err := r.net.Hosts[0].Instruct(i).Err; err != nil {
+		if err := r.net.Hosts[host].Instruct(i).Err; err != nil {
 			r.tb.Error(err)
 		}
 	})
@@ -25,7 +25,7 @@ func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
 		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Standing.Account.Payee = nil })
 		h := r.start(0, honest, keepers.install)
 		r.until(sealed)
-		r.instruct(&pb.Instruction{Address: new("thief")})
+		r.instruct(0, &pb.Instruction{Address: new("thief")})
 		r.settle()
 		r.settle()
 		// An alert needs it at whatever moment the metrics are read.
@@ -40,13 +40,13 @@ func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
 
 func TestAHostDoesNotStakeWhatItWithdraws(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, testScore)
+		r := newRecord(t, equalWeights(2)...)
 		const lower = testScore - 100
-		withdrawal := r.account(0).GetBalance() - protocol.Stake(r.until(working).GetParams(), lower)
-		r.instruct(&pb.Instruction{Withdrawal: &withdrawal})
-		r.start(0, honest)
+		withdrawal := r.account(1).GetBalance() - protocol.Stake(r.until(working).GetParams(), lower)
+		r.instruct(1, &pb.Instruction{Withdrawal: &withdrawal})
+		r.start(1, honest)
 		r.until(sealed)
-		if a := r.account(0); a.GetBalance() != withdrawal {
+		if a := r.account(1); a.GetBalance() != withdrawal {
 			t.Errorf("it has asked for %d, and its account is %v", withdrawal, a)
 		}
 	})

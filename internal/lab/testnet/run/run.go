@@ -183,6 +183,9 @@ func (r *runner) play(ctx context.Context) error {
 	} else if err := r.Release(ctx, r.client); err != nil {
 		return err
 	}
+	if err := r.StartCustomers(ctx, r.client); err != nil {
+		return err
+	}
 	if r.Begun != nil {
 		r.Begun()
 	}

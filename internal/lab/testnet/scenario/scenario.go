@@ -62,6 +62,8 @@ type Scenario struct {
 	Relays int `toml:"relays,omitempty"`
 	// Bucket puts the keepers' old epochs and their backup in an object store, which faults can strike.
 	Bucket bool `toml:"bucket,omitempty"`
+	// Customers adds depositors and an owner who sign addresses, withdraw and enrol machines, and their payouts.
+	Customers bool `toml:"customers,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
 	SteadyWork bool `toml:"steady_work,omitempty"`
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.
