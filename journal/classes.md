@@ -14,6 +14,9 @@ keys and accounts. One weight table cannot serve both, as a phone cannot check a
 The seal's own fields stay the main class's, and the others are bound through `claims_hash`. So a network with no
 class hashes as before, and hosts of the last release passed in the main class beside two others.
 
+With one class, an epoch of `kestrel.toml` on an idle machine of 32 cores had a p99 of 0.40 s before (0.35 to 0.44 in five
+runs) and 0.40 s after (0.38 to 0.49). Keepers used 1.46 and 1.51 ms of CPU a host. Eight other changes lie between the two.
+
 A key is in one class in an epoch. Otherwise it would need a weight, a stake and duties for each.
 
 ## Small classes
