@@ -15,6 +15,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [A payout waits for four keepers](payouts-on-four-keepers.md) | Orders on funds are repeated at every keeper, and a backup's feeders look for themselves. |
 | [Second opinions](second-opinions.md) | Hosts have another keeper check each answer in the background, for 5 to 10% of keepers' CPU. |
 | [P11, judged and played](faulty-builds.md) | Thirteen runs with a faulty keeper, the test for each way to cheat, and the four that have no guard. |
+| [Needless second committees](matched-calls.md) | A keeper calls only as many as another has wanted. Why shirking one stays free. |
 | [Posts that the leader leaves out](censored-posts.md) | A follower passes such a post to the others, which propose it too and hold their heartbeats for it. |
 | [The odds of cover](cover-odds.md) | Exact for one committee. With a second, a proven bound, for which it needs 41 of 64. |
 | [The odds of cover, measured](cover-measured.md) | 6.8 million padded claims on the real ledger agree with the computed odds. |

@@ -60,7 +60,7 @@ Bits are flipped in all 17 sorts of the log's messages, and in every bit of a ba
 
 ## Four that have no guard
 
-None of these guards was built. Each was weighed by reading.
+None of these guards was built then, and each was weighed by reading. Calls [have one now](matched-calls.md).
 
 | a keeper | what bounds the harm | the guard, and why it waits |
 | --- | --- | --- |

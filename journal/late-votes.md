@@ -26,7 +26,7 @@ What is left: a cartel that finds a keeper which was behind at the deadline vote
 
 If owed votes are missing, the settlement waits until the second deadline. One unopened claim always did that, and it fits the period. It does make epochs with a silent host longer where the period is shorter than the three phases.
 
-A second committee's undone slots are owed only if the claim was still not accepted at the second deadline. So shirking a call is usually free, and keepers then run those samples.
+A second committee's undone slots are owed only if the claim was still not accepted at the second deadline. So [shirking a call](matched-calls.md#shirking) is usually free, and keepers then run those samples.
 
 ## Figures
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
@@ -200,4 +201,33 @@ func TestAViewTakesNoBallotOnTheBriefsOfALaterEntry(t *testing.T) {
 	ballot := v.BallotCommand(tr.ballot(v, second, tr.right()))
 	wantRefusal(t, before.Preview(ballot), pb.Reason_REASON_DRIFTED)
 	accept(t, tr.Open().Preview(ballot))
+}
+
+func TestAKeeperCallsOnlyAsManyClaimsAsAnotherHasWanted(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 6)})
+	for _, h := range n.Hosts {
+		h.Claim(score, score)
+	}
+	n.Seal()
+	for _, h := range n.Hosts {
+		h.Open()
+	}
+	n.Now++
+	all := []uint32{0, 1, 2, 3, 4, 5}
+	for _, step := range []struct {
+		what    string
+		keeper  uint64
+		claims  []uint32
+		changes bool
+		called  uint32
+	}{
+		{"one keeper's call of all", 1, all, true, 0},
+		{"the same again", 1, all, false, 0},
+		{"another's call of two", 2, []uint32{5, 5, 4}, true, 2},
+		{"the first keeper's next call", 1, all, true, 4},
+		{"its call after that", 1, all, false, 4},
+	} {
+		equal(t, step.what+" counts", n.CallAs(step.keeper, step.claims...).Changes, step.changes)
+		equal(t, "claims called after "+step.what, n.Open().Summary().GetCounts().GetCalled(), step.called)
+	}
 }

@@ -32,6 +32,8 @@ type twin struct {
 	facts        []twinFact
 	heartbeats   map[uint64][]*pb.Heartbeat
 	deadlineDue  int64
+	// called and wanted count claims, by keeper.
+	called, wanted map[uint64]int
 
 	now          int64
 	pastMidpoint bool
@@ -285,16 +287,35 @@ func (w *twin) giveWord(c *twinClaim, sample int, keeper uint64, wrong bool) (co
 }
 
 func (w *twin) call(call *pb.Call) (counts bool) {
-	for _, claim := range call.GetClaims() {
-		c := w.awaitsCover(claim, call.GetKeeper())
-		if c == nil || w.rounds[1] == nil || w.closed[1] || c.calledAt != 0 || c.openedAt == w.now {
+	if w.called == nil {
+		w.called, w.wanted = map[uint64]int{}, map[uint64]int{}
+	}
+	keeper := call.GetKeeper()
+	nth := w.called[keeper]
+	for i, claim := range call.GetClaims() {
+		c := w.awaitsCover(claim, keeper)
+		if c == nil || w.rounds[1] == nil || w.closed[1] || c.calledAt != 0 || c.openedAt == w.now || slices.Index(call.GetClaims(), claim) < i {
 			continue
 		}
+		var listed vote.Samples
 		for sample := 2; sample < puzzle.Samples; sample++ {
 			if !c.covered(sample) && !c.disputed[sample] {
-				c.panels[1].listed, c.calledAt, counts = c.panels[1].listed.Union(vote.Only(sample)), w.now, true
+				listed = listed.Union(vote.Only(sample))
 			}
 		}
+		if listed.Empty() {
+			continue
+		}
+		nth++
+		matched := len(w.roster.GetKeepers()) == 1
+		for other, wanted := range w.wanted {
+			matched = matched || other != keeper && wanted >= nth
+		}
+		if matched {
+			c.panels[1].listed, c.calledAt, w.called[keeper] = listed, w.now, nth
+		}
+		counts = counts || matched || nth > w.wanted[keeper]
+		w.wanted[keeper] = max(w.wanted[keeper], nth)
 	}
 	return counts
 }

@@ -83,11 +83,13 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		}
 		call.Claims = append(call.Claims, t.claim)
 	}
-	if len(call.GetClaims()) == 0 {
+	// A call that no other keeper has matched changes nothing the second time.
+	command := &pb.Command{Kind: &pb.Command_Call{Call: call}}
+	if len(call.GetClaims()) == 0 || !view.Preview(command).Changes {
 		return
 	}
 	e.calling = true
-	p.config.Submit(&pb.Command{Kind: &pb.Command_Call{Call: call}}, func() {
+	p.config.Submit(command, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		e.calling = false

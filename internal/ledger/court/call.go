@@ -1,28 +1,71 @@
 package court
 
 import (
-	"slices"
+	"maps"
+	"math"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
+// callers is what each keeper has asked of second committees in the epoch, by its ID. It is replaced, never changed.
+type callers map[uint64]caller
+
+// caller counts the claims that a keeper has called, and the most that it has wanted to.
+type caller struct{ called, wanted int }
+
+// quota returns how many claims a keeper may call in all: as many as one other has wanted.
+// So a faulty keeper calls none in a calm epoch, and at most doubles the calls of a busy one.
+func (all callers) quota(keeper uint64, keepers int) (most int) {
+	if keepers < confirmations {
+		return math.MaxInt
+	}
+	for id, other := range all {
+		if id != keeper {
+			most = max(most, other.wanted)
+		}
+	}
+	return most
+}
+
 // PlanCall returns what a call of this epoch changes.
 func (s *Sitting) PlanCall(call *pb.Call) Change {
-	callable := func(claim uint32) bool { return !s.listable(claim).Empty() }
-	if !s.isKeeper(call.GetKeeper()) || !slices.ContainsFunc(call.GetClaims(), callable) {
+	keeper := call.GetKeeper()
+	if !s.isKeeper(keeper) {
+		return nil
+	}
+	all, _ := s.callers.Load().(callers)
+	was, claims := all[keeper], s.callable(call.GetClaims())
+	granted := min(len(claims), max(all.quota(keeper, len(s.Roster.GetKeepers()))-was.called, 0))
+	now := caller{called: was.called + granted, wanted: max(was.wanted, was.called+len(claims))}
+	if now == was {
 		return nil
 	}
 	return func() {
-		for _, claim := range call.GetClaims() {
-			if listed := s.listable(claim); !listed.Empty() {
-				s.change(claim, func(to *status) { to.second = &secondCommittee{calledAt: s.Stamp, calledIn: s.Index, listed: listed} })
-				s.counts().Called++
-				s.touch(claim)
-			}
+		next := callers{}
+		maps.Copy(next, all)
+		next[keeper] = now
+		s.callers.Store(next)
+		for _, claim := range claims[:granted] {
+			second := &secondCommittee{calledAt: s.Stamp, calledIn: s.Index, listed: s.listable(claim)}
+			s.change(claim, func(to *status) { to.second = second })
+			s.counts().Called++
+			s.touch(claim)
 		}
 	}
+}
+
+// callable returns those of the claims that can be called now, each once.
+func (s *Sitting) callable(claims []uint32) (found []uint32) {
+	seen := map[uint32]bool{}
+	for _, claim := range claims {
+		if !seen[claim] && !s.listable(claim).Empty() {
+			seen[claim] = true
+			found = append(found, claim)
+		}
+	}
+	return found
 }
 
 // listable returns the samples for which a claim can be called now.

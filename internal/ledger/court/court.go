@@ -70,6 +70,8 @@ type Court struct {
 	ballots loggedBallots
 	// late is by claim.
 	late []lateVotes
+	// callers holds a value of that type, once a call has counted.
+	callers atomic.Value
 	// complete is how many of the first claims are known to lack no owed vote. It is for Apply alone.
 	complete uint32
 	// touched lists the claims that the entry being applied may have changed.

@@ -205,9 +205,20 @@ func (n *Net) rulingsOf(place int, samples vote.Samples) (rulings []*pb.Command)
 	return rulings
 }
 
-// Call has a keeper put claims before their second committees, a moment after the last entry.
-func (n *Net) Call(claims ...uint32) ledger.Result {
+// Call has two keepers put claims before their second committees, a moment after the last entry.
+func (n *Net) Call(claims ...uint32) (result ledger.Result) {
 	n.Now++
-	call := &pb.Call{Epoch: n.Open().Number(), Keeper: n.Open().Roster().GetKeepers()[0].GetId(), Claims: claims}
+	keepers := n.Open().Roster().GetKeepers()
+	for _, keeper := range keepers[:min(len(keepers), 2)] {
+		if own := n.CallAs(keeper.GetId(), claims...); !result.Changes {
+			result = own
+		}
+	}
+	return result
+}
+
+// CallAs logs one keeper's call.
+func (n *Net) CallAs(keeper uint64, claims ...uint32) ledger.Result {
+	call := &pb.Call{Epoch: n.Open().Number(), Keeper: keeper, Claims: claims}
 	return n.Log(&pb.Command{Kind: &pb.Command_Call{Call: call}})[0]
 }
