@@ -2,11 +2,11 @@
 import { create } from "@bufbuild/protobuf";
 import { RosterSchema } from "../verifier/gen/assay/v1/record_pb.js";
 import type { Keeper, Network, Relay, RelayList, Roster, Succession } from "../verifier/gen/assay/v1/record_pb.js";
-import { signedBy } from "../verifier/src/ed25519.js";
 import { H, list } from "../verifier/src/frame.js";
 import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
+import { signedByAny } from "../verifier/src/joint.js";
 import { checkSuccessions, keepsSuccessions, operatorKey } from "../verifier/src/keys.js";
-import { RULES } from "./rules.js";
+import { LATEST_VERSION } from "../verifier/src/limits.js";
 
 /** How many generations of the list of relays each key of the operator's has. */
 const LISTS_A_KEY = 1_000_000n;
@@ -81,6 +81,6 @@ export class Followed {
       return false;
     }
     const key = operatorKey(this.network, chain);
-    return keepsSuccessions(chain, this.successions) && signedBy(RULES, key, hash, signature);
+    return keepsSuccessions(chain, this.successions) && signedByAny(LATEST_VERSION, key, hash, signature);
   }
 }

@@ -37,14 +37,19 @@ var hashers = map[string]hasher{
 		hash, _ := BatchHash(id, b)
 		return hash
 	}),
-	"succession": signed(func(id []byte, s *pb.Succession) []byte { return SuccessionHash(id, 2, s.GetKey()) }),
-	"network":    signed(func(_ []byte, n *pb.Network) []byte { return NetworkID(n) }),
-	"params":     signed(func(_ []byte, p *pb.Params) []byte { return ParamsHash(p) }),
-	"roster":     signed(func(_ []byte, r *pb.Roster) []byte { return RosterHash(r) }),
-	"checkpoint": signed(func(_ []byte, c *pb.Checkpoint) []byte { return CheckpointHash(c) }),
-	"claims":     signed(func(_ []byte, c *pb.Claim) []byte { return ClaimsHash([]*pb.Claim{c}) }),
-	"fact-chain": signed(func(id []byte, f *pb.Fact) []byte { return ChainFact(id, id, f) }),
-	"payout":     signed(func(id []byte, p *pb.Payout) []byte { return ChainPayout(nil, id, p) }),
+	"succession":  signed(func(id []byte, s *pb.Succession) []byte { return SuccessionHash(id, 2, s.GetKey()) }),
+	"instruction": signed(InstructionHash), "enrolment": signed(EnrolmentHash), "prepared": signed(PreparedHash),
+	"appointment":      signed(func(id []byte, s *pb.Succession) []byte { return AppointmentHash(id, s.GetKey()) }),
+	"recovered":        signed(func(id []byte, s *pb.Succession) []byte { return RecoveredHash(id, 2, s.GetKey()) }),
+	"countersignature": signed(func(id []byte, o *pb.Order) []byte { return CountersignatureHash(OrderHash(id, o)) }),
+	"joint-signature":  signed(func(id []byte, j *pb.JointKey) []byte { return MemberHash(JointKeyOf(j), id) }),
+	"network":          signed(func(_ []byte, n *pb.Network) []byte { return NetworkID(n) }),
+	"params":           signed(func(_ []byte, p *pb.Params) []byte { return ParamsHash(p) }),
+	"roster":           signed(func(_ []byte, r *pb.Roster) []byte { return RosterHash(r) }),
+	"checkpoint":       signed(func(_ []byte, c *pb.Checkpoint) []byte { return CheckpointHash(c) }),
+	"claims":           signed(func(_ []byte, c *pb.Claim) []byte { return ClaimsHash([]*pb.Claim{c}) }),
+	"fact-chain":       signed(func(id []byte, f *pb.Fact) []byte { return ChainFact(id, id, f) }),
+	"payout":           signed(func(id []byte, p *pb.Payout) []byte { return ChainPayout(nil, id, p) }),
 }
 
 func TestHashesMatchVectors(t *testing.T) {

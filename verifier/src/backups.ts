@@ -10,7 +10,7 @@ export function noteBackup(books: Books, backup: Backup): void {
   const { backups } = books;
   const listed = backups.get(backup.id);
   if (!books.isKeeper(backup.keeper) || backup.index >= books.index) return;
-  if (listed ? listed.index >= backup.index : backups.size >= MAX_BACKUPS) return;
+  if (listed ? listed.index >= backup.index : backups.size >= MAX_BACKUPS || books.backupsClosed) return;
   if (backup.id === UNPROVEN && backups.size > 0) return;
   backups.delete(UNPROVEN);
   backups.set(backup.id, backup);

@@ -1,5 +1,6 @@
 // The keepers' threshold BLS signatures.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { remembering } from "./remember.js";
 
 const bls = bls12_381.shortSignatures;
 const { G1, G2 } = bls12_381;
@@ -7,14 +8,13 @@ const { Fr } = bls12_381.fields;
 export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /** Whether a BLS signature is valid. */
-export function blsSignedBy(key: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
-  return isBlsKey(key) && isBlsSignature(signature) && bls.verify(signature, bls.hash(message, SUITE), key);
-}
+export const blsSignedBy = remembering(
+  (key: Uint8Array, message: Uint8Array, signature: Uint8Array) =>
+    isBlsKey(key) && isBlsSignature(signature) && bls.verify(signature, bls.hash(message, SUITE), key),
+);
 
 /** Whether the bytes are a BLS public key. */
-export function isBlsKey(key: Uint8Array): boolean {
-  return key.length === 96 && isPoint(G2, key);
-}
+export const isBlsKey = remembering((key: Uint8Array) => key.length === 96 && isPoint(G2, key));
 
 /** Whether the bytes have the form of a BLS signature. */
 export function isBlsSignature(signature: Uint8Array): boolean {

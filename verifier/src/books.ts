@@ -1,9 +1,12 @@
 // The state that outlives an epoch: accounts, totals, settings and the chain of facts.
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { Activation } from "./activation.js";
 import { isBlsKey, threshold } from "./bls.js";
+import { MAIN, checkClasses, withShared, type MachineClass } from "./classes.js";
 import { demand } from "./errors.js";
-import { MAX_INT64, hex, least, same } from "./frame.js";
+import { EMPTY, MAX_INT64, hex, least, same } from "./frame.js";
+import { checkGrants } from "./grants.js";
 import { chainFact, checkpointHash, holdersHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { isModuleOf, type Puzzle } from "./puzzle.js";
@@ -51,8 +54,8 @@ export class Books {
   readonly signers = new Map<bigint, Uint8Array>();
   /** This epoch's facts so far. */
   readonly facts: pb.Fact[] = [];
-  /** The keys that have said goodbye, in hex. */
-  readonly leaving = new Set<string>();
+  /** The goodbyes that count, by key in hex. */
+  readonly leaving = new Map<string, pb.Goodbye>();
   /** What an upgrade to rules 3 has paid each account, by key in hex. */
   readonly backPay = new Map<string, bigint>();
   /** What owners' earnings did not cover of their fees in this epoch. The owner is a key in hex. */
@@ -64,6 +67,8 @@ export class Books {
   /** The modules that those two name. Each is empty if its puzzle is built in. */
   module: Uint8Array;
   nextModule: Uint8Array;
+  /** The next epoch's, in order of name and without the main one. Their shared settings and origins are not kept up. */
+  nextClasses: pb.Class[];
   origin: pb.TableOrigin;
   roster: pb.Roster;
   /** The one that waits for a join. A cancelled one has no keepers. */
@@ -71,6 +76,13 @@ export class Books {
   holdEpoch: bigint;
   /** Empty if there is none. */
   paymentsKey: Uint8Array;
+  /** By key in hex. */
+  grants: Map<string, pb.Grant>;
+  /** The operator's. */
+  recovery: pb.Recovery | undefined;
+  payoutDelayMs: bigint;
+  backupsClosed: boolean;
+  readonly activation: Activation;
   /** The index and stamp of the entry being applied. */
   index: bigint;
   now: bigint;
@@ -83,6 +95,8 @@ export class Books {
     demand(params, "it has no params");
     checkParams(start.version, params);
     demand(isModuleOf(params.puzzle, start.module), "it does not have the module that its params name");
+    checkClasses(start, params);
+    checkGrants(start.grants, true);
     const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
@@ -120,14 +134,44 @@ export class Books {
     this.backups = new Map(start.backups.map((backup) => [backup.id, backup]));
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
+    this.nextClasses = start.classes;
+    this.grants = new Map(start.grants.map((grant) => [hex(grant.key), grant]));
+    this.recovery = start.recovery;
+    this.payoutDelayMs = start.payoutDelayMs;
+    this.backupsClosed = start.backupsClosed;
+    this.activation = new Activation(this);
     this.index = start.index;
     this.now = start.stamp;
     const sum = accounts.reduce((total, account) => total + account.balance + account.bond, 0n);
     demand(sum === this.held && sum <= MAX_INT64, "its totals are not those of its accounts");
   }
 
-  get puzzle(): Puzzle {
-    return { puzzle: this.params.puzzle, cost: this.params.cost, module: this.module };
+  /** The open epoch's, with the main one first. */
+  get classes(): MachineClass[] {
+    const others = this.start.classes.map(({ name, params, module, tableOrigin = create(pb.TableOriginSchema) }) => ({
+      name,
+      params: withShared(params, this.params),
+      module,
+      origin: tableOrigin,
+    }));
+    return [{ name: MAIN, params: this.params, module: this.module, origin: this.origin }, ...others];
+  }
+
+  /** The class of a sealed claim or of an account, which the epoch always has. */
+  classOf(member: { class: string }): MachineClass {
+    const found = this.classes.find(({ name }) => name === member.class);
+    demand(found, `there is no class ${member.class}`);
+    return found;
+  }
+
+  puzzleOf(claim: { class: string }): Puzzle {
+    const { params, module } = this.classOf(claim);
+    return { puzzle: params.puzzle, cost: params.cost, module };
+  }
+
+  revokeAll(): void {
+    this.grants.clear();
+    this.paymentsKey = EMPTY;
   }
 
   get onHold(): boolean {
@@ -183,10 +227,10 @@ export class Books {
     return fact;
   }
 
-  /** The checkpoint that a settled epoch ends in. */
-  close(): pb.Checkpoint {
+  /** The checkpoint that a settled epoch ends in. `origins` are those of its classes' next tables, by name. */
+  close(origins: ReadonlyMap<string, pb.TableOrigin>): pb.Checkpoint {
     const epoch = this.epoch + 1n;
-    const holds = (a: pb.Account) => a.balance > 0n || a.bond > 0n || a.weight > 0n;
+    const holds = (a: pb.Account) => a.balance > 0n || a.bond > 0n || a.weight > 0n || a.payee?.frozen;
     const markedHost = (a: pb.Account) => this.rules >= 4 && a.weightedEpoch > 0n && hasMark(a.key);
     const accounts = [...this.accounts.values()]
       .filter((a) => holds(a) || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n || markedHost(a))
@@ -195,7 +239,7 @@ export class Books {
     const orders = [...this.orders.values()].filter((order) => this.rules >= 4 || lasts(order));
     const { credited, debited, rewarded, fees, burnt } = this.totals;
     return create(pb.CheckpointSchema, {
-      version: this.rules,
+      ...this.activation.close(),
       epoch,
       index: this.index,
       stamp: this.now,
@@ -205,6 +249,15 @@ export class Books {
       ...(this.nextRoster && { nextRoster: this.nextRoster }),
       holdEpoch: this.holdEpoch,
       paymentsKey: this.paymentsKey,
+      classes: this.nextClasses.map(({ name, params, module }) => ({
+        name,
+        params: withShared(params, this.nextParams),
+        module,
+        tableOrigin: origins.get(name),
+      })),
+      grants: [...this.grants.values()].sort((a, b) => Buffer.compare(a.key, b.key)),
+      recovery: this.recovery,
+      payoutDelayMs: this.payoutDelayMs,
       accounts,
       totals: {
         credited: wrap(credited),
@@ -218,8 +271,9 @@ export class Books {
       orders,
       cutoffs: [...this.cutoffs.values()].filter(lasts),
       backups: [...this.backups.values()].sort((a, b) => Number(a.id - b.id)),
+      backupsClosed: this.backupsClosed,
       previousHash: this.startHash,
-      ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: this.origin }),
+      ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: origins.get(MAIN) }),
     });
   }
 }

@@ -1,6 +1,7 @@
 // Claims in the work phase, and the choice of those that are sealed.
 import type * as pb from "../gen/assay/v1/record_pb.js";
 import { isKnown, type Books } from "./books.js";
+import type { MachineClass } from "./classes.js";
 import { H, greatest, hex, least } from "./frame.js";
 import { paceOf } from "./money.js";
 import { MAX_SCORE } from "./puzzle.js";
@@ -32,7 +33,8 @@ export interface Selection {
   claims: pb.Claim[];
   /** For each claim, how long after the start of the work phase it was logged. */
   loggedAfterMs: bigint[];
-  known: number;
+  /** How many are known hosts', by class. */
+  known: Map<string, number>;
   displaced: number;
   /** The name and earnings of each account at that moment, by key in hex. */
   accounts: Map<string, { name: string; earnings: bigint }>;
@@ -44,15 +46,18 @@ export class Pool {
 
   constructor(private readonly books: Books) {}
 
-  has(host: Uint8Array): boolean {
-    return this.posted.has(hex(host));
+  claimOf(host: Uint8Array): pb.Claim | undefined {
+    return this.posted.get(hex(host))?.claim;
   }
 
   /** Takes a claim for the work phase of the given epoch, unless the rules refuse it. */
   post(claim: pb.Claim, { workAt, sealAt, wideOpenings }: pb.Epoch): void {
-    const { params, accounts, rules, now } = this.books;
+    const { classes, accounts, rules, now } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
+    const params = classes.find(({ name }) => name === claim.class)?.params;
+    const ownClass = account?.weight ? account.class : (last?.claim ?? claim).class;
+    if (!params || claim.class !== ownClass) return;
     if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return;
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
     const posts = last?.quarter === quarter ? last.posts : 0;
@@ -81,11 +86,25 @@ export class Pool {
 
   /** Chooses and orders the sealed claims, and refunds the rest. */
   select(): Selection {
-    const { maxClaims } = this.books.params;
-    const all = [...this.posted.values()].map(({ claim, afterMs }) => {
+    const posted = this.posted.size;
+    const lists = this.books.classes.map((own) => ({ name: own.name, list: this.selectIn(own) }));
+    const sealed = lists.flatMap(({ list }) => list);
+    return {
+      claims: sealed.map((c) => c.claim),
+      loggedAfterMs: sealed.map((c) => c.afterMs),
+      known: new Map(lists.map(({ name, list }) => [name, list.filter((c) => c.known).length])),
+      displaced: posted - sealed.length,
+      accounts: new Map([...this.books.accounts].map(([key, { name, earnings }]) => [key, { name, earnings }])),
+    };
+  }
+
+  private selectIn({ name, params: { maxClaims } }: MachineClass) {
+    const own = [...this.posted.values()].filter(({ claim }) => claim.class === name);
+    const all = own.map(({ claim, afterMs }) => {
       const account = this.books.account(claim.host);
       const lot = H("lot", claim.challenge, claim.host);
-      return { claim, afterMs, lot, weight: account.weight, known: isKnown(account, this.books.epoch) };
+      const known = account.class === name && isKnown(account, this.books.epoch);
+      return { claim, afterMs, lot, weight: account.weight, known };
     });
     all.sort((a, b) => Number(b.claim.score - a.claim.score) || Buffer.compare(a.lot, b.lot));
     // The sort is stable, so equal weights stay in order of score and lot.
@@ -94,13 +113,7 @@ export class Pool {
     const displaced = ranked.splice(maxClaims);
     for (const { claim } of displaced) this.refund(claim);
     ranked.sort((a, b) => Number(b.known) - Number(a.known) || Buffer.compare(a.claim.host, b.claim.host));
-    return {
-      claims: ranked.map((c) => c.claim),
-      loggedAfterMs: ranked.map((c) => c.afterMs),
-      known: ranked.filter((c) => c.known).length,
-      displaced: displaced.length,
-      accounts: new Map([...this.books.accounts].map(([key, { name, earnings }]) => [key, { name, earnings }])),
-    };
+    return ranked;
   }
 
   refund(claim: Pick<pb.Claim, "host">): void {

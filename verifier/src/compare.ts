@@ -1,6 +1,8 @@
 // Names the first field in which an export departs from the recount.
 import { equals, toJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
 import { Discrepancy } from "./errors.js";
+import { checkFields } from "./fields.js";
+import { LATEST_VERSION } from "./limits.js";
 
 const MAX_QUOTE = 200;
 
@@ -11,6 +13,7 @@ export function demandEqual<Desc extends DescMessage>(
   exported: MessageShape<Desc> | undefined,
   recounted: MessageShape<Desc> | undefined,
 ): void {
+  if (exported) checkFields(LATEST_VERSION, schema, exported);
   if (exported && recounted && equals(schema, exported, recounted)) return;
   const json = (message?: MessageShape<Desc>) =>
     message && (toJson(schema, message, { useProtoFieldName: true, alwaysEmitImplicit: true }) as JsonValue);

@@ -1,7 +1,7 @@
 // A sealed epoch under today's rules: openings, calls, and the review that turns votes and rulings into facts.
 import { Basis, Outcome, type Ballot, type Call, type Opening, type Ruling } from "../gen/assay/v1/record_pb.js";
 import { castBallot } from "./ballots.js";
-import { Draw, FIRST_SLOTS, quorum } from "./draw.js";
+import { FIRST_SLOTS, quorum } from "./draw.js";
 import { demand } from "./errors.js";
 import { at, same } from "./frame.js";
 import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
@@ -10,6 +10,7 @@ import { applyRuling } from "./rulings.js";
 import { ALL_SAMPLES, decodeSamples } from "./samples.js";
 import type { Decision, Sealed, Settlement } from "./sealed.js";
 import { settle } from "./settlement.js";
+import { Draws } from "./snapshot.js";
 import { Committee, Trial } from "./trial.js";
 
 const QUORUM = quorum(FIRST_SLOTS);
@@ -21,7 +22,9 @@ export class Court {
   /** The claims to review at the end of the entry. */
   readonly changed = new Set<Trial>();
   /** One round, or two if the epoch has second committees. */
-  readonly rounds: { round: Round; draw: Draw }[];
+  readonly rounds: { round: Round; draw: Draws }[];
+  /** How many claims each keeper has called, and the most that it has wanted to. */
+  private readonly callers = new Map<bigint, { called: number; wanted: number }>();
 
   constructor(
     readonly sealed: Sealed,
@@ -32,11 +35,12 @@ export class Court {
     const numbers = books.params.escalationSlots === 0 || inheritedVotes ? [1] : [1, 2];
     this.rounds = numbers.map((number) => {
       const round = new Round(seal.id, number);
-      return { round, draw: new Draw(table, seal.id, number, seal.claims, round.slots) };
+      return { round, draw: new Draws(books.classes, table, selection.claims, seal.id, number, round.slots) };
     });
     const { round, draw } = at(this.rounds, 0);
     this.trials = selection.claims.map(
-      (claim, index) => new Trial(index, claim, new Committee(round, draw.committee(index), ALL_SAMPLES)),
+      (claim, index) =>
+        new Trial(index, claim, books.classOf(claim).params, new Committee(round, draw.committee(index), ALL_SAMPLES)),
     );
   }
 
@@ -82,7 +86,7 @@ export class Court {
   open(opening: Opening): void {
     const { books, deadlines } = this.sealed;
     const trial = at(this.trials, this.sealed.claimOf(opening));
-    const failed = ALL_SAMPLES.filter((sample) => hasFailed(books.params, shortOutput(opening.outputs, sample))).length;
+    const failed = ALL_SAMPLES.filter((sample) => hasFailed(trial.params, shortOutput(opening.outputs, sample))).length;
     demand(failed <= (books.rules >= 4 ? MOST_FAILED : 0), `the module failed on ${failed} of its samples`);
     if (trial.opened || trial.closed) return;
     trial.opened = { ...opening, at: books.now };
@@ -90,7 +94,8 @@ export class Court {
     this.changed.add(trial);
     if (deadlines.passed.midpoint && books.rules === 4) this.sealed.stamped?.noteLateOpening(this.trials.length);
     if (deadlines.passed.midpoint) return;
-    trial.hasFirstCommittee = true;
+    trial.openedInTime = true;
+    trial.hasFirstCommittee = at(this.rounds, 0).draw.hasCommittees(trial.claim.class);
     for (const [vote, key] of trial.early.splice(0)) trial.first.mark(vote, key, opening.outputs);
   }
 
@@ -106,9 +111,10 @@ export class Court {
   }
 
   /** A ruling that its re-run shows false is a discrepancy, whether or not it would count. */
-  rerun(opened: Opening, { clean, wrong, sample }: Ruling): void {
+  rerun(opened: Opening, { claim, clean, wrong, sample }: Ruling): void {
     const { books, seal } = this.sealed;
-    const run = shortRunner(books.puzzle, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
+    const puzzle = books.puzzleOf(at(this.trials, claim).claim);
+    const run = shortRunner(puzzle, jobOf(books.networkId, books.epoch, seal.challenge, opened.host), opened);
     const isRight = (s: number) => same(run(s), shortOutput(opened.outputs, s));
     for (const s of decodeSamples(clean)) demand(isRight(s), `it is clean, but sample ${s} is wrong`);
     demand(!wrong || !isRight(sample), `it calls sample ${sample} wrong, but the re-run is clean`);
@@ -118,12 +124,21 @@ export class Court {
     const { books } = this.sealed;
     const second = this.rounds[1];
     if (!books.isKeeper(keeper) || !second || this.isOver(2)) return;
-    for (const index of claims) {
+    const own = this.callers.get(keeper) ?? { called: 0, wanted: 0 };
+    this.callers.set(keeper, own);
+    const others = [...this.callers.values()].filter((other) => other !== own);
+    const alone = books.rules < 5 || books.roster.keepers.length === 1;
+    const quota = alone ? Infinity : Math.max(0, ...others.map(({ wanted }) => wanted));
+    let nth = own.called;
+    for (const index of new Set(claims)) {
       const trial = this.trials[index];
       if (!trial?.opened || trial.opened.at === books.now || trial.accepted || trial.isFalse || trial.second) continue;
-      if (trial.givenUp) continue;
+      if (trial.givenUp || !second.draw.hasCommittees(trial.claim.class)) continue;
       const listed = trial.uncovered.filter((sample) => sample >= FIRST_VOTED_SAMPLE && !trial.disputes.has(sample));
       if (listed.length === 0) continue;
+      own.wanted = Math.max(own.wanted, ++nth);
+      if (nth > quota) continue;
+      own.called = nth;
       trial.second = new Committee(second.round, second.draw.committee(index), listed);
       trial.calledAt = books.now;
       trial.calledIn = books.index;
@@ -151,8 +166,9 @@ export class Court {
     const newlyCovered = !trial.accepted && !trial.isFalse && !trial.givenUp && trial.uncovered.length === 0;
     const newlyAccepted = newlyCovered && !trial.hasFailedSample;
     trial.spoilt = newlyCovered && trial.hasFailedSample;
-    trial.givenUp ||= trial.hasFailedSample && !trial.spoilt && !trial.isFalse && sealed.deadlines.passed.abandonment;
     trial.accepted ||= newlyAccepted;
+    const worthless = trial.hasFailedSample || (trial.params.trial && !!trial.opened && !trial.accepted);
+    trial.givenUp ||= worthless && !trial.spoilt && !trial.isFalse && sealed.deadlines.passed.abandonment;
     trial.verdict ??= sealed.recordFact(trial, this.verdictOn(trial), trial.first);
     if (trial.undecided) trial.resolution = sealed.recordFact(trial, this.resolutionOf(trial), trial.second);
     if (newlyAccepted && !trial.closed) {
@@ -160,8 +176,10 @@ export class Court {
     }
   }
 
-  private verdictOn({ hasFirstCommittee, first, accepted, isFalse, givenUp, spoilt }: Trial): Decision | undefined {
+  private verdictOn(trial: Trial): Decision | undefined {
+    const { hasFirstCommittee, first, accepted, isFalse, givenUp, spoilt } = trial;
     if (!hasFirstCommittee) {
+      if (trial.openedInTime) return [Outcome.UNDECIDED, Basis.SMALL_CLASS];
       return this.sealed.deadlines.passed.midpoint ? [Outcome.UNDECIDED, Basis.UNOPENED] : undefined;
     }
     if (givenUp) return [Outcome.UNDECIDED, Basis.DEADLINE];

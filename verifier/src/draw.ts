@@ -1,11 +1,12 @@
 // The weight table, and the draw of committees from it.
 import { createCipheriv, type Cipher } from "node:crypto";
 import { demand } from "./errors.js";
-import { H, MAX_INT64, at, below, list, same } from "./frame.js";
+import { H, MAX_INT64, at, below, list, optional, same } from "./frame.js";
 
 export const FIRST_SLOTS = 128;
 
 export interface Row {
+  class: string;
   key: Uint8Array;
   offset: bigint;
   weight: bigint;
@@ -15,22 +16,29 @@ export function quorum(slots: number): number {
   return Math.floor((2 * slots) / 3) + 1;
 }
 
-/** Rows of key and weight, laid end to end in order of key. */
+/** Rows of key and weight, laid end to end in order of class and key. */
 export class Table {
   readonly rows: Row[] = [];
   readonly total: bigint = 0n;
   readonly hash: Uint8Array;
 
-  constructor(weights: readonly Omit<Row, "offset">[]) {
-    for (const { key, weight } of weights.toSorted((a, b) => Buffer.compare(a.key, b.key))) {
+  constructor(weights: readonly { key: Uint8Array; weight: bigint; class?: string }[]) {
+    const sorted = weights.map((row) => ({ class: "", ...row }));
+    sorted.sort((a, b) => (a.class === b.class ? Buffer.compare(a.key, b.key) : a.class < b.class ? -1 : 1));
+    for (const { key, weight, class: name } of sorted) {
       const last = this.rows.at(-1);
       demand(weight >= 1n && !(last && same(last.key, key)), "the weight table has a weight of 0 or a repeated key");
-      this.rows.push({ key, offset: this.total, weight });
+      this.rows.push({ class: name, key, offset: this.total, weight });
       this.total += weight;
     }
-    demand(this.total >= 1n && this.total <= MAX_INT64, `the weight table's total is ${this.total}`);
+    demand(this.total <= MAX_INT64, `the weight table's total is ${this.total}`);
     const fields = list(this.rows, (row) => [row.key, row.weight]);
     this.hash = H("table", fields);
+  }
+
+  /** The table of one class. */
+  stretch(name: string): Table {
+    return new Table(this.rows.filter((row) => row.class === name));
   }
 
   /** The row whose seat holds a point of the weight line. */
@@ -57,8 +65,14 @@ export class Draw {
     round: number,
     private readonly claims: number,
     private readonly slots: number,
+    firstClaim = 0,
   ) {
-    this.cipher = createCipheriv("aes-256-ecb", H("draw", sealId, round, claims, slots, table.total), null);
+    demand(table.total > 0n, "there is no weight to draw from");
+    this.cipher = createCipheriv(
+      "aes-256-ecb",
+      H("draw", sealId, round, claims, slots, table.total, optional(firstClaim)),
+      null,
+    );
     const stream = this.encrypt(0, [...Array(slots + 1).keys()]);
     const word = (i: number) => stream.readBigUInt64BE(8 * i);
     this.shifts = Array.from({ length: 2 * slots }, (_, i) => Number(below(word(i), BigInt(claims))));

@@ -23,7 +23,7 @@ type Duty = "done" | "missed" | "none";
 /** Under a module, only the samples below this one are bonded. */
 const FIRST_UNBONDED_SAMPLE = 2;
 
-export function isFalseWithoutBond({ rules, params }: Books, { wrongSample = 0 }: Trial): boolean {
+export function isFalseWithoutBond({ rules }: Books, { params, wrongSample = 0 }: Trial): boolean {
   return rules >= 5 && namesModule(params.puzzle) && wrongSample >= FIRST_UNBONDED_SAMPLE;
 }
 

@@ -75,3 +75,12 @@ export function at<T>(items: ArrayLike<T>, index: number): T {
   if (item === undefined) throw new RangeError(`no item ${index} among ${items.length}`);
   return item;
 }
+
+export function sum<T>(items: readonly T[], part: (item: T) => bigint): bigint {
+  return items.reduce((total, item) => total + part(item), 0n);
+}
+
+/** Whether byte strings stand in strictly rising order. */
+export function isRising(items: readonly Uint8Array[]): boolean {
+  return items.every((item, i) => i === 0 || Buffer.compare(at(items, i - 1), item) < 0);
+}

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { EMPTY, H, list, optional } from "./frame.js";
+import { more, whole } from "./more.js";
 
 type Bytes = Uint8Array;
 
@@ -10,7 +11,7 @@ export function networkId(n: pb.Network): Bytes {
 }
 
 export function claimHash(network: Bytes, c: pb.Claim): Bytes {
-  return H("claim", network, c.epoch, c.challenge, c.host, c.score, c.root);
+  return H("claim", network, c.epoch, c.challenge, c.host, c.score, c.root, more([pb.ClaimSchema, [c]]));
 }
 
 export function openingHash(network: Bytes, o: pb.Opening): Bytes {
@@ -31,7 +32,7 @@ export function briefsHash(briefs: readonly Bytes[]): Bytes {
 }
 
 export function goodbyeHash(network: Bytes, g: pb.Goodbye): Bytes {
-  return H("goodbye", network, g.epoch, g.host);
+  return H("goodbye", network, g.epoch, g.host, more([pb.GoodbyeSchema, [g]]));
 }
 
 export function receiptHash(network: Bytes, r: pb.Receipt): Bytes {
@@ -58,6 +59,7 @@ export function orderContent(o: pb.Order): Bytes {
     funds,
     o.recall ? [3, recallHash(o.recall)] : [],
     o.forgetBackup === undefined ? [] : [4, o.forgetBackup],
+    more([pb.OrderSchema, [o]], [pb.TransferSchema, o.transfers]),
   );
 }
 
@@ -83,7 +85,7 @@ export function successionHash(network: Bytes, n: number, key: Bytes): Bytes {
 }
 
 export function consentHash(network: Bytes, c: pb.Consent): Bytes {
-  return H("consent", network, c.epoch, c.host, c.owner);
+  return H("consent", network, c.epoch, c.host, c.owner, more([pb.ConsentSchema, [c]]));
 }
 
 export function approvalHash(network: Bytes, c: pb.Consent): Bytes {
@@ -105,6 +107,7 @@ export function ownerOrderHash(network: Bytes, o: pb.OwnerOrder): Bytes {
     o.newSigner,
     allowance,
     optional(o.seenIndex),
+    more([pb.OwnerOrderSchema, [o]]),
   );
 }
 
@@ -138,20 +141,22 @@ export function orderedRosterHash(network: Bytes, r: pb.Roster): Bytes {
   return H("ordered-roster", network, rosterHash(r));
 }
 
-/** What the keepers' group signs to make a challenge or a seed. */
+/** What the keepers' group signs to make a challenge, a seed or the draw of a moment. */
 export function shareMessage(network: Bytes, s: pb.Share): Bytes {
-  return H(s.purpose === pb.Purpose.CHALLENGE ? "challenge" : "seed", network, s.epoch, s.attempt, s.stateHash);
+  return H(pb.Purpose[s.purpose].toLowerCase(), network, s.epoch, s.attempt, s.stateHash);
 }
 
 export function paramsHash(p: pb.Params): Bytes {
   const times = [p.workMs, p.validationMs, p.escalationMs];
   const prices = [p.fee, p.bondFixed, p.bondPerUnit, p.rewardPerUnit];
-  return H("params", p.puzzle, p.cost, p.minScore, p.maxClaims, times, prices, p.escalationSlots, optional(p.periodMs));
+  const later = [...optional(p.periodMs), ...more([pb.ParamsSchema, [p]])];
+  return H("params", p.puzzle, p.cost, p.minScore, p.maxClaims, times, prices, p.escalationSlots, later);
 }
 
 export function rosterHash(r: pb.Roster): Bytes {
   const keepers = list(r.keepers, (k) => [k.id, k.address, k.peerAddress, Buffer.concat([k.key, k.identity])]);
-  return H("roster", r.generation, keepers, r.commits.length, r.commits);
+  const additions = more([pb.RosterSchema, [r]], [pb.KeeperSchema, r.keepers]);
+  return H("roster", r.generation, keepers, r.commits.length, r.commits, additions);
 }
 
 export function checkpointHash(c: pb.Checkpoint): Bytes {
@@ -178,6 +183,13 @@ export function checkpointHash(c: pb.Checkpoint): Bytes {
         ],
     optional(c.nextRoster ? rosterHash(c.nextRoster) : EMPTY),
     optional(backupsHash(c)),
+    more(
+      [pb.CheckpointSchema, [c]],
+      [pb.TotalsSchema, [totals]],
+      [pb.TableOriginSchema, [c.tableOrigin]],
+      [pb.AccountSchema, c.accounts],
+      [pb.PastOrderSchema, c.orders],
+    ),
   );
 }
 
@@ -197,12 +209,13 @@ function cutoffsHash({ cutoffs }: pb.Checkpoint): Bytes {
 
 export function claimsHash(claims: readonly pb.Claim[]): Bytes {
   const fields = list(claims, (c) => [c.host, c.score, c.root]);
-  return H("claims", fields);
+  return H("claims", fields, more([pb.ClaimSchema, claims]));
 }
 
 export function snapshotHash(network: Bytes, s: pb.Seal): Bytes {
   const start = [s.epoch, s.attempt, s.checkpointHash, s.challenge, s.paramsHash];
-  return H("snapshot", network, start, s.tableHash, s.totalWeight, s.claimsHash, s.claims, s.knownClaims);
+  const frozen = [s.tableHash, s.totalWeight, s.claimsHash, s.claims, s.knownClaims];
+  return H("snapshot", network, start, frozen, more([pb.SealSchema, [s]]));
 }
 
 export function sealId(network: Bytes, s: pb.Seal): Bytes {
@@ -211,7 +224,7 @@ export function sealId(network: Bytes, s: pb.Seal): Bytes {
 
 export function factHash(network: Bytes, f: pb.Fact): Bytes {
   const claim = [f.host, f.claim, f.score, f.validSlots, f.invalidSlots];
-  return H("fact", network, f.seq, f.epoch, f.outcome, f.basis, f.stamp, claim, f.digest);
+  return H("fact", network, f.seq, f.epoch, f.outcome, f.basis, f.stamp, claim, f.digest, more([pb.FactSchema, [f]]));
 }
 
 export function chainFact(network: Bytes, chain: Bytes, f: pb.Fact): Bytes {
@@ -222,5 +235,35 @@ export function chainPayout(chain: Bytes, key: Bytes, p: pb.Payout): Bytes {
   const duty = [p.slotsOwed, p.slotsDone, p.offence, p.offenceClaim];
   const since3 = optional(p.pace, p.weight, p.backPay, ...optional(p.wrongVotes));
   const since2 = optional(p.earned, p.unpaid, Number(p.left), ...since3);
-  return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond, since2);
+  const later = [...since2, ...more([pb.PayoutSchema, [p]])];
+  return H("payout", chain, key, p.fee, p.reward, p.burnt, p.nextWeight, duty, p.balance, p.bond, later);
+}
+
+export function sealedClassesHash({ listHash, small, classes }: pb.Seal): Bytes {
+  const others = list(classes, (c) => [c.name, c.paramsHash, c.claims, c.knownClaims, c.totalWeight, Number(c.small)]);
+  return H("sealed-classes", listHash, Number(small), others);
+}
+
+export function instructionHash(network: Bytes, i: pb.Instruction): Bytes {
+  return H("instruction", network, whole(pb.InstructionSchema, i));
+}
+
+export function enrolmentHash(network: Bytes, e: pb.Enrolment): Bytes {
+  return H("enrolment", network, whole(pb.EnrolmentSchema, e));
+}
+
+export function appointmentHash(network: Bytes, key: Bytes): Bytes {
+  return H("appointment", network, key);
+}
+
+export function countersignedHash(order: Bytes): Bytes {
+  return H("countersignature", order);
+}
+
+export function recoveredHash(succession: Bytes): Bytes {
+  return H("recovered", succession);
+}
+
+export function preparedHash(network: Bytes, r: pb.Roster): Bytes {
+  return H("prepared", network, rosterHash(r));
 }

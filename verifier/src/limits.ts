@@ -3,12 +3,18 @@ import type { Order, Params, Recall } from "../gen/assay/v1/record_pb.js";
 import { isUsableKey } from "./ed25519.js";
 import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isModuleOf, isPuzzle, namesModule } from "./puzzle.js";
+import { periodOf } from "./timetable.js";
 
-const LATEST_VERSION = 5;
+export const LATEST_VERSION = 5;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 export const MAX_VOTES = 4096;
 const MAX_TRANSFERS = 10_000;
+export const MAX_CLAIMS = 2 ** 20;
+export const LONGEST_DELAY_MS = 366n * 86_400_000n;
+const LONGEST_LEASE = 65_536n;
+/** By surprise, a period has at most this many work phases. */
+const MOST_PHASES_IN_A_PERIOD = 2048n;
 
 export function checkVersion(what: string, version: number): void {
   if (version >= 1 && version <= LATEST_VERSION) return;
@@ -19,7 +25,9 @@ export function checkParams(version: number, p: Params): void {
   demand(isPuzzle(p) && (version >= 3 || !namesModule(p.puzzle)), "its params have no valid puzzle");
   const ranges: [string, bigint | number, bigint, bigint][] = [
     ["min_score", p.minScore, 1n, MAX_SCORE],
-    ["max_claims", p.maxClaims, 1n, 2n ** 20n],
+    ["max_claims", p.maxClaims, 1n, BigInt(MAX_CLAIMS)],
+    ["small_below", p.smallBelow, 0n, BigInt(MAX_CLAIMS)],
+    ["reward_pool", p.rewardPool, 0n, 2n ** 60n],
     ["work_ms", p.workMs, 100n, WEEK_MS],
     ["validation_ms", p.validationMs, 100n, WEEK_MS],
     ["escalation_ms", p.escalationMs, 100n, WEEK_MS],
@@ -31,6 +39,11 @@ export function checkParams(version: number, p: Params): void {
     ["escalation_slots", p.escalationSlots, p.escalationSlots === 0 ? 0n : 128n, 1024n],
   ];
   for (const [name, value, min, max] of ranges) demand(min <= value && value <= max, `its ${name} is out of range`);
+  const leavesTime = 4n * (p.workMs + p.validationMs) <= 3n * periodOf(p);
+  demand(
+    !p.surprise || (leavesTime && periodOf(p) <= MOST_PHASES_IN_A_PERIOD * p.workMs),
+    "its period does not suit a surprise",
+  );
 }
 
 export function checkOrder(
@@ -66,6 +79,32 @@ export function checkOrderRows(version: number, order: Order): void {
   demand(version < 5 || !recall, "it has a recall");
   demand(!recall || isRecall(recall), "its recall is malformed");
 }
+
+/** Checks the form of the parts that version 5 added. */
+export function checkAdditions(order: Order): void {
+  const { transfers, leases, freeze, thaw, params, retireClass } = order;
+  const areKeys = (keys: Uint8Array[]) => keys.length <= MAX_TRANSFERS && keys.every((key) => key.length === 32);
+  demand(
+    areKeys(leases.map(({ host }) => host)) && leases.every(({ epochs }) => epochs <= LONGEST_LEASE),
+    "its leases are malformed",
+  );
+  const frozen = [...freeze, ...thaw];
+  demand(areKeys(frozen) && (frozen.length === 0 || transfers.length === 0), "its freeze or thaw is malformed");
+  const payouts = transfers.filter(({ address }) => address !== "");
+  const mayPay = !order.earnings && !order.deposit && transfers.every(({ credit }) => credit === 0n);
+  demand(
+    payouts.every(({ address, debit }) => mayPay && debit > 0n && isAddress(address)),
+    "a payout is malformed",
+  );
+  demand(order.payoutDelayMs <= LONGEST_DELAY_MS, "its payout delay is too long");
+  demand(order.upgrade?.epoch !== 0n, "its upgrade has no epoch");
+  if (order.class === "") return demand(!retireClass && !params?.trial, "it names no class");
+  const onePart = retireClass ? !params && order.replacesParams.length === 0 : params;
+  demand(isClassName(order.class) && onePart && !order.atOnce && !order.setsParams, "its class is malformed");
+}
+
+export const isClassName = (name: string) => /^[a-z0-9-]{1,32}$/.test(name) && name !== "main";
+export const isAddress = (address: string) => /^[A-Za-z0-9][A-Za-z0-9@._:+/=-]{0,127}$/.test(address);
 
 export function isRecall(recall: Recall): boolean {
   const sized = recall.earnings.length + recall.orders.length <= 10_000;

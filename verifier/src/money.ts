@@ -1,4 +1,5 @@
 // The formulas for pace, pay and the next weight.
+import type { Params } from "../gen/assay/v1/record_pb.js";
 import { MAX_INT64, greatest, least } from "./frame.js";
 
 /** Checking earns one of this many parts of the pay, and a weight moves one such part of the way to its pace. */
@@ -13,10 +14,18 @@ export function nextWeight(weight: bigint, pace: bigint): bigint {
   return ((PARTS - 1n) * weight + pace) / PARTS;
 }
 
-export function reward(rate: bigint, pace: bigint, weight: bigint, slotsDone: bigint, slotsOwed: bigint): bigint {
-  const forAllSlots = rate * least(weight, pace);
+/** What a number of units earns. */
+export type Worth = (units: bigint) => bigint;
+
+export function worthUnder({ rewardPerUnit, rewardPool }: Params, peakPace: bigint): Worth {
+  return (units) =>
+    peakPace === 0n ? rewardPerUnit * units : least(rewardPerUnit * units, (rewardPool * units) / peakPace);
+}
+
+export function reward(worth: Worth, pace: bigint, weight: bigint, slotsDone: bigint, slotsOwed: bigint): bigint {
+  const forAllSlots = worth(least(weight, pace));
   const forChecking = slotsOwed === 0n ? forAllSlots : (forAllSlots * slotsDone) / slotsOwed;
-  return ((PARTS - 1n) * rate * pace + forChecking) / PARTS;
+  return ((PARTS - 1n) * worth(pace) + forChecking) / PARTS;
 }
 
 /** Keeps earnings between 0 and the most that may be held. */

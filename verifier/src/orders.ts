@@ -1,78 +1,147 @@
 // The operator's orders.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { lease } from "./absences.js";
+import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
-import { cutOff, isLive, KEEPERS, openedSubject } from "./cutoffs.js";
-import { hex, least, same } from "./frame.js";
-import { orderContent, paramsHash } from "./hashes.js";
-import { authorOf } from "./keys.js";
+import { MAIN, classesAfter, fit } from "./classes.js";
+import { cutOff, isLive, keySubject, openedSubject } from "./cutoffs.js";
+import { demand, within } from "./errors.js";
+import { hex, least, same, sum } from "./frame.js";
+import { checkGrants, keysAfter, spentAfter } from "./grants.js";
+import * as hashes from "./hashes.js";
+import { signedByAny } from "./joint.js";
+import {
+  MAX_RECOVERIES,
+  authorOf,
+  checkSuccessions,
+  isRecovery,
+  operatorKey,
+  operatorKeys,
+  signingKey,
+} from "./keys.js";
+import { checkAdditions, checkOrder, checkOrderKeys, checkOrderRows } from "./limits.js";
 import { inRange } from "./money.js";
+import { changePayee, clearOf, dueTo, holdCredit, payeeOf } from "./payees.js";
 import { isModuleOf } from "./puzzle.js";
-import { enterRoster, fitsRoster } from "./rosters.js";
+import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
+import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
+import { subjectsOf } from "./subjects.js";
 
-/** Enters a signed order in the books whole, or at most makes it void. Returns whether it was carried out. */
-export function carryOut(books: Books, order: pb.Order): boolean {
+/** Throws for an order that no keeper logs in a batch of the given version. */
+export function checkSignedOrder(books: Books, version: number, order: pb.Order): void {
+  const { networkId, network } = books;
+  const { roster, recovery, prepared } = order;
+  const demandSignature = (key: Uint8Array, hash: Uint8Array, signature: Uint8Array) =>
+    demand(signedByAny(version, key, hash, signature), `it is not signed by ${hex(key)}`);
+  const [key, hash] = [signingKey(version, network.operatorKey, order), hashes.orderHash(networkId, order)];
+  demandSignature(key, hash, order.signature);
+  checkOrderKeys(version, order);
+  checkOrderRows(version, order);
+  checkOrder(version, order);
+  checkAdditions(order);
+  checkGrants(order.grants, false);
+  if (roster && version > 1) {
+    within("its roster", () => {
+      checkSuccessions(books, roster);
+      if (version < 4 || !isProposal(roster))
+        demandSignature(operatorKey(network, roster), hashes.orderedRosterHash(networkId, roster), roster.signature);
+    });
+  }
+  const isPrepared = () => roster && blsSignedBy(network.groupKey, hashes.preparedHash(networkId, roster), prepared);
+  demand(prepared.length === 0 || isPrepared(), "the keepers did not sign that they are prepared");
+  if (!recovery) return;
+  demand(hasOnly(pb.OrderSchema, order, "recovery"), "it has a step of recovery and another part");
+  checkStep(recovery, hash);
+  if (!recovery.appoint?.key.length) return;
+  demand(same(recovery.appoint.appointer, key), "its appointer is not its signer");
+  demandSignature(key, hashes.appointmentHash(networkId, recovery.appoint.key), recovery.appoint.appointment);
+}
+
+/**
+ * Enters a signed order in the books whole, or at most makes it void. Returns whether it was carried out.
+ * `nextToBegin` is the first epoch that has not begun.
+ */
+export function carryOut(books: Books, order: pb.Order, nextToBegin: bigint): boolean {
+  const key = signingKey(books.rules, books.network.operatorKey, order);
+  if (order.recovery?.takeOver) {
+    if (takeOver(books, books, key, order) && !order.recovery.keepGrants) books.revokeAll();
+    return false;
+  }
   const author = authorOf(books, order);
   if (!author || books.orders.has(order.id)) return false;
-  const [ownSubject, sets] = [`id ${order.id}`, subjectsSetBy(books, order)];
-  if (!isLive(books, order, [ownSubject, `${author} key`, ...sets, ...subjectsHeededBy(order)])) return false;
-  const done = enter(books, order, author === "operator");
-  for (const subject of done ? sets : [ownSubject]) cutOff(books, subject);
-  if (done && order.setsParams) cutOff(books, "some params");
-  const plainDebit = !order.earnings && !order.deposit && order.transfers.some(({ debit }) => debit > 0n);
-  if (done && plainDebit && books.rules === 4) cutOff(books, "debit");
+  const grant = author === "granted" ? books.grants.get(hex(key)) : undefined;
+  const [ownSubject, { heeded, set }] = [`id ${order.id}`, subjectsOf(books, order)];
+  if (!isLive(books, order, [ownSubject, grant ? keySubject(key) : `${author} key`, ...heeded])) return false;
+  const done = enter(books, order, author === "operator" || !!grant?.rights.includes(pb.Right.NAME), grant);
+  for (const subject of done ? set : [ownSubject]) cutOff(books, subject);
+  if (done) for (const { host, epochs } of order.leases) lease(books.account(host), nextToBegin, epochs);
   return done;
 }
 
-function subjectsHeededBy({ roster, params, setsParams, atOnce, recall }: pb.Order): string[] {
-  return subjectsWhere({
-    [KEEPERS]: roster !== undefined,
-    params: params !== undefined,
-    "some params": params !== undefined && (setsParams === 0n || atOnce),
-    debit: (recall?.earnings.length ?? 0) > 0,
-    loss: (recall?.earnings.length ?? 0) > 0,
-  });
+/** The settings that an order changes, unless they refuse it. */
+function settingsAfter(books: Books, order: pb.Order): Partial<Books> | undefined {
+  const { params, replacesParams, module } = order;
+  if (order.class !== MAIN) {
+    const nextClasses = classesAfter(books, order);
+    return nextClasses && { nextClasses };
+  }
+  if (replacesParams.length > 0 && !same(replacesParams, hashes.paramsHash(books.nextParams))) return undefined;
+  if (!params) return {};
+  if (!fit(params, books.nextClasses) || (order.atOnce && !fit(params, books.start.classes))) return undefined;
+  if (params.puzzle === books.nextParams.puzzle) return { nextParams: params };
+  return isModuleOf(params.puzzle, module) ? { nextParams: params, nextModule: module } : undefined;
 }
 
-function subjectsWhere(holds: Record<string, boolean>): string[] {
-  return Object.entries(holds).flatMap(([subject, isSo]) => (isSo ? [subject] : []));
+/** Whether the state allows an order's leases, freezes, upgrade and appointment. */
+function allows(books: Books, { leases, freeze, thaw, upgrade, recovery }: pb.Order): boolean {
+  const { accounts, roster } = books;
+  if (!leases.every(({ host }) => accounts.has(hex(host)))) return false;
+  if (![...freeze, ...thaw].every((key) => accounts.get(hex(key))?.owner.length === 0)) return false;
+  if (upgrade && !books.activation.allows(upgrade)) return false;
+  if (recovery?.appoint?.key.length && roster.successions.filter(isRecovery).length >= MAX_RECOVERIES) return false;
+  return !recovery || mayAppoint(books, recovery, operatorKeys(books.network, roster));
 }
 
-function subjectsSetBy(books: Books, { paymentsKey, params, setsParams, holdEpoch, roster }: pb.Order): string[] {
-  const bits = Array.from({ length: 64 }, (_, n) => [`param ${n}`, (setsParams >> BigInt(n)) % 2n === 1n] as const);
-  return subjectsWhere({
-    "payments key": paymentsKey !== undefined,
-    params: params !== undefined && setsParams === 0n,
-    ...Object.fromEntries(bits),
-    hold: holdEpoch !== undefined,
-    "operator key": (roster?.successions.length ?? 0) > books.roster.successions.length,
-  });
-}
-
-function enter(books: Books, order: pb.Order, mayName: boolean): boolean {
-  if (order.roster && !fitsRoster(books, order.roster)) return false;
-  if (order.replacesParams.length > 0 && !same(order.replacesParams, paramsHash(books.nextParams))) return false;
-  const newPuzzle = order.params?.puzzle === books.nextParams.puzzle ? undefined : order.params?.puzzle;
-  if (newPuzzle && !isModuleOf(newPuzzle, order.module)) return false;
-  const tried = tryTransfers(books, order, mayName);
-  if (!tried) return false;
+function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant): boolean {
+  const [settings, keys, tried] = [
+    settingsAfter(books, order),
+    keysAfter(books, order),
+    tryTransfers(books, order, mayName),
+  ];
+  if (!settings || !keys || !tried || !fitsRoster(books, order) || !allows(books, order)) return false;
   const { changed, short } = tried;
+  const made = order.transfers.filter((_, place) => !short.includes(place));
+  if (grant) {
+    const spent = spentAfter(
+      grant,
+      books.now,
+      sum(made, ({ credit, debit }) => credit + debit),
+    );
+    if (!spent) return false;
+    keys.grants.set(hex(grant.key), { ...grant, spent });
+  }
 
+  Object.assign(books, settings, keys);
+  books.payoutDelayMs = order.payoutDelayMs || books.payoutDelayMs;
   for (const [key, account] of changed) {
     if (!books.accounts.has(key)) cutOff(books, openedSubject(account.key));
     books.accounts.set(key, account);
   }
-  for (const { credit, debit } of order.transfers.filter((_, place) => !short.includes(place))) {
+  for (const { host, credit, debit } of made) {
     books.totals.credited += credit;
     books.totals.debited += debit;
+    holdCredit(books, books.account(host), credit);
   }
-  if (newPuzzle) books.nextModule = order.module;
-  books.nextParams = order.params ?? books.nextParams;
+  for (const key of order.freeze) changePayee(books.account(key), { frozen: true });
+  for (const key of order.thaw) changePayee(books.account(key), { frozen: false });
   if (order.roster) enterRoster(books, order.roster);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
-  books.paymentsKey = order.paymentsKey ?? books.paymentsKey;
   if (order.forgetBackup !== undefined) books.backups.delete(order.forgetBackup);
-  const past = { id: order.id, short, contentHash: orderContent(order), epoch: books.epoch };
+  books.backupsClosed = order.closeBackups ?? books.backupsClosed;
+  if (order.upgrade) books.activation.order(order.upgrade);
+  if (order.recovery) appoint(books, books, order.recovery);
+  const past = { id: order.id, short, contentHash: hashes.orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
   if (order.recall) recall(books, order.recall, order.seenIndex);
   return true;
@@ -99,13 +168,18 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
   let { room } = books;
-  for (const [place, { host, name, credit, debit }] of transfers.entries()) {
+  for (const [place, { host, name, credit, debit, address }] of transfers.entries()) {
     const key = hex(host);
     const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
+    const uncovered = address
+      ? debit > (dueTo(account, address) ?? -1n)
+      : earnings && debit > credit + clearOf(account);
+    const withdrawn = address ? debit - least(debit, account.earnings) : 0n;
+    if (withdrawn > 0n) changePayee(account, { withdrawal: inRange(payeeOf(account).withdrawal - withdrawn) });
     account.balance += credit - debit;
     const freeEarnings = least(account.earnings, account.balance - credit + debit);
     if (!deposit) account.earnings += (earnings ? credit : 0n) - debit;
-    const isShort = account.balance < (deposit ? freeEarnings : 0n) || (earnings && account.earnings < 0n);
+    const isShort = uncovered || account.balance < (deposit ? freeEarnings : 0n) || (earnings && account.earnings < 0n);
     account.earnings = inRange(account.earnings);
     if ((isShort && skipShort) || leaveOut.includes(place)) {
       short.push(place);

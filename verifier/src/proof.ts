@@ -1,12 +1,13 @@
 // Proofs that a majority of keepers stand behind facts, or lines of a statement.
 import type { Proof } from "../gen/assay/v1/proof_pb.js";
 import type { Fact, Network } from "../gen/assay/v1/record_pb.js";
-import type { Line, SignedLines } from "../gen/assay/v1/statement_pb.js";
+import { LineSchema, type Line, type SignedLines } from "../gen/assay/v1/statement_pb.js";
 import { blsSignedBy } from "./bls.js";
 import { signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { H, hex, list, same, sha256 } from "./frame.js";
 import { factHash, networkId } from "./hashes.js";
+import { more } from "./more.js";
 
 const MOST_FACTS = 8;
 const MOST_LINES = 100;
@@ -74,7 +75,7 @@ export function linesHash(network: Uint8Array, lines: readonly Line[]): Uint8Arr
     l.other,
     Number(l.atSettlement),
   ];
-  return H("lines", network, list(lines, fields));
+  return H("lines", network, list(lines, fields), more([LineSchema, lines]));
 }
 
 function checkLines(network: Network, { lines, signature }: SignedLines): void {

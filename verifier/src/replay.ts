@@ -1,23 +1,28 @@
 // Applies an epoch's log entries, from the checkpoint before it to its settlement.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { checkPause, pause } from "./absences.js";
 import { noteBackup } from "./backups.js";
 import { checkBallot } from "./ballots.js";
 import { checkBatch } from "./batches.js";
 import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
+import { mayMove } from "./classes.js";
 import { Court } from "./court.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
 import { Discrepancy, demand, within } from "./errors.js";
-import { greatest, hex, same } from "./frame.js";
+import { checkFields } from "./fields.js";
+import { greatest, hex, same, sum } from "./frame.js";
 import * as hashes from "./hashes.js";
-import { checkSuccessions, mayPost, operatorKey, signingKey } from "./keys.js";
-import { checkOrder, checkOrderKeys, checkOrderRows, checkVersion } from "./limits.js";
+import { mayPost, signingKey } from "./keys.js";
+import { checkVersion } from "./limits.js";
 import { checkProof, isWide } from "./openings.js";
-import { carryOut, recall } from "./orders.js";
-import { Owners, checkOwnerOrder } from "./owners.js";
-import { isProposal, join } from "./rosters.js";
+import { carryOut, checkSignedOrder, recall } from "./orders.js";
+import { Owners, checkEnrolment, checkOwnerOrder } from "./owners.js";
+import { Instructions, checkInstruction } from "./payees.js";
+import { ripen } from "./recovery.js";
+import { join } from "./rosters.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
 import { CloseOut } from "./rules4/closeout.js";
@@ -26,7 +31,10 @@ import { checkRuling } from "./rulings.js";
 import { Sealed } from "./sealed.js";
 import type { Span } from "./service.js";
 import { Shares } from "./shares.js";
+import { snapshotOf } from "./snapshot.js";
 import { countsOf } from "./summary.js";
+import { Surprise } from "./surprise.js";
+import { Telling } from "./telling.js";
 import { openAgain, upgradeInPlace } from "./upgrade.js";
 
 /** The last version that changed what hosts must do. */
@@ -44,7 +52,7 @@ export interface Recount {
 
 type Stage =
   | { phase: "waiting" | "challenge" }
-  | { phase: "work"; lost: bigint; sealAt: bigint }
+  | { phase: "work"; lost: bigint; sealAt: bigint; telling: Telling }
   | { phase: "sealed"; seal: pb.Seal; selection: Selection }
   | { phase: "court"; court: AnyCourt };
 
@@ -58,7 +66,9 @@ export class Replay {
   private readonly table: Table;
   readonly pool: Pool;
   readonly shares: Shares;
+  readonly surprise: Surprise;
   private owners: Owners;
+  private readonly instructions: Instructions;
   /** The challenge of each attempt so far, in hex. */
   private readonly challenges = new Set<string>();
   /** The version of the batch being applied, which its commands' forms and signatures follow. */
@@ -77,13 +87,17 @@ export class Replay {
       carriedEpochs: books.origin.carriedEpochs,
     });
     this.table = new Table(books.start.accounts.filter((account) => account.weight > 0n));
+    demand(books.rules >= 5 || this.table.total > 0n, "the weight table is empty");
+    this.surprise = new Surprise(books);
+    this.instructions = new Instructions(books);
     this.pool = new Pool(books);
     this.shares = new Shares(books);
     this.owners = new Owners(books, this.pool);
     this.beginIfDue();
   }
 
-  apply({ index, stamp, batch = create(pb.BatchSchema) }: pb.Entry): void {
+  apply(entry: pb.Entry): void {
+    const { index, stamp, batch = create(pb.BatchSchema) } = entry;
     const { books } = this;
     demand(!this.result, "it comes after the settlement");
     demand(index > books.index, `it follows entry ${books.index}`);
@@ -91,6 +105,7 @@ export class Replay {
     this.version = batch.version || 1;
     this.keeper = batch.keeper;
     checkVersion(`entry ${index}`, this.version);
+    checkFields(this.version, pb.EntrySchema, entry);
     checkBatch(books, batch, this.closeOut !== undefined);
     upgradeInPlace(this, this.version, index, stamp);
     const since = books.now;
@@ -98,6 +113,7 @@ export class Replay {
     books.now = stamp;
     if (this.version >= 5 && books.rules === 4) this.closeOut ??= this.stop();
     else this.advance(since);
+    ripen(books, books);
     const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
     for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
@@ -113,9 +129,9 @@ export class Replay {
   private hear({ keeper, commands }: pb.Batch): void {
     const { clock } = this.books;
     if (this.stage.phase === "waiting") return;
-    const told = commands.some(({ kind }) => kind.case === "heartbeat" && kind.value.told === this.summary.workAt);
-    if (told && this.stage.phase === "work" && this.books.isKeeper(keeper)) clock.told.add(keeper);
-    const counted = commands.filter(({ kind }) => kind.case === "heartbeat" && clock.hear(keeper, kind.value));
+    const heartbeats = commands.flatMap(({ kind }) => (kind.case === "heartbeat" ? kind.value : []));
+    for (const heartbeat of heartbeats) this.noteTelling(keeper, heartbeat);
+    const counted = heartbeats.filter((heartbeat) => clock.hear(keeper, heartbeat));
     if (counted.length === 0) return;
     for (const run of clock.servedRuns()) {
       if (clock.open.length === 0) return;
@@ -126,6 +142,17 @@ export class Replay {
       this.summary.sealAt = clock.seal.due;
       if (run.until >= clock.seal.due) this.freeze();
     }
+  }
+
+  private noteTelling(keeper: bigint, heartbeat: pb.Heartbeat): void {
+    const { books, stage, summary } = this;
+    if (stage.phase !== "work" || !books.isKeeper(keeper)) return;
+    if (heartbeat.told === stage.telling.challengeAt) books.clock.told.add(keeper);
+    const lateMs = stage.telling.hear(keeper, heartbeat);
+    summary.toldAfterMs += Number(lateMs);
+    summary.workAt += lateMs;
+    summary.sealAt += lateMs;
+    books.clock.seal.due += lateMs;
   }
 
   private noteOutage(outage: Span): void {
@@ -182,6 +209,7 @@ export class Replay {
 
   private beginIfDue(servedUntil = this.books.now): void {
     const { onHold, now, timetable, clock } = this.books;
+    if (!onHold && this.books.params.surprise) return this.surprise.start();
     if (onHold || now < timetable.dueAt) return;
     clock.servedUntil = servedUntil;
     this.enter({ phase: "challenge" });
@@ -192,6 +220,7 @@ export class Replay {
     this.books.clock.seal.due = 0n;
     this.summary.attempt++;
     this.summary.workAt = 0n;
+    this.summary.toldAfterMs = 0;
     this.summary.wideOpenings = false;
     this.enter({ phase: "challenge" });
   }
@@ -199,18 +228,10 @@ export class Replay {
   private freeze(): void {
     const { books, summary, table } = this;
     const selection = this.pool.select();
-    const seal = create(pb.SealSchema, {
-      epoch: books.epoch,
-      attempt: summary.attempt,
-      checkpointHash: books.startHash,
-      challenge: summary.challenge,
-      paramsHash: hashes.paramsHash(books.params),
-      tableHash: table.hash,
-      totalWeight: table.total,
-      claimsHash: hashes.claimsHash(selection.claims),
-      claims: selection.claims.length,
-      knownClaims: selection.known,
-    });
+    const seal = snapshotOf(books, table, selection, summary);
+    summary.readyWeight = sum(selection.claims, ({ host, knowsNextRules }) =>
+      knowsNextRules ? books.account(host).weight : 0n,
+    );
     summary.sealedAt = books.now;
     this.enter({ phase: "sealed", seal, selection });
   }
@@ -248,6 +269,14 @@ export class Replay {
         return this.goodbye(kind.value);
       case "ownerOrder":
         return this.ownerOrder(kind.value);
+      case "instruction":
+        checkInstruction(this.books.networkId, kind.value);
+        return this.outdated ? undefined : this.instructions.follow(kind.value);
+      case "enrolment":
+        checkEnrolment(this.books.networkId, kind.value);
+        return this.outdated ? undefined : this.owners.enrol(kind.value);
+      case "readiness":
+        return this.outdated ? undefined : this.books.activation.hear(kind.value);
       case undefined:
         throw new Discrepancy("it is of no known kind");
     }
@@ -307,9 +336,18 @@ export class Replay {
     demand(this.version > 1, "version 1 has no goodbye");
     this.demandSigned(host, hashes.goodbyeHash(books.networkId, goodbye), goodbye);
     const account = books.accounts.get(hex(host));
-    const takesPart = account?.weight || account?.allowance || this.pool.has(host);
-    if (epoch === books.epoch && takesPart && !this.outdated && mayPost(books, host, goodbye))
-      books.leaving.add(hex(host));
+    const claim = this.pool.claimOf(host);
+    const takesPart = account?.weight || account?.allowance || claim;
+    demand(goodbye.moves || goodbye.to === "", "it names a class, and does not move");
+    checkPause(goodbye);
+    if (epoch !== books.epoch || this.outdated || !mayPost(books, host, goodbye)) return;
+    if (goodbye.pauseUntil > 0n) pause(books, goodbye);
+    else if (
+      takesPart &&
+      !books.leaving.has(hex(host)) &&
+      (!goodbye.moves || mayMove(books, claim ?? account, goodbye.to))
+    )
+      books.leaving.set(hex(host), goodbye);
   }
 
   /** The court, if a command for the given epoch can count in it. */
@@ -330,29 +368,24 @@ export class Replay {
 
   private order(order: pb.Order): void {
     const { books } = this;
-    const { networkId, network, timetable } = books;
-    const { roster } = order;
-    this.demandSigned(network.operatorKey, hashes.orderHash(networkId, order), order);
-    checkOrderKeys(this.version, order);
-    checkOrderRows(this.version, order);
-    checkOrder(this.version, order);
-    if (roster && this.version > 1) {
-      const hash = hashes.orderedRosterHash(networkId, roster);
-      within("its roster", () => {
-        checkSuccessions(books, roster);
-        if (this.version < 4 || !isProposal(roster))
-          this.demandSignature(operatorKey(network, roster), hash, roster.signature);
-      });
+    const { timetable, onHold: wasOnHold } = books;
+    const [{ generation }, waiting] = [books.roster, this.stage.phase === "waiting"];
+    checkSignedOrder(books, this.version, order);
+    if (this.outdated || !carryOut(books, order, waiting ? books.epoch : books.epoch + 1n)) return;
+    if (waiting && books.onHold !== wasOnHold) {
+      if (books.params.surprise || (wasOnHold && timetable.dueAt < books.now)) this.forgetDueTime();
+      this.beginIfDue();
     }
-    const { generation } = books.roster;
-    const carriedOut = !this.outdated && carryOut(books, order);
-    if (!carriedOut) return;
     if (order.atOnce) this.applyAtOnce(books.nextParams);
     this.noteKeepersSince(generation);
-    if (this.stage.phase !== "waiting" || books.onHold) return;
-    // Only a hold keeps an epoch waiting past its time, so this order has ended one.
-    if (timetable.dueAt < books.now) timetable.dueAt = 0n;
-    this.beginIfDue();
+    if (this.stage.phase === "waiting") this.beginIfDue();
+  }
+
+  /** It also voids any draw. */
+  private forgetDueTime(): void {
+    this.surprise.drawAt = 0n;
+    this.books.timetable.dueAt = 0n;
+    this.shares.clear();
   }
 
   private join(command: pb.Join): void {
@@ -395,11 +428,26 @@ export class Replay {
     books.module = books.nextModule;
     books.timetable.adopt(params);
     books.timetable.dueAt = 0n;
+    if (stage.phase === "waiting") this.forgetDueTime();
     if (stage.phase === "work") this.restartWork();
+  }
+
+  private shareOfDraw(share: pb.Share): void {
+    const { books, surprise } = this;
+    const underWay = this.stage.phase === "waiting" && surprise.drawAt !== 0n && share.attempt >= surprise.draw;
+    if (this.outdated || share.epoch < books.epoch || (share.epoch === books.epoch && !underWay)) return;
+    if (share.epoch > books.epoch || !surprise.expects(share)) return this.shares.addDissent(share);
+    const signature = this.shares.add(share);
+    if (!signature) return;
+    this.shares.clear();
+    if (!surprise.decide(signature)) return;
+    books.clock.servedUntil = surprise.drawAt;
+    this.enter({ phase: "challenge" });
   }
 
   private share(share: pb.Share): void {
     const { books, stage, summary } = this;
+    if (share.purpose === pb.Purpose.MOMENT && this.version >= 5) return this.shareOfDraw(share);
     demand(share.purpose === pb.Purpose.CHALLENGE || share.purpose === pb.Purpose.SEED, "it has no purpose");
     if (this.outdated || this.isPast(share)) return;
     if (!this.isExpected(share)) return this.shares.addDissent(share);
@@ -423,7 +471,7 @@ export class Replay {
     books.clock.windowAt = books.now;
     books.clock.told.clear();
     books.clock.seal.due = summary.sealAt;
-    this.enter({ phase: "work", lost: 0n, sealAt: summary.sealAt });
+    this.enter({ phase: "work", lost: 0n, sealAt: summary.sealAt, telling: new Telling(books, books.now) });
   }
 
   /** Whether a share is for a signature that is no longer needed. */
@@ -448,11 +496,13 @@ export class Replay {
     // Under rules 1 `seal_at` never moves, so every pace is the score.
     const settlement = court.settle(summary.sealAt - summary.workAt, summary.wideOpenings);
     const { hosts } = settlement;
-    books.origin = settlement.origin;
     const epoch: pb.Epoch = {
       ...summary,
       ...{ seal, seedAt, midpoint, deadline, secondDeadline, dutiesExcused, backloggedAt, closedOutAt },
       ...settlement.summary,
+      upgradeEpoch: books.activation.upgradeEpoch,
+      draw: this.surprise.draw,
+      drawAt: this.surprise.drawAt,
       phase: pb.Phase.SETTLED,
       revision: books.index,
       params: books.params,
@@ -464,14 +514,11 @@ export class Replay {
       ...(books.rules >= 5 && { servedUntil: books.clock.servedUntil, outageMs: books.clock.outageMs }),
     };
     if (this.closeOut) books.rules = 5;
-    this.result = { epoch, facts: books.facts, hosts, after: books.close() };
+    this.result = { epoch, facts: books.facts, hosts, after: books.close(settlement.origins) };
   }
 
   private demandSigned(first: Uint8Array, hash: Uint8Array, message: Pick<pb.Claim, "signer" | "signature">): void {
-    this.demandSignature(signingKey(this.version, first, message), hash, message.signature);
-  }
-
-  private demandSignature(key: Uint8Array, hash: Uint8Array, signature: Uint8Array): void {
-    demand(signedBy(this.version, key, hash, signature), `it is not signed by ${hex(key)}`);
+    const key = signingKey(this.version, first, message);
+    demand(signedBy(this.version, key, hash, message.signature), `it is not signed by ${hex(key)}`);
   }
 }

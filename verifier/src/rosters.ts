@@ -3,7 +3,9 @@ import { create, equals } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
 import { cutOff, KEEPERS } from "./cutoffs.js";
-import { addsSuccessions, replacesOperatorKey } from "./keys.js";
+import { isJoint } from "./joint.js";
+import { addsSuccessions, operatorKey, replacesOperatorKey } from "./keys.js";
+import { mayChangeKeepers, noteSuccession } from "./recovery.js";
 
 export function isProposal({ commits, signature }: pb.Roster): boolean {
   return commits.length === 0 && signature.length === 0;
@@ -13,9 +15,11 @@ export function nextGeneration({ roster, nextRoster }: Books): bigint {
   return (nextRoster ?? roster).generation + 1n;
 }
 
-/** Whether an order may have a roster. */
-export function fitsRoster(books: Books, roster: pb.Roster): boolean {
-  if (replacesOperatorKey(books, roster)) return true;
+/** Whether an order may have its roster, if any. */
+export function fitsRoster(books: Books, { roster, prepared, signature }: pb.Order): boolean {
+  if (!roster || replacesOperatorKey(books, roster)) return true;
+  const guarded = books.roster.keepers.length > 1 && (books.recovery || isJoint(signature));
+  if (!mayChangeKeepers(books) || (guarded && !isProposal(roster) && prepared.length === 0)) return false;
   return (
     addsSuccessions(books, roster, 0) &&
     roster.generation === nextGeneration(books) &&
@@ -39,12 +43,12 @@ export function enterRoster(books: Books, roster: pb.Roster): void {
   if (isProposal(roster)) return;
   if (roster.generation === books.roster.generation) {
     books.roster = roster;
+    noteSuccession(books, operatorKey(books.network, roster));
     books.nextRoster &&= create(pb.RosterSchema, { generation: books.nextRoster.generation });
   } else if (books.rules >= 4 && roster.keepers.some(({ id }) => !books.isKeeper(id))) {
     books.nextRoster = roster;
   } else {
-    books.roster = roster;
-    books.nextRoster = undefined;
+    bringIntoForce(books, roster);
   }
 }
 
@@ -53,7 +57,14 @@ export function join(books: Books, { keeper, generation }: pb.Join): void {
   const next = books.nextRoster;
   if (next?.generation !== generation || books.isKeeper(keeper) || !next.keepers.some(({ id }) => id === keeper))
     return;
-  books.roster = { ...next, successions: books.roster.successions };
-  books.nextRoster = undefined;
+  bringIntoForce(books, { ...next, successions: books.roster.successions });
   cutOff(books, KEEPERS);
+}
+
+function bringIntoForce(books: Books, roster: pb.Roster): void {
+  const ids = ({ keepers }: pb.Roster) => keepers.map(({ id }) => id).join();
+  if (ids(roster) !== ids(books.roster)) books.recovery &&= { ...books.recovery, keepersAt: books.now };
+  books.roster = roster;
+  books.nextRoster = undefined;
+  books.activation.forgetFormerKeepers();
 }

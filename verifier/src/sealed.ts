@@ -27,6 +27,7 @@ export interface Tally {
 /** A claimant, a validator or both. */
 export interface Member {
   account: pb.Account;
+  class: string;
   /** Its row of the weight table, and the index of its claim. */
   row?: number;
   claim?: number;
@@ -98,11 +99,10 @@ export class Sealed {
 
   /** Every claimant and validator, in order of key. */
   get members(): Member[] {
-    return [...new Set([...this.claims.keys(), ...this.rows.keys()])].sort().map((key) => ({
-      account: this.books.account(Buffer.from(key, "hex")),
-      row: this.rows.get(key),
-      claim: this.claims.get(key),
-    }));
+    return [...new Set([...this.claims.keys(), ...this.rows.keys()])].sort().map((key) => {
+      const [account, claim] = [this.books.account(Buffer.from(key, "hex")), this.claims.get(key)];
+      return { account, class: (this.selection.claims[claim ?? -1] ?? account).class, row: this.rows.get(key), claim };
+    });
   }
 
   /** The index of an opening's claim. No honest keeper logs an opening that fails these checks. */
@@ -158,6 +158,7 @@ export class Sealed {
       validSlots: tally?.valid,
       invalidSlots: tally?.invalid,
       digest: this.seal.id,
+      class: claim.class,
     });
   }
 
@@ -165,11 +166,12 @@ export class Sealed {
   recordSettlement(paid: (Member & { payout: pb.Payout })[], claims: pb.ClaimRecord[]): pb.HostRecord[] {
     const digest = paid.reduce((chain, { account, payout }) => chainPayout(chain, account.key, payout), EMPTY);
     this.books.record({ outcome: pb.Outcome.SETTLED, digest });
-    return paid.map(({ account, row = -1, claim = -1, payout }) => {
+    return paid.map(({ account, class: name, row = -1, claim = -1, payout }) => {
       const seat = this.table.rows[row];
       return create(pb.HostRecordSchema, {
         epoch: this.books.epoch,
         key: account.key,
+        class: name,
         ...this.selection.accounts.get(hex(account.key)),
         seat: seat && { offset: seat.offset, weight: seat.weight },
         claim: claims[claim],
@@ -183,6 +185,7 @@ export class Sealed {
 /** What a settlement adds to the record. */
 export interface Settlement {
   hosts: pb.HostRecord[];
-  origin: pb.TableOrigin;
+  /** By class. */
+  origins: Map<string, pb.TableOrigin>;
   summary: Partial<pb.Epoch>;
 }

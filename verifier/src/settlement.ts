@@ -1,20 +1,25 @@
 // Offences and payouts.
 import { create } from "@bufbuild/protobuf";
-import { Offence, PayoutSchema } from "../gen/assay/v1/record_pb.js";
+import { ClassEpochSchema, Offence, PayoutSchema, type Account, type Params } from "../gen/assay/v1/record_pb.js";
+import { absenceOf, forgetExcusedWeight, isAbsent, settleAbsence } from "./absences.js";
 import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
+import { MAIN } from "./classes.js";
 import type { Court } from "./court.js";
 import { cutOff } from "./cutoffs.js";
 import { conductByRow, isFalseWithoutBond } from "./duties.js";
 import { at, greatest, hex, least } from "./frame.js";
-import { inRange, paceOf, reward } from "./money.js";
+import { inRange, paceOf, reward, worthUnder } from "./money.js";
 import { sweepAll } from "./owners.js";
+import { countDown } from "./payees.js";
+import { ripenOwners } from "./recovery.js";
 import type { Member, Settlement } from "./sealed.js";
 import type { Trial } from "./trial.js";
-import { weigh, type Standing } from "./weights.js";
+import { weigh, type Standing, type Weighed } from "./weights.js";
 
 interface Party extends Member, Standing {
   trial?: Trial;
+  params: Params;
   claimBond: bigint;
 }
 
@@ -22,16 +27,15 @@ interface Party extends Member, Standing {
 export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): Settlement {
   const { sealed, trials } = court;
   const { books, deadlines } = sealed;
-  const { params } = books;
+  const { workMs } = books.params;
   const conduct = conductByRow(court);
   const unusedOvertime = ({ index }: Trial) =>
-    books.rules < 4 || wideOpenings
-      ? 0n
-      : workedMs - greatest(at(sealed.selection.loggedAfterMs, index), params.workMs);
-  const paceOfClaim = (trial: Trial) => paceOf(trial.claim.score, params.workMs, workedMs - unusedOvertime(trial));
+    books.rules < 4 || wideOpenings ? 0n : workedMs - greatest(at(sealed.selection.loggedAfterMs, index), workMs);
+  const paceOfClaim = (trial: Trial) => paceOf(trial.claim.score, workMs, workedMs - unusedOvertime(trial));
   const staked = (trial: Trial) => (books.rules >= 5 ? paceOfClaim(trial) : trial.claim.score);
   const parties = sealed.members.map((member): Party => {
     const key = hex(member.account.key);
+    const { params } = books.classOf(member);
     const trial = trials[member.claim ?? -1];
     const { owed, done, wrongVotes, backed } = conduct[member.row ?? -1] ?? { owed: 0, done: 0, wrongVotes: 0 };
     const unbonded = trial !== undefined && isFalseWithoutBond(books, trial);
@@ -39,7 +43,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
       slotsOwed: BigInt(Math.max(deadlines.dutiesExcused ? done : owed, Math.min(wrongVotes, 1))),
       slotsDone: BigInt(wrongVotes > 0 ? 0 : done),
       wrongVotes: BigInt(wrongVotes),
-      offence: offenceOf(!!trial?.isFalse && !unbonded, backed),
+      offence: offenceOf(!!trial?.isFalse && !unbonded && !params.trial, backed),
       offenceClaim: backed,
       left: books.leaving.has(key),
       backPay: books.backPay.get(key),
@@ -51,10 +55,11 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
     if (trial?.opened && !tooLateToCheck && !unbonded) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, staked(trial));
-    if (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse) payout.fee = 0n;
+    if (params.trial || (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse)) payout.fee = 0n;
     return {
       ...member,
       trial,
+      params,
       claimBond: trial ? bondOf(params, staked(trial)) : 0n,
       payout,
       spoiltPace,
@@ -63,32 +68,74 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     };
   });
 
-  const table = weigh(books, parties, deadlines.closedOutAt > 0n);
-  for (const party of parties) {
-    const { account, payout } = party;
-    settleStake(books, party);
-    payout.earned = params.rewardPerUnit * payout.pace;
-    const due = reward(params.rewardPerUnit, payout.pace, payout.weight, payout.slotsDone, payout.slotsOwed);
-    payout.reward = books.reward(account, due);
-    const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
-    if (gained < 0n && books.rules === 4) cutOff(books, "loss");
-    if (books.rules < 4) account.earnings = least(greatest(gained, 0n), account.balance);
-    // A machine's may be below 0 until its sweep, which passes them on.
-    else account.earnings = account.owner.length > 0 ? gained : inRange(gained);
-    if (!party.stays) account.allowance = 0n;
-    payout.balance = account.balance;
-    payout.bond = account.bond;
-    account.weight = payout.nextWeight;
-    if (payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n)) account.weightedEpoch = books.epoch + 1n;
-  }
+  const names = books.classes.map(({ name }) => name);
+  const tables = books.classes.map((own) => {
+    const members = parties.filter((party) => party.class === own.name);
+    return weigh(books, own, members, parties.length, deadlines.closedOutAt > 0n);
+  });
+  const tableOf = (member: { class: string }) => at(tables, names.indexOf(member.class));
+  for (const party of parties) pay(books, party, tableOf(party));
   sweepAll(books);
+  const partyOf = new Map(parties.map((party) => [party.account, party]));
+  for (const account of books.accounts.values()) carryOver(books, account, tableOf(account), partyOf.get(account));
+  countDown(books);
+  ripenOwners(books);
   if (books.uncoveredFees.length > 0 && books.rules === 4) cutOff(books, "loss");
   const records = trials.map((trial) => ({
-    ...trial.record(params),
-    bond: bondOf(params, staked(trial)),
+    ...trial.record(trial.params),
+    bond: bondOf(trial.params, staked(trial)),
     unusedOvertimeMs: unusedOvertime(trial),
   }));
-  return { ...table, hosts: sealed.recordSettlement(parties, records) };
+  const classes = books.classes.map(({ name, params }, i) =>
+    create(ClassEpochSchema, {
+      name,
+      params,
+      validators: sealed.table.stretch(name).rows.length,
+      ...at(tables, i).summary,
+    }),
+  );
+  return {
+    hosts: sealed.recordSettlement(parties, records),
+    origins: new Map(tables.map(({ origin }, i) => [at(names, i), origin])),
+    summary: { ...at(tables, 0).summary, classes: classes.slice(1) },
+  };
+}
+
+function pay(books: Books, party: Party, table: Weighed): void {
+  const { account, payout, params, stays } = party;
+  settleStake(books, party);
+  payout.excused = stays && isAbsent(account, books.epoch);
+  if (party.class === account.class) payout.excusedWeight = table.converted(absenceOf(account).excusedWeight);
+  const worth = params.trial ? () => 0n : worthUnder(params, table.summary.peakPace);
+  payout.earned = worth(payout.pace);
+  const due = reward(worth, payout.pace, payout.weight + payout.excusedWeight, payout.slotsDone, payout.slotsOwed);
+  payout.reward = books.reward(account, due);
+  const gained = account.earnings + payout.reward - payout.fee - payout.burnt;
+  if (gained < 0n && books.rules === 4) cutOff(books, "loss");
+  if (books.rules < 4) account.earnings = least(greatest(gained, 0n), account.balance);
+  // A machine's may be below 0 until its sweep, which passes them on.
+  else account.earnings = account.owner.length > 0 ? gained : inRange(gained);
+  if (payout.offence !== Offence.UNSPECIFIED) account.allowance = 0n;
+  payout.balance = account.balance;
+  payout.bond = account.bond;
+  account.weight = payout.nextWeight;
+  const weighted = payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n);
+  if (!weighted || params.trial) return;
+  account.weightedEpoch = books.epoch + 1n;
+  account.class = party.class;
+}
+
+/** Settles an account's absence and class, whether or not it is a party. */
+function carryOver(books: Books, account: Account, table: Weighed, party?: Party): void {
+  const stays = party?.stays ?? !books.leaving.has(hex(account.key));
+  const idle = {
+    excused: stays && isAbsent(account, books.epoch),
+    excusedWeight: table.converted(absenceOf(account).excusedWeight),
+  };
+  settleAbsence(account, books.epoch, stays, party?.payout ?? create(PayoutSchema, idle));
+  if (account.class === MAIN || books.nextClasses.some(({ name }) => name === account.class)) return;
+  account.class = MAIN;
+  forgetExcusedWeight(account);
 }
 
 function offenceOf(badClaim: boolean, backed: number | undefined): Offence {
@@ -97,7 +144,7 @@ function offenceOf(badClaim: boolean, backed: number | undefined): Offence {
 }
 
 /** Takes the fee, burns what an offence costs, locks one bond behind the next weight, and frees the rest. */
-function settleStake({ params, totals }: Books, { account, claimBond, payout, stays }: Party): void {
+function settleStake({ totals }: Books, { params, account, claimBond, payout, stays }: Party): void {
   if (payout.offence !== Offence.UNSPECIFIED) payout.burnt += claimBond;
   if (payout.offence === Offence.BACKED_FALSE_CLAIM) payout.burnt += account.bond;
   totals.fees += payout.fee;

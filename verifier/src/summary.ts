@@ -4,12 +4,14 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { samplesRun } from "./rules2/rulings.js";
 import { decodeSamples } from "./samples.js";
 import type { Sealed } from "./sealed.js";
+import { isSmall } from "./snapshot.js";
 import { UNMARKED } from "./trial.js";
 
 export function countsOf({ books, table, selection, deadlines }: Sealed, hosts: pb.HostRecord[]): pb.Counts {
   const claims = hosts.flatMap(({ claim }) => claim ?? []);
   const sum = (value: (claim: pb.ClaimRecord) => number | boolean) => claims.reduce((n, c) => n + Number(value(c)), 0);
   const facts = (outcome: pb.Outcome) => books.facts.filter((fact) => fact.outcome === outcome).length;
+  const small = books.classes.filter((own) => isSmall(table, own)).map(({ name }) => name);
   return create(pb.CountsSchema, {
     claims: claims.length,
     opened: sum(({ openedAt }) => openedAt > 0n),
@@ -27,7 +29,8 @@ export function countsOf({ books, table, selection, deadlines }: Sealed, hosts: 
     validators: table.rows.length,
     keeperSamples: BigInt(sum(({ rulings }) => rulings.reduce((n, ruling) => n + samplesIn(ruling), 0))),
     displaced: selection.displaced,
-    knownVerdicts: selection.known,
+    knownVerdicts: [...selection.known.values()].reduce((a, b) => a + b),
+    acceptedSmall: books.facts.filter((f) => f.outcome === pb.Outcome.UPHELD && small.includes(f.class)).length,
     accepted: books.rules < 3 ? 0 : facts(pb.Outcome.PASSED) + facts(pb.Outcome.UPHELD),
   });
 }

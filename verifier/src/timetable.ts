@@ -57,7 +57,7 @@ export class Timetable {
   }
 }
 
-function periodOf({ periodMs, workMs, validationMs, escalationMs }: Params): bigint {
+export function periodOf({ periodMs, workMs, validationMs, escalationMs }: Params): bigint {
   return periodMs || workMs + validationMs + escalationMs;
 }
 

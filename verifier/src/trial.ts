@@ -65,7 +65,8 @@ export class Committee {
 
 /** A sealed claim on its way to an outcome. */
 export class Trial extends SealedClaim {
-  /** Whether it was opened in time. Only then is `first` its first committee. */
+  openedInTime = false;
+  /** Whether it was opened in time, in a class that is not small. Only then is `first` its first committee. */
   hasFirstCommittee = false;
   second?: Committee;
   calledAt = 0n;
@@ -94,6 +95,8 @@ export class Trial extends SealedClaim {
   constructor(
     index: number,
     claim: pb.Claim,
+    /** Those of its class. */
+    readonly params: pb.Params,
     readonly first: Committee,
   ) {
     super(index, claim);

@@ -73,7 +73,7 @@ export function inheritVotes(old: OldCourt): Court {
     trial.inherited = { secondVotes, briefHash };
     court.changed.add(trial);
     if (!first) continue;
-    trial.hasFirstCommittee = true;
+    trial.openedInTime = trial.hasFirstCommittee = true;
     trial.first.votes.set(first.votes);
     trial.first.valid = first.valid;
     trial.first.invalid = first.invalid;

@@ -5,6 +5,7 @@ import { Books } from "./books.js";
 import { demandEqual } from "./compare.js";
 import { BadInput, Discrepancy, demand, within } from "./errors.js";
 import { Reader, exportsAt, readItems } from "./export.js";
+import { checkFields } from "./fields.js";
 import { HASH_BYTES, hex, same, u32 } from "./frame.js";
 import { checkpointHash, networkId } from "./hashes.js";
 import { checkSuccessions, keepsSuccessions } from "./keys.js";
@@ -64,6 +65,8 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   demand(!known.network || same(networkId(known.network), networkId(network)), "it is of another network");
   const before = await reader.one("before");
   checkVersion("its checkpoint", before.version);
+  checkFields(network.version, pb.NetworkSchema, network);
+  checkFields(before.version, pb.CheckpointSchema, before);
   const linked = checkLink(network, before, known.checkpoint);
 
   const books = within("the first checkpoint", () => new Books(network, before));
@@ -91,10 +94,11 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
 /** Checks what a first checkpoint can show by itself of who may sign. */
 function checkHolders(books: Books): void {
   checkSuccessions(books, books.roster);
-  for (const { key, owner, signer, allowance, nonce } of books.start.accounts) {
+  for (const { key, owner, signer, allowance, nonce, ...account } of books.start.accounts) {
+    books.classOf(account);
     const sound =
       owner.length === 0
-        ? signer.length === 0 && allowance === 0n
+        ? (signer.length === 0 || (books.rules >= 5 && nonce > 0n)) && allowance === 0n
         : nonce === 0n && books.accounts.get(hex(owner))?.nonce;
     demand(sound, `account ${hex(key)} is a machine in part, and has no owner that can be one`);
   }

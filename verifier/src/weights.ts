@@ -1,11 +1,18 @@
 // The next weight table.
 import { create } from "@bufbuild/protobuf";
-import { TableOriginSchema, TableRule, type Params, type Payout } from "../gen/assay/v1/record_pb.js";
+import {
+  TableOriginSchema,
+  TableRule,
+  type ClassEpoch,
+  type Params,
+  type Payout,
+  type TableOrigin,
+} from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
-import { MAX_UINT64, greatest, least } from "./frame.js";
+import { MAIN, type MachineClass } from "./classes.js";
+import { MAX_UINT64, greatest, least, sum } from "./frame.js";
 import { nextWeight } from "./money.js";
 import { MAX_SCORE } from "./puzzle.js";
-import type { Settlement } from "./sealed.js";
 
 const MAX_BLENDED_TOTAL = 2n ** 62n - 1n;
 /** In unknown units, the keys with a pace are taken to hold at least one of this many parts of the weight. */
@@ -23,33 +30,54 @@ export interface Standing {
   payout: Payout;
 }
 
-/** Fills in `weight` and `nextWeight` of every payout. */
-export function weigh(books: Books, all: readonly Standing[], closedOut: boolean): Omit<Settlement, "hosts"> {
-  const { params, origin, start, rules } = books;
+/** One class's next table. */
+export interface Weighed {
+  origin: TableOrigin;
+  summary: Pick<ClassEpoch, "tableRule" | "stayingWeight" | "backedWeight" | "totalPace" | "pacesCapped" | "peakPace">;
+  /** Puts a weight of the old table in this epoch's units. */
+  converted(weight: bigint): bigint;
+}
+
+/** Fills in `weight` and `nextWeight` of every payout of a class. `members` counts those of all classes. */
+export function weigh(
+  books: Books,
+  own: MachineClass,
+  all: readonly Standing[],
+  members: number,
+  closedOut: boolean,
+): Weighed {
+  const [{ start, rules }, { params, origin }] = [books, own];
   const scoredUnderRules1 = rules >= 4 && start.version === 1 && (start.totals?.rewarded ?? 0n) > 0n;
   const totalPace = sum(all, ({ payout }) => payout.pace);
-  const was = scoredUnderRules1 ? start.params : origin.params;
+  const hasRows = all.some(({ tableWeight }) => tableWeight > 0n);
+  const was = !hasRows ? params : scoredUnderRules1 ? start.params : origin.params;
   const pacesCapped = rules >= 4 && was?.puzzle !== params.puzzle && origin.carriedEpochs === 0 && needsNoNewcomer(all);
   const scalingPace = sum(all, ({ tableWeight, payout }) => (pacesCapped && tableWeight === 0n ? 0n : payout.pace));
   const [rule, convert] = conversion(params, was, all, scalingPace, pacesCapped ? boundingKeys(all) : {});
-  const blends = rule !== TableRule.STANDS;
-  const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(all.length));
+  const [blends, alone] = [rule !== TableRule.STANDS, start.classes.length === 0];
+  const cap = least(MAX_SCORE, MAX_BLENDED_TOTAL / BigInt(Math.max(members, 1)));
+  const converted = (weight: bigint) =>
+    weight > 0n && (blends || !alone) ? greatest(least(convert(weight), cap), 1n) : weight;
   const dust = rule === TableRule.BLEND ? params.minScore / DUST_PARTS : 0n;
   for (const { tableWeight, stays, spoiltPace, payout } of all) {
-    payout.weight = blends && tableWeight > 0n ? greatest(least(convert(tableWeight), cap), 1n) : tableWeight;
+    payout.weight = converted(tableWeight);
     const kept = origin.carriedEpochs > 0 ? 0n : payout.weight;
     const pace = greatest(payout.pace, least(spoiltPace, payout.weight)) || (closedOut ? kept : 0n);
     const counted = pacesCapped ? least(pace, payout.weight + payout.weight / 10n) : pace;
-    if (stays) payout.nextWeight = blends ? blend(dust, nextWeight(kept, counted), pace) : kept;
+    if (stays && leavesWeight(books, own))
+      payout.nextWeight = blends ? blend(dust, nextWeight(kept, counted), pace) : kept;
   }
 
-  const empty = all.every(({ payout }) => payout.nextWeight === 0n);
+  const needsRows = alone && params.smallBelow === 0 && hasRows;
+  const empty = needsRows && all.every(({ payout }) => payout.nextWeight === 0n);
   if (empty) for (const { payout } of all) payout.nextWeight = payout.weight;
   const staying = all.filter(({ stays }) => stays);
+  const peakPace = params.rewardPool > 0n && !params.trial ? greatest(inheritedPeak(own), totalPace) : 0n;
   return {
     origin: create(TableOriginSchema, {
       params: blends ? params : was,
       carriedEpochs: empty ? origin.carriedEpochs + 1 : 0,
+      peakPace,
     }),
     summary: {
       tableRule: empty ? TableRule.STANDS : rule,
@@ -57,8 +85,19 @@ export function weigh(books: Books, all: readonly Standing[], closedOut: boolean
       backedWeight: sum(staying, ({ payout }) => least(payout.weight, payout.pace)),
       totalPace,
       pacesCapped,
+      peakPace,
     },
+    converted,
   };
+}
+
+function leavesWeight({ nextClasses }: Books, { name, params }: MachineClass): boolean {
+  return name === MAIN || (!params.trial && nextClasses.some((next) => next.name === name && !next.params?.trial));
+}
+
+function inheritedPeak({ params, origin }: MachineClass): bigint {
+  const settings = ["puzzle", "cost", "workMs", "poolResets"] as const;
+  return settings.every((setting) => origin.params?.[setting] === params[setting]) ? origin.peakPace : 0n;
 }
 
 interface Bounds {
@@ -115,8 +154,4 @@ function conversion(
 function blend(dust: bigint, next: bigint, pace: bigint): bigint {
   if (pace > 0n) return greatest(next, 1n);
   return next < dust ? 0n : next;
-}
-
-function sum(all: readonly Standing[], part: (standing: Standing) => bigint): bigint {
-  return all.reduce((total, standing) => total + part(standing), 0n);
 }

@@ -17,7 +17,9 @@ const file = vectors<{
 for (const { name, stamp, batch, skipped } of file.cases) {
   test(`a batch ${skipped ? "is refused" : "counts"}: ${name}`, () => {
     const books = new Books(fromJson(pb.NetworkSchema, file.network), fromJson(pb.CheckpointSchema, file.checkpoint));
-    const entry = { index: books.index + 1n, stamp: BigInt(stamp), batch: fromBinary(pb.BatchSchema, unhex(batch)) };
+    // Keepers drop unknown fields as they read the log, so no export has one.
+    const decoded = fromBinary(pb.BatchSchema, unhex(batch), { readUnknownFields: false });
+    const entry = { index: books.index + 1n, stamp: BigInt(stamp), batch: decoded };
     const apply = () => new Replay(books).apply(create(pb.EntrySchema, entry));
     if (skipped) assert.throws(apply, (error) => error instanceof Discrepancy || error instanceof BadInput);
     else assert.doesNotThrow(apply);

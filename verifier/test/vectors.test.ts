@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromJson, type DescMessage, type JsonValue, type MessageShape } from "@bufbuild/protobuf";
+import { JointKeySchema } from "../gen/assay/v1/operator_pb.js";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { batchHash, wholeOpeningHash, witnessHash } from "../src/batches.js";
 import { blsSignedBy } from "../src/bls.js";
@@ -11,6 +12,7 @@ import { isUsableKey, signedBy } from "../src/ed25519.js";
 import { Discrepancy } from "../src/errors.js";
 import { EMPTY, H, at, hex, same } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
+import { jointKey, memberHash } from "../src/joint.js";
 import { SAMPLES, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../src/puzzle.js";
 import { NO_BRIEF, briefOf, checkOf, firstWrong, hashBrief } from "../src/rules2/briefs.js";
 import { ALL_SAMPLES } from "../src/samples.js";
@@ -40,6 +42,13 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     approval: of(pb.ConsentSchema, hashes.approvalHash),
     "owner-order": of(pb.OwnerOrderSchema, hashes.ownerOrderHash),
     succession: of(pb.SuccessionSchema, (n, m) => hashes.successionHash(n, 2, m.key)),
+    appointment: of(pb.SuccessionSchema, (n, m) => hashes.appointmentHash(n, m.key)),
+    recovered: of(pb.SuccessionSchema, (n, m) => hashes.recoveredHash(hashes.successionHash(n, 2, m.key))),
+    countersignature: of(pb.OrderSchema, (n, m) => hashes.countersignedHash(hashes.orderHash(n, m))),
+    prepared: of(pb.RosterSchema, hashes.preparedHash),
+    "joint-signature": of(JointKeySchema, (n, m) => memberHash(jointKey(m.threshold, m.members), n)),
+    instruction: of(pb.InstructionSchema, hashes.instructionHash),
+    enrolment: of(pb.EnrolmentSchema, hashes.enrolmentHash),
     batch: of(pb.BatchSchema, batchHash),
     "whole-opening": of(pb.OpeningSchema, wholeOpeningHash),
     witness: of(pb.WitnessSchema, witnessHash),
@@ -155,7 +164,12 @@ for (const vector of committee.draws) {
     for (const { claim, rows } of vector.committees) assert.deepEqual([...draw.committee(claim)], rows);
     for (const { id, offset, weight, duties } of vector.seats) {
       const row = table.rows.findIndex(({ key }) => hex(key) === id);
-      assert.deepEqual(at(table.rows, row), { key: unhex(id), offset: BigInt(offset), weight: BigInt(weight) });
+      assert.deepEqual(at(table.rows, row), {
+        class: "",
+        key: unhex(id),
+        offset: BigInt(offset),
+        weight: BigInt(weight),
+      });
       const claims = vector.claims > MAX_CLAIMS_DRAWN ? duties.map((d) => d.claim) : [...Array(vector.claims).keys()];
       const held = claims.map((claim) => ({ claim, slots: draw.committee(claim).filter((r) => r === row).length }));
       assert.deepEqual(
@@ -167,7 +181,8 @@ for (const vector of committee.draws) {
 }
 
 test("invalid tables are refused", () => {
-  for (const { name, rows } of committee.invalid_tables) assert.throws(() => tableOf(rows), Discrepancy, name);
+  for (const { name, rows } of committee.invalid_tables)
+    assert.throws(() => new Draw(tableOf(rows), EMPTY, 1, 1, 1), Discrepancy, name);
 });
 
 test("the group's signature verifies, and no invalid one does", () => {

@@ -96,7 +96,13 @@ test("only votes in rising order make a ballot", () => {
 
 test("rewards and next weights match their vectors", () => {
   for (const v of file.rewards) {
-    const paid = reward(BigInt(v.rate), BigInt(v.pace), BigInt(v.weight), BigInt(v.slots_done), BigInt(v.slots_owed));
+    const paid = reward(
+      (units) => BigInt(v.rate) * units,
+      BigInt(v.pace),
+      BigInt(v.weight),
+      BigInt(v.slots_done),
+      BigInt(v.slots_owed),
+    );
     assert.equal(String(paid), v.reward);
   }
   for (const v of file.next_weights) assert.equal(String(nextWeight(BigInt(v.weight), BigInt(v.pace))), v.next_weight);

@@ -3,6 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import type { Books } from "../books.js";
 import { bondOf } from "../claims.js";
+import { MAIN } from "../classes.js";
 import { EMPTY, MAX_INT64, at, greatest, hex, least } from "../frame.js";
 import { VALID, type Member, type Settlement } from "../sealed.js";
 import { checkOf } from "./briefs.js";
@@ -58,7 +59,7 @@ export function settle(court: Court, workedMs: bigint): Settlement {
   const { rule: tableRule, stayingWeight, backedWeight } = table;
   return {
     hosts: sealed.recordSettlement(parties, records),
-    origin: table.origin(),
+    origins: new Map([[MAIN, table.origin()]]),
     summary: books.rules > 1 ? { tableRule, stayingWeight, backedWeight } : {},
   };
 }

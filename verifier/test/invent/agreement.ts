@@ -3,20 +3,23 @@ import assert from "node:assert/strict";
 import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
+import type { Item } from "../../src/export.js";
 import { Invention, planOf, type Plan } from "./invention.js";
 import { situations } from "./reach.js";
+import { EPOCHS } from "./scene.js";
 import { assay, scratch, verifier, writeExport } from "../project.js";
 
-const EPOCHS = 6;
 const NETWORKS = Math.max(30, Number(process.env.NETWORKS ?? 0));
 const folder = scratch();
 
 /** Has both verifiers judge an invented network, and returns the situations that it reached. */
-export function agree(plan: Plan, exports: string): Set<string> {
+export function agree(plan: Plan, exports: string, visit: (item: Item) => void = () => {}): Set<string> {
   const invention = new Invention(plan);
   mkdirSync(exports);
   for (let n = 0; n < EPOCHS; n++) {
-    writeExport(join(exports, `epoch-${invention.scene.books.epoch}`), invention.nextExport());
+    const [file, items] = [join(exports, `epoch-${invention.scene.books.epoch}`), invention.nextExport()];
+    writeExport(file, items);
+    items.forEach(visit);
   }
   const audit = assay("audit", exports, `--without-openings=${plan.pruned}`);
   assert.equal(audit.status, 0, audit.stdout + audit.stderr);

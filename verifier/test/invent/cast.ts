@@ -6,6 +6,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { RosterSchema, type Roster } from "../../gen/assay/v1/record_pb.js";
 import { H, at, hex } from "../../src/frame.js";
 import { SUITE, threshold } from "../../src/bls.js";
+import { jointKey, memberHash } from "../../src/joint.js";
 
 const bls = bls12_381.shortSignatures;
 const { Fr } = bls12_381.fields;
@@ -31,6 +32,11 @@ export class Dice {
   pick<T>(items: readonly T[]): T {
     return at(items, this.below(items.length));
   }
+
+  /** One or two things. */
+  some<T>(make: () => T): T[] {
+    return Array.from({ length: 1 + this.below(2) }, make);
+  }
 }
 
 export interface Signer {
@@ -50,6 +56,16 @@ export function newSigner(dice: Dice, marked = false): Signer {
   return { key, sign: (hash) => sign(null, hash, privateKey) };
 }
 
+/** A joint key, for which the last members sign. */
+export function newJointSigner(dice: Dice, needed: number, size: number): Signer {
+  const members = Array.from({ length: size }, () => newSigner(dice)).sort((a, b) => Buffer.compare(a.key, b.key));
+  const keys = members.map((member) => member.key);
+  const key = jointKey(needed, keys);
+  const parts = (hash: Uint8Array) =>
+    members.map((member, i) => Uint8Array.of(i, ...member.sign(memberHash(key, hash))));
+  return { key, sign: (hash) => Buffer.concat([Uint8Array.of(needed, size), ...keys, ...parts(hash).slice(-needed)]) };
+}
+
 /** Keepers with shares of one secret. */
 export class Group {
   readonly roster: Roster;
@@ -57,11 +73,18 @@ export class Group {
   readonly signers: Signer[] = [];
   private readonly coefficients: bigint[];
 
-  constructor(dice: Dice, secret: bigint, generation: bigint, size: number, staying: Roster["keepers"] = []) {
+  constructor(
+    dice: Dice,
+    secret: bigint,
+    generation: bigint,
+    size: number,
+    staying: Roster["keepers"] = [],
+    firstId = generation,
+  ) {
     const rest = Array.from({ length: threshold(size) - 1 }, () => Fr.create(BigInt(`0x${hex(dice.bytes())}`)));
     this.coefficients = [secret, ...rest];
     const keepers = Array.from({ length: size }, (_, i) => {
-      const id = generation + BigInt(i);
+      const id = firstId + BigInt(i);
       return (
         staying.find((keeper) => keeper.id === id) ?? {
           id,

@@ -1,6 +1,7 @@
 // Random claims, openings and goodbyes.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { MAIN } from "../../src/classes.js";
 import { saltOf } from "../../src/compact.js";
 import { EMPTY, at, hex, sha256 } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
@@ -18,22 +19,30 @@ const LONGEST_WORK_MS = 4000;
 export const FLOOD_VOTES = 2100;
 
 /** Scores tend to rise through the phase, so that claims are replaced. */
-export function claim({ dice, books, replay, works, odds }: Scene, host: Signer, luck: number): Kind {
-  const { epoch, params, networkId } = books;
+export function claim({ dice, books, replay, works, odds }: Scene, host: Signer, luck: number, name = MAIN): Kind {
+  const { epoch, networkId } = books;
+  const puzzle = books.puzzleOf({ class: books.classes.some((own) => own.name === name) ? name : MAIN });
   const { challenge, workAt } = replay.summary;
   const job = jobOf(networkId, epoch, challenge, host.key);
   const workedMs = Math.min(Number(books.now - workAt), books.rules < 5 ? Infinity : LONGEST_WORK_MS);
-  const score = 1 + luck + Math.floor(workedMs / MS_PER_UNIT / params.cost);
+  const score = 1 + luck + Math.floor(workedMs / MS_PER_UNIT / puzzle.cost);
   const wrongOdds = dice.oneIn(odds.padding) ? dice.pick([2, 25]) : 0;
   const outputs = Array.from({ length: score }, (_, unit) => {
-    const right = unitOutput(books.puzzle, job, unit);
+    const right = unitOutput(puzzle, job, unit);
     if (!wrongOdds || !dice.oneIn(wrongOdds)) return right;
     // Rules 3 do not see a fault that comes after the short output.
     return Buffer.concat([right.subarray(0, unit % 3 === 0 ? SHORT_BYTES : 0), dice.bytes()], OUTPUT_BYTES);
   });
   const wide = books.rules < 3 || replay.summary.wideOpenings;
   const work = wide ? wideWork(outputs) : compactWork(saltOf(networkId, epoch, host.key), outputs);
-  const value = create(pb.ClaimSchema, { epoch, challenge, host: host.key, score: BigInt(score), root: work.root });
+  const value = create(pb.ClaimSchema, {
+    epoch,
+    challenge,
+    host: host.key,
+    score: BigInt(score),
+    root: work.root,
+    class: name,
+  });
   works.set(hex(value.root), work);
   value.signature = host.sign(hashes.claimHash(networkId, value));
   return { case: "claim", value };

@@ -11,10 +11,13 @@ import type { AnyCourt } from "../../src/replay.js";
 import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
 import { backup, batchSigner, closing, heartbeat, someSigner } from "./batches.js";
+import type { Signer } from "./cast.js";
+import { Custody } from "./custody.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
-import { order, orderAtOnce, release, rosterInBreach } from "./operator.js";
+import { Market } from "./market.js";
+import { nextKeepers, order, orderAtOnce, release, rosterInBreach } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
 import { readModule } from "./start.js";
@@ -22,6 +25,7 @@ import * as voting from "./voting.js";
 import * as voting2 from "./voting2.js";
 
 const FIRST_STAMP = 1_800_000_000_000n;
+const HOUR_MS = 3_600_000n;
 
 /** One in how many entries of a phase is the upgrade, so that it can fall anywhere in the longer ones. */
 const UPGRADE_ODDS: Record<Phase, number> = {
@@ -46,6 +50,8 @@ export interface Plan {
   keys?: boolean;
   /** The name of the test module that is its puzzle. */
   module?: string;
+  /** Under rules 5, with `keys`. It uses all that those added for markets. */
+  market?: boolean;
 }
 
 /**
@@ -63,6 +69,8 @@ export class Invention {
   readonly scene: Scene;
   readonly reach: Reach;
   readonly keyring?: Keyring;
+  private readonly market?: Market;
+  private readonly custody?: Custody;
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
@@ -76,9 +84,14 @@ export class Invention {
       plan.version,
       !!plan.pruned && lastRules < 3,
       plan.module ? readModule(plan.module) : undefined,
+      plan.market,
     );
     this.reach = new Reach(Math.max(lastRules, 2));
     if (plan.keys) this.keyring = new Keyring(this.scene);
+    if (plan.market && this.keyring) {
+      this.market = new Market(this.scene, this.keyring);
+      this.custody = new Custody(this.scene, this.keyring);
+    }
     this.firstEpoch = this.scene.books.epoch;
   }
 
@@ -100,7 +113,7 @@ export class Invention {
     return [
       {
         case: "network",
-        value: { ...books.network, version: after.version, keepers: books.start.roster?.keepers ?? [] },
+        value: { ...books.network, version: books.rules, keepers: books.start.roster?.keepers ?? [] },
       },
       { case: "before", value: books.start },
       ...entries.map((entry): Item => ({ case: "entry", value: this.exported(entry, epoch) })),
@@ -126,7 +139,7 @@ export class Invention {
     const sealWaits =
       scene.replay.stage.phase === "work" && books.epoch % 3n === 0n && overdueMs >= 0n && overdueMs < 500n;
     const beat = signed && !sealWaits && heartbeat(scene, this.servingSince, stamp);
-    if (beat) commands.splice(Math.min(1, commands.length), 0, beat);
+    if (beat) commands.splice(Math.min(1, commands.length), 0, this.market?.dress(beat) ?? beat);
     const batch = create(pb.BatchSchema, {
       version,
       keeper: scene.keeper,
@@ -173,6 +186,7 @@ export class Invention {
     const { dice, books, odds, replay } = this.scene;
     if (books.now === 0n) return FIRST_STAMP;
     const { dueAt, outageMs } = books.timetable;
+    if (this.market && dice.oneIn(150)) return books.now + dice.pick([1n, 12n, 24n]) * HOUR_MS;
     const gap = () =>
       dice.oneIn(replay.stage.phase === "challenge" ? 8 : 25)
         ? 31_000n
@@ -189,8 +203,10 @@ export class Invention {
     const stopped = version >= SIGNED_BATCHES && books.rules < SIGNED_BATCHES;
     const fresh = this.freshCommands()
       .filter((kind) => kind !== undefined)
-      .filter((kind) => !stopped || (kind.case !== "opening" && kind.case !== "ballot"));
+      .filter((kind) => !stopped || (kind.case !== "opening" && kind.case !== "ballot"))
+      .map((kind) => this.market?.dress(kind) ?? kind);
     const commands = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
+    commands.push(...(this.market?.commands() ?? []), ...(this.custody?.commands() ?? []));
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);
     const repeated = posted.at(-1 - dice.below(40));
@@ -219,14 +235,18 @@ export class Invention {
     if (scene.version > 1 && dice.oneIn(odds.goodbye)) fresh.push(hosts.goodbye(scene));
     const released = stage.phase === "waiting" && books.timetable.dueAt <= books.now && dice.oneIn(4);
     if (released) fresh.push(release(scene));
-    if (released || stage.phase === "challenge")
+    const { draw, drawAt } = scene.replay.surprise;
+    if (stage.phase === "waiting" && drawAt !== 0n && drawAt <= books.now)
+      fresh.push(keepers.share(scene, pb.Purpose.MOMENT, books.startHash, draw));
+    if ((released && !this.market) || stage.phase === "challenge")
       fresh.push(keepers.share(scene, pb.Purpose.CHALLENGE, books.startHash));
     if (stage.phase === "sealed") {
       fresh.push(keepers.share(scene, pb.Purpose.SEED, snapshotHash(books.networkId, stage.seal)));
     }
     if (stage.phase === "work" && dice.oneIn(odds.claim)) {
-      for (let n = 0; n < 2; n++) fresh.push(hosts.claim(scene, dice.pick(scene.hosts), dice.below(6)));
-      if (dice.oneIn(odds.eager)) fresh.push(hosts.claim(scene, at(scene.hosts, 1), 8));
+      const claim = (host: Signer, luck: number) => hosts.claim(scene, host, luck, this.market?.classOf(host));
+      for (let n = 0; n < 2; n++) fresh.push(claim(dice.pick(scene.hosts), dice.below(6)));
+      if (dice.oneIn(odds.eager)) fresh.push(claim(at(scene.hosts, 1), 8));
     }
     if (stage.phase === "court" && stage.court.trials.length > 0) fresh.push(...this.courtCommands(stage.court));
     return fresh;
@@ -242,7 +262,11 @@ export class Invention {
     const ruling = () =>
       court instanceof Court ? voting.ruling(scene, court, this.plan.falseRulings) : voting2.ruling(scene, court);
     const fresh: (Kind | undefined)[] = [];
-    const { epoch, index } = scene.books;
+    const { epoch, index, nextRoster } = scene.books;
+    const disputed =
+      this.plan.falseRulings && court instanceof Court && court.trials.some((t) => t.disputes.size > 0 && !t.closed);
+    if (disputed && version >= 5 && (nextRoster || dice.oneIn(20)))
+      fresh.push(nextRoster ? keepers.join(scene) : nextKeepers(scene));
     // A long backlog takes many entries, so only short windows get one.
     const gap = court.sealed.books.params.validationMs < 1000n ? 4n : 101n;
     if (version === 4 && epoch % 3n === 0n && index % gap === 0n) fresh.push(keepers.backlog(scene));
@@ -250,7 +274,7 @@ export class Invention {
       const opens = odds.congested ? court.sealed.deadlines.isOver(1) && dice.oneIn(4) : dice.oneIn(odds.opening);
       if (opens) fresh.push(hosts.opening(scene, court.sealed));
       const votes = version < 5 || court.sealed.deadlines.isOver(1) || dice.oneIn(odds.timelyBallot);
-      if (votes && dice.oneIn(odds.ballot)) fresh.push(ballot());
+      if (votes && court.sealed.table.total > 0n && dice.oneIn(odds.ballot)) fresh.push(ballot());
       if ((!odds.busy && dice.oneIn(odds.ruling)) || court.sealed.deadlines.isOver(2)) fresh.push(ruling());
       if (court instanceof Court && dice.oneIn(odds.call)) fresh.push(voting.call(scene, court));
     }

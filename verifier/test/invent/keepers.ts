@@ -4,11 +4,15 @@ import * as pb from "../../gen/assay/v1/record_pb.js";
 import { shareMessage } from "../../src/hashes.js";
 import type { Kind, Scene } from "./scene.js";
 
-export function share(scene: Scene, purpose: pb.Purpose, stateHash: Uint8Array): Kind {
-  const { dice, books, replay } = scene;
+export function share(
+  scene: Scene,
+  purpose: pb.Purpose,
+  stateHash: Uint8Array,
+  attempt = scene.replay.summary.attempt,
+): Kind {
+  const { dice, books } = scene;
   const { generation, keepers } = books.roster;
   const keeper = scene.speaker(() => dice.pick(keepers).id);
-  const { attempt } = replay.summary;
   const value = create(pb.ShareSchema, { epoch: books.epoch, attempt, purpose, keeper, generation, stateHash });
   const group = scene.group(generation);
   const message = shareMessage(books.networkId, value);

@@ -5,7 +5,7 @@ import { ORDER_EPOCHS, type Books } from "../../src/books.js";
 import { EMPTY, greatest, hex, same } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
 import { authorOf, mayPost, operatorKey } from "../../src/keys.js";
-import { newSigner, type Signer } from "./cast.js";
+import { newJointSigner, newSigner, type Signer } from "./cast.js";
 import { recall, seenIndex } from "./operator.js";
 import { phaseOf } from "./reach.js";
 import type { Kind, Scene } from "./scene.js";
@@ -30,8 +30,8 @@ const machinesOf = (books: Books) => [...books.accounts.values()].filter(({ owne
 export class Keyring {
   readonly reached = new Set<string>();
   private readonly secrets = new Map<string, Signer>();
-  private readonly owners: Signer[];
-  private readonly payers: Signer[];
+  readonly owners: Signer[];
+  readonly payers: Signer[];
 
   constructor(private readonly scene: Scene) {
     for (const signer of [scene.operator, ...scene.hosts]) this.secrets.set(hex(signer.key), signer);
@@ -58,7 +58,7 @@ export class Keyring {
     const { books, replay } = this.scene;
     const commands = entry.batch?.commands.map(({ kind }) => kind) ?? [];
     const was = new Map([...books.accounts].map(([key, account]) => [key, { ...account }]));
-    const [phase, leaving, orders] = [phaseOf(replay), new Set(books.leaving), new Set(books.orders.keys())];
+    const [phase, leaving, orders] = [phaseOf(replay), new Set(books.leaving.keys()), new Set(books.orders.keys())];
     const authors = commands.map((kind) => kind.case === "order" && authorOf(books, kind.value));
     const note = (name: string, condition: unknown) => condition && this.reached.add(name);
     for (const kind of commands) {
@@ -100,13 +100,13 @@ export class Keyring {
     });
   }
 
-  private newKey(marked = false): Signer {
+  newKey(marked = false): Signer {
     const signer = newSigner(this.scene.dice, marked);
     this.secrets.set(hex(signer.key), signer);
     return signer;
   }
 
-  private secret(key: Uint8Array): Signer {
+  secret(key: Uint8Array): Signer {
     const signer = this.secrets.get(hex(key));
     if (!signer) throw new Error(`no secret for ${hex(key)}`);
     return signer;
@@ -138,8 +138,30 @@ export class Keyring {
     return this.order({ ...kind.value, skipShort, roster: roster && this.roster(roster, successions) });
   }
 
-  private order(value: pb.Order, by?: Uint8Array, sound = false): Kind {
+  /** In a market it may be a joint key. */
+  newOperatorKey(): Signer {
+    const { dice, isMarket } = this.scene;
+    if (!isMarket || dice.oneIn(2)) return this.newKey();
+    const signer = newJointSigner(dice, dice.pick([1, 2]), dice.pick([2, 3]));
+    this.secrets.set(hex(signer.key), signer);
+    return signer;
+  }
+
+  /** Dates an order, and mostly has the given key or the operator's sign it. */
+  give(name: string, order: pb.Order, by?: Uint8Array): Kind {
+    const { index, epoch } = this.scene.books;
+    return this.order({ ...order, id: `${name}-${index}`, epoch, seenIndex: seenIndex(this.scene) }, by);
+  }
+
+  order(value: pb.Order, by?: Uint8Array, sound = false): Kind {
     const { network, networkId, roster } = this.scene.books;
+    if (
+      this.scene.isMarket &&
+      value.roster?.commits.length &&
+      value.roster.generation > roster.generation &&
+      !this.scene.dice.oneIn(3)
+    )
+      value.prepared = this.scene.signAsGroup(hashes.preparedHash(networkId, value.roster));
     const hash = hashes.orderHash(networkId, value);
     return {
       case: "order",
@@ -147,7 +169,7 @@ export class Keyring {
     };
   }
 
-  private roster(keepers: pb.Roster, successions: pb.Succession[]): pb.Roster {
+  roster(keepers: pb.Roster, successions: pb.Succession[]): pb.Roster {
     const { network, networkId } = this.scene.books;
     const roster = { ...keepers, successions };
     if (roster.commits.length === 0) return roster;
@@ -198,7 +220,7 @@ export class Keyring {
   private handOver(): pb.Roster {
     const { dice, books } = this.scene;
     const { successions, generation } = books.roster;
-    const [last, next] = [this.secret(operatorKey(books.network, books.roster)), this.newKey()];
+    const [last, next] = [this.secret(operatorKey(books.network, books.roster)), this.newOperatorKey()];
     const hash = hashes.successionHash(books.networkId, successions.length + 1, next.key);
     const added = create(pb.SuccessionSchema, {
       key: next.key,
@@ -237,7 +259,7 @@ export class Keyring {
   /** Mostly by the operator's key in force. */
   private approve(consent: pb.Consent): void {
     const { dice, books } = this.scene;
-    const others = [books.network.operatorKey, consent.host];
+    const others = [books.network.operatorKey, consent.host, ...[...books.grants.values()].map(({ key }) => key)];
     consent.approver = dice.oneIn(6) ? dice.pick(others) : operatorKey(books.network, books.roster);
     consent.approval = this.secret(consent.approver).sign(hashes.approvalHash(books.networkId, consent));
   }
@@ -254,8 +276,15 @@ export class Keyring {
     });
   }
 
-  private signOwnerOrder(order: pb.OwnerOrder): Kind {
-    const signature = this.secret(order.owner).sign(hashes.ownerOrderHash(this.scene.books.networkId, order));
-    return { case: "ownerOrder", value: { ...order, signature } };
+  /** By the given key, or else mostly by the owner's key in force. */
+  signOwnerOrder(order: pb.OwnerOrder, by?: Uint8Array): Kind {
+    const { accounts, networkId } = this.scene.books;
+    const account = accounts.get(hex(order.owner));
+    const later = by ?? (account?.nonce ? account.signer : EMPTY);
+    const hash = hashes.ownerOrderHash(networkId, order);
+    return {
+      case: "ownerOrder",
+      value: this.signed(order, hash, order.owner, later.length > 0 ? later : order.owner, later.length === 0),
+    };
   }
 }

@@ -76,6 +76,14 @@ export function orderAtOnce(scene: Scene): Kind {
   );
 }
 
+/** Orders the next generation of keepers. */
+export function nextKeepers(scene: Scene): Kind {
+  const { books, operator } = scene;
+  const { roster } = scene.group(nextGeneration(books));
+  const signed = { ...roster, signature: operator.sign(orderedRosterHash(books.networkId, roster)) };
+  return signOrder(scene, create(pb.OrderSchema, { id: `keepers-${books.index}`, epoch: books.epoch, roster: signed }));
+}
+
 export function release(scene: Scene): Kind {
   const { index, epoch } = scene.books;
   // A share rests on this order, so it must follow any other in its entry.

@@ -8,11 +8,14 @@ import { checkpointHash } from "../../src/hashes.js";
 import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
 import { Dice, Group, newSigner, type Signer } from "./cast.js";
+import { withMarketSettings } from "./market.js";
 import { inventStart } from "./start.js";
 import type { Work } from "./work.js";
 
 export type Kind = pb.Command["kind"];
 
+/** How many an invented network plays. */
+export const EPOCHS = 6;
 const NEVER = 1e9;
 /** A module changes only what false claims cost, so its networks have many. */
 const CHEATING = {
@@ -65,6 +68,7 @@ export class Scene {
   readonly dice: Dice;
   readonly operator: Signer;
   readonly hosts: Signer[];
+  readonly lastEpoch: bigint;
   /** By root in hex. */
   readonly works = new Map<string, Work>();
   /** This epoch's whole openings and their brief hashes, by host in hex. */
@@ -86,6 +90,8 @@ export class Scene {
     readonly pruned: boolean,
     /** If it has one, all its params name it. */
     private readonly module?: Uint8Array,
+    /** It uses all that version 5 added for markets. */
+    readonly isMarket = false,
   ) {
     const dice = (this.dice = new Dice(seed));
     this.operator = newSigner(dice);
@@ -95,6 +101,12 @@ export class Scene {
     const { roster } = this.group(1n);
     const start = inventStart(dice, version, this.hosts, roster);
     if (module && start.params) Object.assign(start, { module, params: this.withPuzzle(start.params) });
+    if (isMarket && start.params) start.params = withMarketSettings(dice, start.params);
+    // Only a host with no weight can choose its class.
+    if (isMarket)
+      for (const account of start.accounts.slice(dice.below(4)))
+        Object.assign(account, { weight: 0n, balance: account.balance + account.bond, bond: 0n });
+    this.lastEpoch = start.epoch + BigInt(EPOCHS - 1);
     const keys = {
       groupKey: at(roster.commits, 0),
       operatorKey: this.operator.key,
@@ -120,11 +132,23 @@ export class Scene {
     const { dice } = this;
     const make = () => {
       if (this.version < 4) return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3]));
+      if (this.isMarket && generation > 1n) return this.nextInMarket(generation);
       // Rules 4 take only a small change, in which those who stay keep their entries.
       const staying = dice.oneIn(8) ? [] : this.groups[Number(generation) - 1]?.roster.keepers;
       return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3, 3, 3, 3, 3]), staying);
     };
     return (this.groups[Number(generation)] ??= make());
+  }
+
+  /** One keeper more or fewer, whatever generations were cancelled. */
+  private nextInMarket(generation: bigint): Group {
+    const { keepers } = this.books.roster;
+    const size = keepers.length === 2 ? this.dice.pick([1, 3]) : 2;
+    return new Group(this.dice, this.secret, generation, size, keepers, 1n);
+  }
+
+  signAsGroup(hash: Uint8Array): Uint8Array {
+    return this.group(1n).partial(0n, hash);
   }
 
   /** The secret of one of the open epoch's signers. */

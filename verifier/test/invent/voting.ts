@@ -18,7 +18,7 @@ const rightOutputs = new WeakMap<pb.Claim, Uint8Array[]>();
 function rightOutputsOf({ sealed: { books, seal } }: Court, { claim }: Trial): Uint8Array[] {
   const job = jobOf(books.networkId, books.epoch, seal.challenge, claim.host);
   const outputs =
-    rightOutputs.get(claim) ?? ALL_SAMPLES.map(shortRunner(books.puzzle, job, { ...claim, sealId: seal.id }));
+    rightOutputs.get(claim) ?? ALL_SAMPLES.map(shortRunner(books.puzzleOf(claim), job, { ...claim, sealId: seal.id }));
   rightOutputs.set(claim, outputs);
   return outputs;
 }

@@ -1,0 +1,67 @@
+// Leases and pauses, which excuse a host from claiming.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import { isKnown, type Books } from "./books.js";
+import { demand } from "./errors.js";
+import { greatest, hex, least } from "./frame.js";
+
+const LONGEST_PAUSE = 48n;
+/** A host pauses for at most one of this many epochs. */
+const PAUSE_PARTS = 10n;
+const NO_ABSENCE = create(pb.AbsenceSchema);
+
+export const absenceOf = ({ absence }: pb.Account) => absence ?? NO_ABSENCE;
+
+function change(account: pb.Account, fields: Partial<pb.Absence>): void {
+  const absence = { ...absenceOf(account), ...fields };
+  const { leasedUntil, pausedUntil, nextPause, excusedWeight } = absence;
+  account.absence = leasedUntil || pausedUntil || nextPause || excusedWeight ? absence : undefined;
+}
+
+/** `first` is the first epoch that has not begun. */
+export function lease(account: pb.Account, first: bigint, epochs: bigint): void {
+  const until = first + epochs - 1n;
+  change(account, { leasedUntil: epochs > 0n ? until : least(until, absenceOf(account).leasedUntil) });
+}
+
+export function checkPause({ epoch, pauseUntil, moves }: pb.Goodbye): void {
+  demand(
+    pauseUntil === 0n || (epoch <= pauseUntil && pauseUntil < epoch + LONGEST_PAUSE && !moves),
+    "its pause is malformed",
+  );
+}
+
+export function pause({ accounts, epoch }: Books, { host, pauseUntil }: pb.Goodbye): void {
+  const account = accounts.get(hex(host));
+  if (!account || !isKnown(account, epoch)) return;
+  const { pausedUntil, nextPause } = absenceOf(account);
+  if (pausedUntil === pauseUntil || epoch < nextPause) return;
+  change(account, { pausedUntil: pauseUntil, nextPause: epoch + PAUSE_PARTS * (pauseUntil - epoch + 1n) });
+}
+
+export function isAbsent(account: pb.Account, epoch: bigint): boolean {
+  const { leasedUntil, pausedUntil } = absenceOf(account);
+  return greatest(leasedUntil, pausedUntil) >= epoch;
+}
+
+/** Carries an absence into the next epoch. A key that is no member has a payout for this alone. */
+export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean, payout: pb.Payout): void {
+  if (!account.absence) return;
+  const { leasedUntil, pausedUntil, nextPause } = account.absence;
+  const { excused, excusedWeight, weight, nextWeight, pace } = payout;
+  const next = epoch + 1n;
+  if (excused && isKnown(account, epoch) && account.weightedEpoch < next) account.weightedEpoch++;
+  const standing = weight + excusedWeight;
+  const wasAway = excused && pace < standing - standing / 10n;
+  const kept = greatest((excusedWeight * 4n) / 5n, wasAway ? standing - nextWeight : 0n);
+  change(account, {
+    leasedUntil: stays && leasedUntil >= next ? leasedUntil : 0n,
+    pausedUntil: stays && pausedUntil >= next ? pausedUntil : 0n,
+    nextPause: nextPause > next ? nextPause : 0n,
+    excusedWeight: stays && isKnown(account, next) ? kept : 0n,
+  });
+}
+
+export function forgetExcusedWeight(account: pb.Account): void {
+  change(account, { excusedWeight: 0n });
+}

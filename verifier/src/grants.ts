@@ -1,0 +1,73 @@
+// What other keys than the operator's may order, and how much.
+import { create, isFieldSet } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
+import { demand } from "./errors.js";
+import { EMPTY, MAX_UINT64, hex, isRising, least, same, sum } from "./frame.js";
+
+const MAX_GRANTS = 64;
+const HOUR_MS = 3_600_000n;
+const LIMIT_HOURS = 24n;
+
+const FREE_FIELDS =
+  "id epoch seen_index signer signature transfers skip_short leave_out list_hash earnings deposit names_machines".split(
+    " ",
+  );
+const RIGHT_OF_FIELD: Record<string, pb.Right> = {
+  hold_epoch: pb.Right.HOLD,
+  leases: pb.Right.LEASE,
+  freeze: pb.Right.FREEZE,
+};
+
+export function checkGrants(grants: pb.Grant[], mayHaveSpent: boolean): void {
+  demand(grants.length <= MAX_GRANTS && isRising(grants.map(({ key }) => key)), "its grants are too many, or unsorted");
+  for (const { key, rights, until, spent } of grants) {
+    const known = rights.every((right, i) => right in pb.Right && right > (rights[i - 1] ?? 0));
+    demand(key.length === 32 && known && until >= 0n && (mayHaveSpent || spent.length === 0), "a grant is malformed");
+  }
+}
+
+/** Whether some rights cover an order. A field that only the operator may set needs one that nobody has. */
+export function cover(rights: readonly pb.Right[], order: pb.Order): boolean {
+  const parts = pb.OrderSchema.fields.filter((field) => isFieldSet(order, field) && !FREE_FIELDS.includes(field.name));
+  const needed = parts.map(({ name }) => RIGHT_OF_FIELD[name] ?? pb.Right.UNSPECIFIED);
+  for (const { credit, debit } of order.transfers) {
+    if (credit > 0n) needed.push(order.earnings ? pb.Right.REWARD : pb.Right.DEPOSIT);
+    if (debit > 0n) needed.push(pb.Right.DEBIT);
+    if (credit + debit === 0n) needed.push(pb.Right.NAME);
+  }
+  return needed.length > 0 && needed.every((right) => rights.includes(right));
+}
+
+/** The rights of a key's grant, unless that has ended. */
+export function rightsOf({ grants, now }: Books, key: Uint8Array): pb.Right[] {
+  const grant = grants.get(hex(key));
+  return grant && (grant.until === 0n || grant.until > now) ? grant.rights : [];
+}
+
+/** What a grant has spent after a further amount, unless that is past its limit. */
+export function spentAfter({ spent, limit }: pb.Grant, now: bigint, amount: bigint): pb.Spending[] | undefined {
+  if (amount === 0n) return spent;
+  const hour = now / HOUR_MS;
+  const recent = spent.filter((s) => s.hour >= hour - LIMIT_HOURS);
+  if (least(amount + sum(recent, (s) => s.amount), MAX_UINT64) > limit) return undefined;
+  const earlier = recent.find((s) => s.hour === hour)?.amount ?? 0n;
+  return [
+    ...recent.filter((s) => s.hour < hour),
+    create(pb.SpendingSchema, { hour, amount: least(earlier + amount, MAX_UINT64) }),
+  ];
+}
+
+/** The grants and the payments key that an order leaves, unless the grants are too many. */
+export function keysAfter(books: Books, order: pb.Order): Pick<Books, "grants" | "paymentsKey"> | undefined {
+  const grants = new Map(books.grants);
+  let paymentsKey = order.paymentsKey ?? books.paymentsKey;
+  grants.delete(hex(paymentsKey));
+  for (const grant of order.grants) {
+    const key = hex(grant.key);
+    if (same(grant.key, paymentsKey)) paymentsKey = EMPTY;
+    if (grant.rights.length === 0) grants.delete(key);
+    else grants.set(key, { ...grant, spent: books.grants.get(key)?.spent ?? [] });
+  }
+  return grants.size <= MAX_GRANTS ? { grants, paymentsKey } : undefined;
+}

@@ -1,0 +1,55 @@
+// The audit must reach this verifier's result from random logs that use all that version 5 added for markets at once.
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test } from "node:test";
+import type { DescField } from "@bufbuild/protobuf";
+import { reflect } from "@bufbuild/protobuf/reflect";
+import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Item } from "../src/export.js";
+import { isKnownField, nameOf, visitFields } from "../src/fields.js";
+import { isJoint } from "../src/joint.js";
+import { FIRST_ADDITION } from "../src/more.js";
+import { agree } from "./invent/agreement.js";
+import { scratch } from "./project.js";
+
+const NETWORKS = Math.max(4, Number(process.env.NETWORKS ?? 0));
+/** More are played, up to this many, while something has not come up. */
+const MOST_NETWORKS = 30;
+const folder = scratch();
+
+/** What no field shows by being set. */
+const SITUATIONS: Record<string, (item: Item) => unknown> = {
+  "a claim passed by its class": (i) => i.case === "fact" && i.value.class && i.value.outcome === pb.Outcome.PASSED,
+  "a pool that cuts pay": (i) =>
+    i.case === "epoch" &&
+    i.value.params &&
+    i.value.totalPace > 0n &&
+    i.value.peakPace * i.value.params.rewardPerUnit > i.value.params.rewardPool,
+  "pay for excused weight": (i) => i.case === "host" && i.value.payout?.excusedWeight && i.value.payout.reward,
+  "a joint operator": (i) => i.case === "after" && i.value.roster?.successions.some((s) => isJoint(s.acceptance)),
+  "a recovered operator": (i) => i.case === "after" && i.value.roster?.successions.some((s) => s.appointer.length),
+  "a recovered owner": (i) => i.case === "after" && i.value.accounts.some((a) => a.nonce && a.signer.length),
+  "an enrolled machine": (i) => i.case === "after" && i.value.accounts.some((a) => /^acme\/\d/.test(a.name)),
+  "a host's address in force": (i) => i.case === "after" && i.value.accounts.some((a) => !a.nonce && a.payee?.address),
+  "the next rules": (i) => i.case === "after" && i.value.version === 6,
+};
+
+const withInner = (field: DescField): DescField[] => [field, ...(field.message?.fields.flatMap(withInner) ?? [])];
+const ADDITIONS = pb.file_assay_v1_record.messages
+  .flatMap(({ fields }) => fields.filter(({ number }) => number >= FIRST_ADDITION))
+  .flatMap(withInner)
+  .filter(isKnownField);
+
+test("the audit agrees on invented markets, which set every addition", () => {
+  const missed = new Set([...ADDITIONS.map(nameOf), ...Object.keys(SITUATIONS)]);
+  const note = (item: Item) => {
+    const schema = item.case && ExportResponseSchema.field[item.case].message;
+    if (schema && item.value) visitFields(reflect(schema, item.value), (field) => missed.delete(nameOf(field)));
+    for (const [name, isShownBy] of Object.entries(SITUATIONS)) if (isShownBy(item)) missed.delete(name);
+  };
+  for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed.size > 0); seed++) {
+    agree({ seed, version: 5, pruned: false, keys: true, market: true }, join(folder, String(seed)), note);
+  }
+  assert.deepEqual([...missed], []);
+});
