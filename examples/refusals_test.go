@@ -137,6 +137,12 @@ func (r refusals) inWork() *pb.Claim {
 	changed := func(change func(*pb.Claim)) proto.Message { return &pb.PostClaimRequest{Claim: with(claim, change)} }
 	get(r.c.Client.PostClaim(r.t.Context(), &pb.PostClaimRequest{Claim: claim}))
 	r.expect("MALFORMED", changed(func(c *pb.Claim) { c.Root = nil }), new(pb.PostGoodbyeRequest))
+	pause := func(h *keepertest.Host, until uint64) *pb.PostGoodbyeRequest {
+		return &pb.PostGoodbyeRequest{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: 1, PauseUntil: until})}
+	}
+	get(r.c.Client.PostGoodbye(r.t.Context(), pause(r.member, 1)))
+	r.expect("LIMIT", pause(r.member, 2))
+	r.expect("NOT_FOUND", pause(r.stranger, 1))
 	r.expect("DRIFTED", changed(func(c *pb.Claim) { c.Challenge = nil }))
 	r.expect("LIMIT", changed(func(c *pb.Claim) { c.Score-- }))
 	r.expect("CONFLICT", changed(func(c *pb.Claim) { c.Root[0]++ }))

@@ -64,6 +64,10 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The tournament's full results](tournament-results.md) | The odds on the real ledger, all 59 strategies, floods and outages. |
 | [The weight table](weight-table.md) | Under rules 2, weights moved by a fifth only under mass absence. |
 | [Pay](pay.md) | Under rules 2, a score was paid as the weight that it brought did its duties. |
+| [The reward pool](reward-pool.md) | A pool is shared over the highest total pace so far. What a flood and a surge still do. |
+| [Surprise](surprise.md) | Keepers sign draws with no memory. What each schedule earns, and what surprise cannot stop. |
+| [Leases and pauses](leases.md) | Lost weight still counts for pay, and a lease forbids nothing. |
+| [Hooks round the work](work-hooks.md) | A second process resumes the customer's job, whatever befalls the host. |
 | [Period and grace](period-and-grace.md) | Epochs begin on a fixed grid, and hosts get time to come back after an outage. |
 | [Dust and late openings](dust.md) | Keepers compute samples before the opening, and are sized for a list with room for all. One core reaches the minimum. |
 | [What an outage still cost](overtime.md) | Stakes follow the pace, and keepers record that they told the challenge. Two restarts stay, and why. |

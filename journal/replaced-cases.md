@@ -438,3 +438,8 @@ In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up t
 ## A change of keepers beside a lone gray fault
 
 The simulation's new schedules for keys first added a change of keepers to every kind of schedule. Two of 300 failed, at seeds 52 and 204. Both were schedules of one gray fault, whose checks want every other running keeper to serve, and no election. Each named a keeper that had been removed, and rightly served nobody. Those checks stay as they are. The schedules for keys now all play storms, which have gray faults too. No second reader has seen this change.
+
+## Surprise and the pool
+
+- The simulation's crippled keeper must let two epochs settle in a fixed time. One of the new schedules with surprise failed that by luck: its first epoch took 14 draws. In those schedules the fault now lasts twice as long, and the same pace is asked of the time that draws did not take. Other schedules have no draws, and the same limit as before.
+- Two planted bugs named `slotsDone` as the fourth parameter of the reward's function. It is now the third.

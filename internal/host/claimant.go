@@ -144,7 +144,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
-	if c.wantsPost(v, score, score == goal, untilPost <= 0) && c.reserveClaim() {
+	if c.wantsPost(v, score, score == goal || c.isJobsTurn(), untilPost <= 0) && c.reserveClaim() {
 		c.postedAt, c.postedEarly = now, early
 		if untilPost <= 0 {
 			c.postedAt = max(now, next)

@@ -94,6 +94,21 @@ func TestAJobGetsTheMachineBackInAnEpochThatIsNeverSealed(t *testing.T) {
 	})
 }
 
+func TestAHostThatMustYieldInOvertimeKeepsItsPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		r.start(0, tireless, new(busyJob).install)
+		time.Sleep(10 * time.Second)
+		for range 5 {
+			r.outage(20 * time.Second)
+			time.Sleep(2 * time.Second)
+		}
+		if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < tirelessScore*99/100 {
+			t.Errorf("its pace is %d", pace)
+		}
+	})
+}
+
 func TestAJobIsResumedAsSoonAsTheScoreIsClaimed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, job := newRecord(t, testScore), new(busyJob)

@@ -54,6 +54,7 @@ func TestAMachineThatIsUpATenthOfTheTimeEarnsUnderAQuarter(t *testing.T) {
 		{Name: "the same, stretching every epoch", Up: afterSettlement, OpensAt: tournament.AtAbandonment},
 		{Name: "once the epoch is long overdue", Up: lurking(func(o tournament.Outlook) bool { return o.Overdue > 17*time.Minute })},
 		{Name: "for one run of epochs in seven", Up: lurking(func(o tournament.Outlook) bool { return o.Epoch%300 < 45 })},
+		{Name: "for one in five, stretching them", Up: lurking(func(o tournament.Outlook) bool { return o.Epoch%300 < 60 }), OpensAt: tournament.AtAbandonment},
 		{Name: "for one second in ten", Up: func(o tournament.Outlook) bool { return o.Open/time.Second%10 == 0 }},
 		{Name: "borrowed, just after each settlement", Up: afterSettlement, Borrows: 3},
 	}
@@ -72,7 +73,7 @@ func TestAMachineThatIsUpATenthOfTheTimeEarnsUnderAQuarter(t *testing.T) {
 	}
 }
 
-// These are the figures of docs/security.md, and the control of the test above.
+// These are the figures of docs/market.md, and the control of the test above.
 func TestWhatSurpriseCannotStop(t *testing.T) {
 	t.Parallel()
 	honestPlay := &baselines{setting: longMatch()}
