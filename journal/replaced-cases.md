@@ -443,3 +443,6 @@ The simulation's new schedules for keys first added a change of keepers to every
 
 - The simulation's crippled keeper must let two epochs settle in a fixed time. One of the new schedules with surprise failed that by luck: its first epoch took 14 draws. In those schedules the fault now lasts twice as long, and the same pace is asked of the time that draws did not take. Other schedules have no draws, and the same limit as before.
 - Two planted bugs named `slotsDone` as the fourth parameter of the reward's function. It is now the third.
+## Too few simulated upgrades
+
+`TestAPlantedReleaseIsRolledOut` played 180 schedules. None broke a promise, but none drew the fault in which all keepers stop storing proofs, so the test failed its own check of coverage. It now plays those seeds and 180 more, with the same checks. No second reader has seen this change.

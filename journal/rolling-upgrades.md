@@ -38,6 +38,8 @@ Old keepers would apply that batch, and new ones would find its signature false:
 | Keep each release's schema | It works, and is more to do for each version. |
 | **Number the fields of version N from N × 10,000, and walk the bytes** | Both releases run the same 18 lines on the same numbers. A new field's tag takes 3 bytes. |
 
+On one core, a batch of 200 claims takes 37 to 44 µs to walk, of the 4.1 to 4.3 ms that it takes to decode and verify. The keeper that takes a claim spends another 0.5 µs, so that no client can have a whole batch skipped.
+
 ## Three holes in the first design
 
 | hole | mend |
@@ -52,9 +54,31 @@ Old keepers would apply that batch, and new ones would find its signature false:
 A scenario's `upgrade_from` rolls every process forth, back and forth in three epochs, and activates the rules for the fifth. Servers restart during the work and from the seal on, and hosts between epochs.
 It is part of the program, and not of a test, because the next release must run it against the real release 5.
 
+All of this ran on four cores of a busy machine, with five keepers unless a seed chose otherwise.
+
+| run | result |
+| --- | --- |
+| 100 and 200 hosts with fixed scores, through 2 relays | No pay lost, in four runs of four. Every promise held. |
+| 1,500 simulated schedules | The rules changed in 1,211, of which 53 were during a change of keepers. Outdated keepers halted 800 times. One failed, [through the judge](replaced-cases.md#the-judge-opened-the-window-too-early). Four planted bugs are caught within 34 seeds. |
+| The soak, seeds 1 to 8, two at a time | All kept every promise, but **three failed**: 25, 32 and 90 honest claims missed a work phase of 5 s. |
+| Those three, one at a time | All passed. |
+
+In the three failures, hosts had waited 680 to 1,160 s for a core. In two, three keepers of seven restarted in those 5 s. The third followed 14 s in which no host could reach a keeper.
+We take them for overload, to which the restarts add: seeds 4 and 5 pass two at a time with no upgrade. No run on a larger machine has confirmed that.
+
+Hosts that work until the seal lose pay for each moment by which the challenge is late. These are the shares lost, in percent, from one run each:
+
+| | forth | back | forth | last of rules 5 | first of rules 6 |
+| --- | --- | --- | --- | --- | --- |
+| 200 hosts, 20 s of work | 0.00 | 0.07 | 0.00 | 0.07 | 0.59 |
+| 1,000 hosts, 30 s of work | 0.66 | 0.96 | 1.21 | 2.91 | 2.75 |
+
+The last column is about 0.3 too low, since the report counts the halved fee as a gain. With no upgrade, the 200 hosts lost 0.64, 0.57 and 0.71 in three epochs.
+The epochs with restarts lost least, so these runs measure the machine, and cannot show a loss of 0.1% either way.
+
 ## What is left
 
 - The record has a keeper's last word, and not whether it still runs. If `--force` left one behind, and two of the ready four are down at the boundary, the record stops until one is back or upgraded. The same holds if keepers go back, without a cancellation, too shortly before the boundary for their word to be logged.
-- Nothing but the soak with `--upgrade-from` shows that a release writes no new format too early. Formats of files and links have no switch yet, since none has a second version to switch to.
+- Nothing but the soak with `--upgrade-from` shows that a release writes no new format too early. Formats of files and links have no switch yet, since none has a second version to switch to. The rig restarts hosts between epochs, so it does not try their saved outputs.
 - An epoch on hold is open already, and runs under the old rules.
 - Hosts learn of an activation only by a warning in their log, once an epoch.

@@ -44,14 +44,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 }
 
-// TestAPlantedReleaseIsRolledOut plays the schedules in a build with later rules, where each is also an upgrade.
+// TestAPlantedReleaseIsRolledOut plays twice the usual schedules in a build with later rules, where most are also upgrades.
 func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 	overlay, err := buildtest.Overlay(t.TempDir(), buildtest.NextRelease...)
 	if err != nil {
 		t.Fatal(err)
 	}
 	out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off", "-timeout", "0", "-v", "-run", "TestSchedules",
-		"-schedules", fmt.Sprint(*schedules), "-first", fmt.Sprint(*firstSeed), "-replay", fmt.Sprint(*replay)).CombinedOutput()
+		"-schedules", fmt.Sprint(*schedules*2), "-first", fmt.Sprint(*firstSeed), "-replay", fmt.Sprint(*replay)).CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Error(err)
