@@ -46,6 +46,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | page | decided or measured |
 | --- | --- |
 | [Statements over a year](statements.md) | Lines stay in their epochs, and masks find them: 12 ms for an idle account's year, against 2.8 s. |
+| [One verified feed](feed.md) | A majority signs each page, in an order that follows from stamps: 4 s for an epoch of 100,000 hosts, against 11 minutes. |
+| [The books](books.md) | Each epoch stores a digest, so lists and plots read no checkpoint or log. Alerts compare flows with their own past. |
 | [Proving an amount](proofs-of-lines.md) | Keepers sign lines when asked. A tree in the settlement cost 311 ms at 100,000 hosts. |
 | [Paying a host while it runs](getting-paid.md) | The record counts earnings, and the host leaves them alone. |
 | [Owners, and replacing keys](owners.md) | A host stays its first key, and a post names its signer. |
