@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -53,5 +54,18 @@ func TestAPlotCoversItsEpochsWithFewColumns(t *testing.T) {
 	trends := trendsOver([]period{{Figures: after(12, 500), before: after(8, 100)}})
 	if !slices.ContainsFunc(trends, func(t trend) bool { return t.Title == "Rewards an epoch" && t.Latest == "100" }) {
 		t.Errorf("400 in four epochs is plotted as %v", trends)
+	}
+}
+
+func TestWeightIsRankedWithinAClassAndRewardAcrossAll(t *testing.T) {
+	members := []member{{Name: "a", Weight: 5, Reward: 1}, {Name: "b", Weight: 5, Reward: 3, Class: "gpu"}, {Name: "c", Weight: 7, Reward: 1}}
+	for which, want := range []string{"b 1 of 3, a 2 of 3, c 2 of 3, ", "c 1 of 2, a 2 of 2, b 1 of 1, "} {
+		var got string
+		for _, r := range criteria[which].rank(members) {
+			got += fmt.Sprintf("%s %d of %d, ", r.Host.Name, r.Place, r.Among.Hosts)
+		}
+		if got != want {
+			t.Errorf("by %s the ranks are %s", criteria[which].Key, got)
+		}
 	}
 }

@@ -15,13 +15,15 @@ import (
 type criterion struct {
 	Key, Name string
 	of        func(*member) uint64
+	// byClass ranks each class apart, since the unit is its own.
+	byClass bool
 }
 
 var criteria = [...]criterion{
-	{"reward", "Reward", func(m *member) uint64 { return m.Reward }},
-	{"weight", "Weight", func(m *member) uint64 { return m.Weight }},
-	{"work", "Accepted score", func(m *member) uint64 { return m.AcceptedScore }},
-	{"burnt", "Burnt", func(m *member) uint64 { return m.Burnt }},
+	{"reward", "Reward", func(m *member) uint64 { return m.Reward }, false},
+	{"weight", "Weight", func(m *member) uint64 { return m.Weight }, true},
+	{"work", "Accepted score", func(m *member) uint64 { return m.AcceptedScore }, true},
+	{"burnt", "Burnt", func(m *member) uint64 { return m.Burnt }, false},
 }
 
 // rank is a host's place by one criterion. Equal values share a place.
@@ -29,33 +31,57 @@ type rank struct {
 	Place int
 	Value uint64
 	Host  *member
+	Among *league
+}
+
+// league is the hosts that are ranked together.
+type league struct {
+	class string
+	Hosts int
+	Sum   uint64
 }
 
 // ranking has the hosts whose value is not 0, the highest first.
 type ranking struct {
 	made  sync.Once
 	ranks []rank
-	sum   uint64
 }
 
 // rankedBy returns the ranking by one of the criteria, which is made when it is first asked for.
 func (c *census) rankedBy(which int) *ranking {
 	r := &c.rankings[which]
-	r.made.Do(func() {
-		for i := range c.members {
-			if value := criteria[which].of(&c.members[i]); value > 0 {
-				r.ranks, r.sum = append(r.ranks, rank{Value: value, Host: &c.members[i]}), r.sum+value
-			}
-		}
-		slices.SortStableFunc(r.ranks, func(a, b rank) int { return cmp.Compare(b.Value, a.Value) })
-		for i := range r.ranks {
-			r.ranks[i].Place = i + 1
-			if i > 0 && r.ranks[i].Value == r.ranks[i-1].Value {
-				r.ranks[i].Place = r.ranks[i-1].Place
-			}
-		}
-	})
+	r.made.Do(func() { r.ranks = criteria[which].rank(c.members) })
 	return r
+}
+
+func (c criterion) rank(members []member) (ranks []rank) {
+	leagues := map[string]*league{}
+	for i := range members {
+		m, class := &members[i], ""
+		if c.byClass {
+			class = m.Class
+		}
+		if leagues[class] == nil {
+			leagues[class] = &league{class: class}
+		}
+		if value := c.of(m); value > 0 {
+			ranks = append(ranks, rank{Value: value, Host: m, Among: leagues[class]})
+		}
+	}
+	slices.SortStableFunc(ranks, func(a, b rank) int {
+		return cmp.Or(cmp.Compare(a.Among.class, b.Among.class), cmp.Compare(b.Value, a.Value))
+	})
+	var last rank
+	for i, r := range ranks {
+		r.Among.Hosts++
+		r.Among.Sum += r.Value
+		ranks[i].Place = r.Among.Hosts
+		if r.Among == last.Among && r.Value == last.Value {
+			ranks[i].Place = last.Place
+		}
+		last = ranks[i]
+	}
+	return ranks
 }
 
 func (r *ranking) matching(query string) []rank {
@@ -76,8 +102,6 @@ type rankingView struct {
 	// Counting is set while there is no census that has all the values.
 	Counting bool
 	Rows     []rank
-	Ranked   int
-	Sum      uint64
 }
 
 // latestRanking leads to the last epoch that has rewards.
@@ -108,9 +132,7 @@ func (x *Explorer) ranking(ctx context.Context, r *http.Request) (page, error) {
 	err = x.record.study(ctx, e, func(s *sealed) {
 		view.Counting = s.census == nil || s.census.partial || isSettled(e) && !s.census.final
 		if !view.Counting {
-			all := s.census.rankedBy(which)
-			view.Ranked, view.Sum = len(all.ranks), all.sum
-			view.Rows, view.pager = turnTo(r, number, all.matching(view.Query))
+			view.Rows, view.pager = turnTo(r, number, s.census.rankedBy(which).matching(view.Query))
 		}
 	})
 	return page{
