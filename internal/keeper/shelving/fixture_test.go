@@ -121,6 +121,12 @@ func (a *archives) newKeeper(id uint64, d *memdisk.Disk, server *buckettest.Serv
 	return s
 }
 
+// restartFirst has keeper 1 forget what it has fetched. Its scan may have read a moved file, which it would then serve from memory.
+func (a *archives) restartFirst() *shelver {
+	a.keepers[0] = a.newKeeper(1, a.keepers[0].disk, a.keepers[0].server)
+	return a.keepers[0]
+}
+
 // RoundTrip is the keepers' peer ports.
 func (a *archives) RoundTrip(r *http.Request) (*http.Response, error) {
 	if f, isFile := archive.ParseName(strings.TrimPrefix(r.URL.Path, archive.Route)); isFile && f.Epoch <= old {

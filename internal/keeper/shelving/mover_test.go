@@ -54,12 +54,12 @@ func TestAStoreThatFailsLaterIsReportedAndNothingIsLost(t *testing.T) {
 	for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.Hung, buckettest.Wrong} {
 		withArchives(t, func(t *testing.T, a *archives) {
 			a.runAWhile(a.keepers[:]...)
+			k := a.restartFirst()
 			for _, now := range []buckettest.Fault{fault, buckettest.None} {
 				for _, k := range a.keepers {
 					k.server.Fail(now)
 				}
 				a.runAWhile(a.keepers[:]...)
-				k := a.keepers[0]
 				get(k.store.Figures(1))
 				_, err := get(k.store.Epoch(1)).Hosts(nil, 1)
 				if fails := now == fault; (err != nil) != fails || (errors.Join(k.Status().Trouble, k.Mender.Trouble()) != nil) != fails {
@@ -89,7 +89,7 @@ func TestABucketThatIsEmptiedIsFilledAgainFromTheOthers(t *testing.T) {
 func TestAForgedCopyIsNeitherServedNorDestroyed(t *testing.T) {
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[:]...)
-		k, forged := a.keepers[0], get(disk.ReadFile(a.forged(), secondIndex.Name()))
+		k, forged := a.restartFirst(), get(disk.ReadFile(a.forged(), secondIndex.Name()))
 		k.server.Set(pathOf(secondIndex), forged)
 		if hosts, err := get(k.store.Epoch(secondIndex.Epoch)).Hosts(nil, 2); !k.Mender.Report(err) {
 			t.Fatalf("the forged index gives %v, %v", hosts, err)
