@@ -109,6 +109,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Checkpoints](checkpoints.md) | State is written out only at settlement. |
 | [The archive](archive.md) | Three files an epoch in place of Pebble, timed over a year of epochs. |
 | [A stored epoch's size](stored-checkpoints.md) | Checkpoints are stored as a chain of changes, so idle accounts add nothing. |
+| [Packed epochs](packed-epochs.md) | Votes are derived and rows packed by column: 29% of the bytes, for a fifth more of keepers' CPU. |
+| [Old epochs and backups in a bucket](buckets.md) | A stub with hashes takes a file's place. The library, slow stores, and a year's disk. |
 | [Damaged files](damaged-files.md) | Key files and backups show damage, and a secret never replaces another. |
 
 ## Serving clients

@@ -27,7 +27,7 @@ Only this design was built. The others were weighed by reading.
 | Entries that a survivor's disk does not know to be committed? | Replayed from the disk that would win an election, but not stored | Leaving them out: see the wrong guesses. Storing them: a later leader's entries would then look like another history. |
 
 The log is stored as immutable pieces behind put, get, list and delete, with no lock. The settled epochs are immutable files too,
-but are still read through `disk.FS`, beside a manifest. Object storage needs that half moved as well.
+but are still read through `disk.FS`, beside a manifest. [Buckets](buckets.md) came later.
 
 Every older backup takes the steps of an upgrade that need no keeper, so back pay and forgotten earnings are worked out in one place.
 Receipts are still taken again by the payout script, since a network with no backup still pays.

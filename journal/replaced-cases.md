@@ -446,3 +446,9 @@ The simulation's new schedules for keys first added a change of keepers to every
 ## Too few simulated upgrades
 
 `TestAPlantedReleaseIsRolledOut` played 180 schedules. None broke a promise, but none drew the fault in which all keepers stop storing proofs, so the test failed its own check of coverage. It now plays those seeds and 180 more, with the same checks. No second reader has seen this change.
+
+## Buckets' URLs, and the sizes of packed files
+
+- `TestAURLIsRefusedWhereAPathIsExpected` gave `s3://` to three commands that now take a bucket. They now get `s3:/bucket`, which must still be refused and leave no folder. `TestABadPlaceIsExplainedAndNotQuoted` refuses the old URL.
+- `TestIdleAccountsAddNothingToAStoredEpoch` and `TestAModuleIsNotStoredAgainWithEachEpoch` measured files, which are now [packed](packed-epochs.md). They measure the rows, against the same limits.
+- Two new tests wanted a read to fail while the store failed, and under load 3 of 12 runs got the right answer: the keeper's scan had fetched the file before. They now restart the keeper first.

@@ -1,5 +1,7 @@
 # A stored epoch's size
 
+> **Later:** [Packed epochs](packed-epochs.md) take under a third of the sizes below.
+
 Each epoch's record began and ended with a whole checkpoint. An account stays for as long as it has a balance, so
 each key that left with a few credits added 122 bytes to every later epoch. After a year in which 1% of 4,000 hosts are
 replaced each epoch, that is over 80 MB an epoch, several times all the rest. Order IDs, which are kept for 1,440 epochs,
