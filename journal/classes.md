@@ -78,3 +78,5 @@ class's are not, or a flood would get its fakes out of their bonds.
 - The archive took the order of seats to be that of keys, which holds only within a class. Keepers halted at the first
   settlement. The ledger's tests could not see it; the simulation and the first real run did.
 - A move first named no class, so one to a class that was being retired gave up a weight for nothing. It is now refused.
+- A backup whose open epoch had retired a class could found no network: the class was gone, and its accounts still named it.
+  A refounding now ends such weights as the settlement would have. It had also dropped the main class's peak, and so raised a pool's rate.

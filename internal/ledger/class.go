@@ -46,9 +46,15 @@ func checkMove(g *pb.Goodbye) error {
 	return nil
 }
 
+// hasWeightsNext reports whether the next epoch has a class, and not as a trial.
+func (s *state) hasWeightsNext(class string) bool {
+	p := s.nextParamsOf(class)
+	return p != nil && !p.GetTrial()
+}
+
 // checkDestination refuses a move that would give up a key's weight for nothing.
 func (s *state) checkDestination(class string) error {
-	if p := s.nextParamsOf(class); p == nil || p.GetTrial() {
+	if !s.hasWeightsNext(class) {
 		return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the next epoch has no such class, or has it on trial")
 	}
 	return nil
@@ -119,8 +125,7 @@ func (s *state) newClassSettlement(name string) *classSettlement {
 	if c.rows == 0 {
 		c.tableUnits = c.params()
 	}
-	next := s.nextParamsOf(name)
-	c.leavesWeight = next != nil && !next.GetTrial() && !c.params().GetTrial()
+	c.leavesWeight = s.hasWeightsNext(name) && !c.params().GetTrial()
 	c.members, c.payouts = make([]member, 0, c.rows), make([]*pb.Payout, 0, c.rows)
 	return c
 }
