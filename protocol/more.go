@@ -15,10 +15,8 @@ import (
 const (
 	// firstAddition is the lowest number of an addition: a field that the message's own formula does not list.
 	firstAddition = 100
-	// firstUnhashed is the lowest number of a field that no hash covers, such as a signature.
+	// firstUnhashed is the lowest number of a field that no hash covers, such as a signature. It counts from the first number of the field's version.
 	firstUnhashed = 1000
-	// numbersOfAVersion is how many numbers each version after 5 has for its fields. Its first 1,000 are hashed.
-	numbersOfAVersion = 10_000
 )
 
 // MessageHash returns what is signed of a message that has no formula of its own.
@@ -130,7 +128,7 @@ func fieldsOf(m protoreflect.Message) *hashedFields {
 	}
 	hashed, declared := &hashedFields{}, m.Descriptor().Fields()
 	for i := range declared.Len() {
-		if field := declared.Get(i); field.Number()%numbersOfAVersion < firstUnhashed {
+		if field := declared.Get(i); field.Number()%FieldsAVersion < firstUnhashed {
 			hashed.all = append(hashed.all, field)
 		}
 	}

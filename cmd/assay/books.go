@@ -33,9 +33,6 @@ and so all that the market owes. The funds that the network was founded with cou
 	}
 	network, asJSON, span := networkFlag(cmd), jsonFlag(cmd), spanFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := span.check(); err != nil {
-			return err
-		}
 		c, err := network.connect()
 		if err != nil {
 			return err

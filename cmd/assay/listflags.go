@@ -19,6 +19,7 @@ func spanFlags(cmd *cobra.Command) *epochSpan {
 	s := new(epochSpan)
 	cmd.Flags().Uint64Var(&s.first, "from", 0, "leave out epochs before this `epoch`")
 	cmd.Flags().Uint64Var(&s.last, "to", 0, "leave out epochs after this `epoch`")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return s.check() }
 	return s
 }
 

@@ -22,9 +22,6 @@ With --json each comes whole, but for its transfers, modules and long lists. ass
 	}
 	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := span.check(); err != nil {
-			return err
-		}
 		c, err := network.connect()
 		if err != nil {
 			return err

@@ -40,9 +40,6 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := span.check(); err != nil {
-			return err
-		}
 		c, err := network.connect()
 		if err != nil {
 			return err
