@@ -425,30 +425,65 @@ Of the 27 older reproductions, 25 passed at 86d56a3c. `certificate_from_a_fast_c
 
 ## An export of 75,000 accounts under the race detector
 
-`TestAnExportOf75000AccountsFitsGRPCsDefaultLimit` failed once: the archive took 36 s, and the export was refused as not ready. The test is about the size of messages. Its two exports have changed places, and the first waits for the archive. The race detector's tests of whole keepers now have the machine to themselves, which is less load than before. No second reader has seen these two changes.
+`TestAnExportOf75000AccountsFitsGRPCsDefaultLimit` failed once: the archive took 36 s, and the export was refused as not ready. The test is about the size of messages. Its two exports have changed places, and the first waits for the archive. The race detector's tests of whole keepers now have the machine to themselves, which is less load than before.
 
 ## The judge opened the window too early
 
-In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up to a second before the record's. Five entries had the seed's stamp. The judge opened the window at the first, and so counted a heartbeat that came before the seed. The rules open it at the fifth, which completed the seed. The judge now also wants a majority's shares in the log, and compares the times as exactly as before. That seed then passed, unchanged. No second reader has seen this change.
+In 1,500 simulated upgrades, seed 1464 broke P2: the judge's deadlines were up to a second before the record's. Five entries had the seed's stamp. The judge opened the window at the first, and so counted a heartbeat that came before the seed. The rules open it at the fifth, which completed the seed. The judge now also wants a majority's shares in the log, and compares the times as exactly as before. That seed then passed, unchanged.
 
 ## An owner with a signer, and an alert on a change of keepers
 
-`TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused` refused an owner with a `signer`. That is now how a recovered owner is stored. The case became three: an owner with an allowance, an owner with a malformed recovery, and a recovery on an account that is no owner. `TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved` lists all alerts that fire, and now has `AssayKeysChanged` too. No second reader has seen these two changes.
+`TestACheckpointWithTiesOfAnAccountThatHasNoOwnerIsRefused` refused an owner with a `signer`. That is now how a recovered owner is stored. The case became three: an owner with an allowance, an owner with a malformed recovery, and a recovery on an account that is no owner. `TestAKeeperThatWasDownAtItsRemovalAlertsAsRemoved` lists all alerts that fire, and now has `AssayKeysChanged` too.
 
 ## A change of keepers beside a lone gray fault
 
-The simulation's new schedules for keys first added a change of keepers to every kind of schedule. Two of 300 failed, at seeds 52 and 204. Both were schedules of one gray fault, whose checks want every other running keeper to serve, and no election. Each named a keeper that had been removed, and rightly served nobody. Those checks stay as they are. The schedules for keys now all play storms, which have gray faults too. No second reader has seen this change.
+The simulation's new schedules for keys first added a change of keepers to every kind of schedule. Two of 300 failed, at seeds 52 and 204. Both were schedules of one gray fault, whose checks want every other running keeper to serve, and no election. Each named a keeper that had been removed, and rightly served nobody. Those checks stay as they are. The schedules for keys now all play storms, which have gray faults too.
 
 ## Surprise and the pool
 
 - The simulation's crippled keeper must let two epochs settle in a fixed time. One of the new schedules with surprise failed that by luck: its first epoch took 14 draws. In those schedules the fault now lasts twice as long, and the same pace is asked of the time that draws did not take. Other schedules have no draws, and the same limit as before.
 - Two planted bugs named `slotsDone` as the fourth parameter of the reward's function. It is now the third.
+
 ## Too few simulated upgrades
 
-`TestAPlantedReleaseIsRolledOut` played 180 schedules. None broke a promise, but none drew the fault in which all keepers stop storing proofs, so the test failed its own check of coverage. It now plays those seeds and 180 more, with the same checks. No second reader has seen this change.
+`TestAPlantedReleaseIsRolledOut` played 180 schedules. None broke a promise, but none drew the fault in which all keepers stop storing proofs, so the test failed its own check of coverage. It now plays those seeds and 180 more, with the same checks.
 
 ## Buckets' URLs, and the sizes of packed files
 
 - `TestAURLIsRefusedWhereAPathIsExpected` gave `s3://` to three commands that now take a bucket. They now get `s3:/bucket`, which must still be refused and leave no folder. `TestABadPlaceIsExplainedAndNotQuoted` refuses the old URL.
 - `TestIdleAccountsAddNothingToAStoredEpoch` and `TestAModuleIsNotStoredAgainWithEachEpoch` measured files, which are now [packed](packed-epochs.md). They measure the rows, against the same limits.
 - Two new tests wanted a read to fail while the store failed, and under load 3 of 12 runs got the right answer: the keeper's scan had fetched the file before. They now restart the keeper first.
+
+## A second reading of the changes since 14b21ea
+
+A model that wrote none of them read every changed or deleted line of a test, scenario, rig or checker, and of `.ci/run`. That covers the six entries above.
+
+**Looser, and now restored.**
+
+| test | what was lost | now |
+| --- | --- | --- |
+| Every scenario's hosts | When classes came, all were given the largest `--max-loss`. No fault run could then show a host that wrongly declines to claim. | Only scenarios with a pool or classes lift the limit. |
+| `TestThePageListsExactlyTheMetricsAndAlertsThatExist` | It was told that `assay_keeper_class_counts` exists, and no test saw that metric. | `TestEachClassHasItsOwnCountsOnceThereAreSeveral` checks each of its values. |
+
+**Looser, and left so.**
+
+| test | how |
+| --- | --- |
+| The race tests of whole keepers | Nothing runs beside them. Their own limits, load and seeds are the same. The other stages' load was no stated workload, but it did find a real stall, and nothing takes its place. |
+| The export of 75,000 accounts | It no longer fails if the archive is slow. The limit on a message and the count of accounts, which it is about, are the same. |
+| The crippled keeper under surprise | If draws take over half of its time it must let one epoch settle, and over three quarters none. A stalled draw counts for nothing, so only luck excuses. The old schedules have the old limit. |
+| The schedules for keys | They were new, but were narrowed after two failures. So no schedule checks that all others serve beside a lone gray fault during a change of keepers. |
+| `TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay` | Its delay is 3 minutes, not 6, and the cash may take two delays, not one and a third. That is needed, since a wait ends only at a settlement. It is stricter about cash that comes early. |
+| Scenarios with a bucket | Their epochs are exported without openings, so their audit checks no proof. |
+| `scenarios/target.toml` | It is another workload, with the same faults and seed: three times the hosts, at half the score, with 150 s of work for 60 and 20 s of escalation for 600. It is a measurement that CI does not play, and [its page](target.md) reports the misses at each size. |
+
+**As strict.**
+
+- The judge's window opens at the entry that the rules name, and times are compared exactly. Its new excuses, for trials, small classes and retired ones, apply to no earlier scenario.
+- The simulated upgrades keep their first 180 seeds. A planted bug must now be caught by the plain schedules alone, which is harder.
+- The owner with a signer is a new lawful state, and the three cases that replace it are exact. So is the longer list of alerts.
+- The slow challenge has the same fault, and must now pass. Calm pay expects 0.2% more, though it takes the time made up from the ledger's own function.
+- The relay's test waits for keeper 2, not for any one member. The helper that calls claims uses two keepers, as the rule now needs, and the twin recounts their quota.
+- The verifier's batches are read without unknown fields, as a keeper reads them, and each vector keeps its outcome. An empty table is lawful now, and is refused at the draw.
+- Three commands left the test of URLs, since they take a bucket now.
+- Three planted bugs follow renamed code.

@@ -133,8 +133,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 		script := s.director.Script(player)
 		config := host.Config{
 			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
-			// The scenario says who claims, whether or not its fee makes that pay.
-			MaxLoss: new(uint64(protocol.MaxFixedAmount)), Class: new(member.WantedClass()), Log: s.Log.With("host", member.Name),
+			MaxLoss: s.maxLoss(), Class: new(member.WantedClass()), Log: s.Log.With("host", member.Name),
 			Plan: func(epoch uint64) host.Plan {
 				plan := script.Plan(epoch)
 				plan.Counters = s.record.counters(epoch)
@@ -235,4 +234,12 @@ func (s *swarm) connect(life context.Context, accepted func(net.Conn) net.Conn) 
 		return link.Dial(life, func() (net.Conn, error) { return routed(life, network, address) }), nil
 	}
 	return client.New(s.Network, client.Options{Dial: overLink})
+}
+
+// maxLoss lets the scenario say who claims, whether or not its own fee, pool or classes make that pay. With none of those, hosts keep their default.
+func (s *swarm) maxLoss() *uint64 {
+	if s.Scenario.Rules.RewardPool > 0 || len(s.Scenario.Classes) > 0 {
+		return new(uint64(protocol.MaxFixedAmount))
+	}
+	return s.Scenario.Rules.Fee
 }
