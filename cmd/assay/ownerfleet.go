@@ -55,14 +55,14 @@ fee of one claim, and gets ALLOWANCE from the owner's balance. So keep the file 
 a thief can burn that much, though it cannot be paid any of it.`,
 		Args: cobra.ExactArgs(3),
 	}
-	lasts := cmd.Flags().Duration("for", 7*24*time.Hour, "how long the token counts")
+	lasts := cmd.Flags().Duration("lasts", 7*24*time.Hour, "how long the token counts")
 	return f.giveOrder(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 		machines, err := strconv.ParseUint(args[1], 10, 32)
 		if err != nil || machines == 0 || machines > protocol.MaxMachines {
 			return nil, fmt.Errorf("a token enrols from 1 to %d machines, not %q", protocol.MaxMachines, args[1])
 		}
 		if *lasts <= 0 {
-			return nil, errors.New("--for must be above 0")
+			return nil, errors.New("--lasts must be above 0")
 		}
 		allowance, err := parseAllowance(args[2])
 		if err != nil {

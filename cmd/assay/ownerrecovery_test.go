@@ -40,5 +40,6 @@ func TestAnOwnersRecoveryKeyTakesOverUnlessBothKeysStopIt(t *testing.T) {
 	c.Play()
 	with(first, exitBadInput, "is another key", "fund", "1", "7")
 	with(recovery, 0, "holds 8", "fund", "1", "8", "--for", "acme")
+	with(recovery, 0, "", "token", filepath.Join(t.TempDir(), "token"), "4", "8", "--for", "acme", "--lasts", "48h")
 	with(recovery, 0, public, "show", "--for", "acme")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -58,6 +59,21 @@ func TestEveryCommandIsListedForItsAudience(t *testing.T) {
 		if !cmd.Hidden && !slices.Contains(listed, cmd.Name()) {
 			t.Errorf("the help has no heading for %s", cmd.Name())
 		}
+	}
+}
+
+func TestNoFlagShadowsOneThatItsCommandInherits(t *testing.T) {
+	for commands := []*cobra.Command{root}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		cmd := commands[0]
+		cmd.VisitParents(func(parent *cobra.Command) {
+			parent.PersistentFlags().VisitAll(func(inherited *pflag.Flag) {
+				for _, own := range []*pflag.FlagSet{cmd.Flags(), cmd.PersistentFlags()} {
+					if flag := cmp.Or(own.Lookup(inherited.Name), own.ShorthandLookup(inherited.Shorthand)); flag != nil && flag != inherited {
+						t.Errorf("--%s of `%s` shadows that of `%s`", flag.Name, cmd.CommandPath(), parent.CommandPath())
+					}
+				}
+			})
+		})
 	}
 }
 
