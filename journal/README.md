@@ -52,6 +52,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Paying a host while it runs](getting-paid.md) | The record counts earnings, and the host leaves them alone. |
 | [Owners, and replacing keys](owners.md) | A host stays its first key, and a post names its signer. |
 | [Addresses, withdrawals and held credits](withdrawals.md) | Cash leaves only to an address that has waited, and from funds above all recent credits. |
+| [Holds across a recovery and a refounding](theft-and-refounding.md) | A lower delay cuts every wait, and the auditor matches what a genesis newly holds. |
 | [Joining by a URL, and fleets](fleets.md) | A token is a counter on the owner's account, and its enrolments take no nonce. |
 | [Replacing the certificate authority](certificate-authority.md) | Assay's own programs trust no authority, so a replacement is only a renewal. |
 

@@ -34,7 +34,7 @@ The thief's aim is to turn a credit into cash before the operator has read the b
 | Delay each withdrawal | A standing request is made first. It also delays deposits that are years old, and fees and burns that the credit paid come back as earnings. |
 | Mark the young funds, and follow them | Every stake, bond, fee, allowance and sweep needs a rule for which funds it takes. Each is a chance to launder. |
 | Pay out all but the held sum, counting locked funds towards it | Real funds are cashed while the false ones are at stake behind a fake claim. An owner needs a sum over its machines too. |
-| **Pay only free funds above the held sum** | Nothing but time lowers the sum, so no movement of funds matters. A machine's funds leave only through its owner, so its credits are held there. |
+| **Pay only free funds above the held sum** | Nothing but time, which [a lower delay](theft-and-refounding.md) shortens, lowers the sum, so no movement of funds matters. A machine's funds leave only through its owner, so its credits are held there. |
 
 The price: a running host that stakes a top-up is paid later, by the delay at most. A credit that was taken back stays held for as long. Letting a debit end the hold lost, since a refund of an old deposit would then release a young one.
 

@@ -2,7 +2,6 @@
 package auditor
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,7 +10,6 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -42,8 +40,7 @@ type progress struct {
 	Epoch   uint64 `json:"epoch"`
 	// After is the hash of the checkpoint that it ended with, or empty if it failed.
 	After string `json:"after"`
-	// Unmatched are the credits that the bank had not confirmed then.
-	Unmatched []credit `json:"unmatched,omitempty"`
+	matching
 }
 
 // Auditor follows one network.
@@ -70,7 +67,7 @@ func Open(c *client.Client, dir disk.FS, log *slog.Logger) (*Auditor, error) {
 		return nil, err
 	}
 	if network := hex.EncodeToString(protocol.NetworkID(c.Network())); a.last.Network != network {
-		a.last = progress{Network: network}
+		a.last = progress{Network: network, matching: a.last.matching}
 	}
 	a.metrics.audited.Set(float64(a.last.Epoch))
 	return a, nil
@@ -92,7 +89,8 @@ func (a *Auditor) Run(ctx context.Context) {
 	}
 }
 
-// auditNext reports whether there was an epoch to audit. The first is the last that has settled.
+// auditNext reports whether there was an epoch to audit. The first is the last that has settled,
+// but an auditor that has matched deposits in an earlier network leaves out no epoch of its successor.
 func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	now, err := a.client.Watch(ctx, new(pb.WatchRequest))
 	if err != nil {
@@ -105,15 +103,14 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	if settled <= a.last.Epoch {
 		return false, nil
 	}
-	next := progress{Network: a.last.Network, Epoch: a.last.Epoch + 1}
-	if a.last.Epoch == 0 {
+	next := progress{Network: a.last.Network, Epoch: a.last.Epoch + 1, matching: a.last.matching}
+	if a.last.Epoch == 0 && a.last.Seen.Due.IsZero() {
 		next.Epoch = settled
 	}
 	signed := &signedCredits{network: a.client.Network()}
 	next.After, err = a.audit(ctx, next.Epoch, signed)
-	next.Unmatched = a.last.Unmatched
 	if a.Deposits != "" {
-		next.Unmatched = slices.Concat(a.last.Unmatched, signed.credits)
+		next.matching = a.last.after(signed)
 	}
 	if found, failed := errors.AsType[*audit.Discrepancy](err); failed {
 		err = a.keepEvidence(next.Epoch, found)
@@ -159,7 +156,7 @@ func (a *Auditor) save(export iter.Seq2[*pb.ExportResponse, error], signed *sign
 	}
 	defer draft.Discard()
 	for item, err := range export {
-		signed.noteCheckpoint(cmp.Or(item.GetBefore(), item.GetAfter()))
+		signed.noteCheckpoint(item)
 		if err == nil {
 			_, err = protodelim.MarshalTo(draft, item)
 		}

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/hex"
 	"errors"
@@ -37,27 +38,70 @@ type credit struct {
 	deposit
 	Signer string    `json:"signer"`
 	Due    time.Time `json:"due"`
+	// Machines are those of an owner that has inherited a credit, which may have been made to any of them.
+	Machines []string `json:"machines,omitempty"`
+}
+
+// matching is how far credits have been matched. It outlives a network, as they do.
+type matching struct {
+	// Unmatched are the credits that the bank has not confirmed.
+	Unmatched []credit `json:"unmatched,omitempty"`
+	Seen      seen     `json:"seen,omitzero"`
+	// Unseen has the IDs of the inherited orders that the auditor never saw.
+	Unseen map[string]bool `json:"unseen,omitempty"`
+}
+
+// after returns the matching with one more epoch.
+func (m matching) after(epoch *signedCredits) matching {
+	if len(m.Unmatched) == 0 {
+		m.Unseen = nil
+	}
+	m.Unmatched = slices.Concat(m.Unmatched, epoch.credits)
+	if epoch.before.GetEpoch() == 1 {
+		m.Unseen = m.Seen.newOrders(epoch.before)
+		if len(m.Unseen) > 0 {
+			m.Unmatched = append(m.Unmatched, m.Seen.newCredits(epoch.before)...)
+		}
+	}
+	if epoch.after == nil {
+		return m
+	}
+	m.Seen = seenIn(epoch.after)
+	// A lower delay cuts the holds that have begun, so their alerts must come sooner too.
+	for i, c := range m.Unmatched {
+		if c.Due.After(m.Seen.Due) {
+			m.Unmatched[i].Due = m.Seen.Due
+		}
+	}
+	return m
+}
+
+func dueAfter(stamp int64, payoutDelayMs uint64) time.Time {
+	return time.UnixMilli(stamp + int64(payoutDelayMs/patienceDivisor))
 }
 
 // signedCredits collects an epoch's credits while it is audited.
 type signedCredits struct {
-	network *pb.Network
-	// operators are the operator's keys at the epoch's start and end.
-	operators   [][]byte
-	payoutDelay time.Duration
-	credits     []credit
+	network       *pb.Network
+	before, after *pb.Checkpoint
+	// payoutDelayMs is the one in force at the last order.
+	payoutDelayMs uint64
+	credits       []credit
 }
 
-func (s *signedCredits) noteCheckpoint(c *pb.Checkpoint) {
-	if c != nil {
-		s.operators = append(s.operators, protocol.OperatorKey(s.network.GetOperatorKey(), c.GetRoster().GetSuccessions()))
-		s.payoutDelay = time.Duration(c.GetPayoutDelayMs()) * time.Millisecond
-	}
+func (s *signedCredits) noteCheckpoint(item *pb.ExportResponse) {
+	s.before = cmp.Or(item.GetBefore(), s.before)
+	s.after = cmp.Or(item.GetAfter(), s.after)
+}
+
+func (s *signedCredits) operatorAt(c *pb.Checkpoint) []byte {
+	return protocol.OperatorKey(s.network.GetOperatorKey(), c.GetRoster().GetSuccessions())
 }
 
 func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
+	s.payoutDelayMs = cmp.Or(o.GetPayoutDelayMs(), s.payoutDelayMs, s.before.GetPayoutDelayMs())
 	signer := protocol.SigningKey(s.network.GetOperatorKey(), o.GetSigner())
-	if slices.ContainsFunc(s.operators, func(key []byte) bool { return bytes.Equal(key, signer) }) {
+	if bytes.Equal(signer, s.operatorAt(s.before)) || bytes.Equal(signer, s.operatorAt(s.after)) {
 		return
 	}
 	amounts := map[string]uint64{}
@@ -67,9 +111,9 @@ func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
 			amounts[key] += min(t.GetCredit(), ^amounts[key])
 		}
 	}
-	due := time.UnixMilli(stamp).Add(s.payoutDelay / patienceDivisor)
+	due := dueAfter(stamp, s.payoutDelayMs)
 	for key, amount := range amounts {
-		s.credits = append(s.credits, credit{deposit{o.GetId(), key, amount}, hex.EncodeToString(signer), due})
+		s.credits = append(s.credits, credit{deposit: deposit{o.GetId(), key, amount}, Signer: hex.EncodeToString(signer), Due: due})
 	}
 }
 
@@ -82,7 +126,8 @@ func (a *Auditor) matchDeposits(now time.Time) {
 	if err != nil {
 		a.log.Warn("cannot read the bank's deposits", "reason", err)
 	}
-	a.last.Unmatched = slices.DeleteFunc(a.last.Unmatched, func(c credit) bool { return confirmed[c.deposit] })
+	paid := paidUnder(a.last.Unseen, confirmed)
+	a.last.Unmatched = slices.DeleteFunc(a.last.Unmatched, func(c credit) bool { return confirmed[c.deposit] || c.isInheritedAndPaid(paid) })
 	overdue := map[deposit]bool{}
 	for _, c := range a.last.Unmatched {
 		if now.Before(c.Due) {

@@ -1,0 +1,128 @@
+package auditor
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const delay = 72 * time.Hour
+
+func get[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// market is a network with a deposit key, the bank's list and an auditor's folder.
+type market struct {
+	*keepertest.Cluster
+	t         *testing.T
+	clerk     signing.Key
+	dir, bank string
+}
+
+func newMarket(t *testing.T) *market {
+	m := &market{Cluster: keepertest.New(t, keepertest.Options{}), t: t, clerk: signing.AtHand(ledgertest.Key("clerk")), dir: t.TempDir()}
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	get(0, m.AsOperator().Grant(t.Context(), &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000}, m.clerk))
+	return m
+}
+
+func (m *market) forge(id string, host int, amount uint64) {
+	get(m.AsOperator().With(m.clerk).Transfer(m.t.Context(), id, []weights.Amount{{Key: m.Hosts[host].Public(), Amount: amount}}, operator.Credit))
+}
+
+func (m *market) deposit(id string, host int, amount uint64) {
+	m.forge(id, host, amount)
+	m.bank += fmt.Sprintf("%s,%x,%d\n", id, m.Hosts[host].Public(), amount)
+}
+
+// wantAlerts starts the auditor, lets it catch up, and compares the amounts that are overdue after some time.
+func (m *market) wantAlerts(after time.Duration, want ...uint64) {
+	m.t.Helper()
+	a := get(Open(m.Client, get(disk.OS(m.dir)), slog.New(slog.DiscardHandler)))
+	a.Deposits = filepath.Join(m.t.TempDir(), "bank.csv")
+	get(0, os.WriteFile(a.Deposits, []byte("id,key,amount\n"+m.bank), 0o600))
+	m.Until("the auditor has caught up", func() bool {
+		_, err := a.auditNext(m.t.Context())
+		return err == nil && a.last.Epoch == m.Epoch().GetNumber()-1
+	})
+	a.matchDeposits(time.UnixMilli(m.Leader().GetAppliedAt()).Add(after))
+	var got []uint64
+	for d := range a.overdue {
+		got = append(got, d.Amount)
+	}
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
+		m.t.Errorf("credits of %v are overdue, not of %v", got, want)
+	}
+}
+
+func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testing.T) {
+	m := newMarket(t)
+	m.deposit("seen", 0, 100)
+	m.forge("seen and false", 1, 7)
+	m.Play()
+	m.wantAlerts(0)
+	m.forge("unseen and false", 0, 100)
+	m.deposit("unseen", 2, 30)
+	m.deposit("unseen cover", 3, 40)
+	m.forge("under cover", 3, 1)
+	m.Play()
+	var last *pb.Checkpoint
+	for item, err := range m.Client.Export(t.Context(), 2) {
+		if after := get(item, err).GetAfter(); after != nil {
+			last = after
+		}
+	}
+
+	m.Cluster = keepertest.New(t, keepertest.Options{From: last})
+	m.Play()
+	m.Play()
+	m.wantAlerts(delay/2, 7, 41, 100)
+	m.bank += fmt.Sprintf(",%x,41\n", m.Hosts[3].Public())
+	m.wantAlerts(delay/2, 7, 100)
+}
+
+func TestAnAlertKeepsAheadOfItsHoldWhenTheDelayChanges(t *testing.T) {
+	m := newMarket(t)
+	m.forge("before it fell", 0, 1)
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Hour))
+	m.Play()
+	m.wantAlerts(0)
+	m.forge("before it rose", 0, 2)
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	m.forge("after it rose", 0, 3)
+	m.Play()
+	m.wantAlerts(time.Hour/2, 1, 2)
+}
+
+func TestAnInheritedHoldIsCoveredByMachinesDepositsButNotByAHoldThatHasEnded(t *testing.T) {
+	before := seen{Held: map[string][]*pb.Held{"01": {{Amount: 9, WaitMs: 5}}}}
+	credits := before.newCredits(&pb.Checkpoint{Accounts: []*pb.Account{
+		{Key: []byte{1}, Payee: &pb.Payee{Held: []*pb.Held{{Amount: 9, WaitMs: 6}}}},
+		{Key: []byte{2}, Owner: []byte{1}},
+	}})
+	if len(credits) != 1 {
+		t.Fatalf("the new credits are %v", credits)
+	}
+	for key, covers := range map[string]bool{"02": true, "03": false} {
+		if got := credits[0].isInheritedAndPaid(map[string]uint64{"01": 4, key: 5}); got != covers {
+			t.Errorf("with a payment for key %s, covered is %v", key, got)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package auditor
+
+import (
+	"encoding/hex"
+	"slices"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A refounded network inherits credits from a log that the auditor never saw: the dropped epoch, and any that it had not
+// reached. The genesis has only their orders' IDs and the sums that accounts hold, so those are matched with the bank instead.
+// See journal/theft-and-refounding.md.
+
+// seen is what the auditor keeps of its last checkpoint, to tell what is new in a later genesis.
+type seen struct {
+	LastOrder string `json:"last_order"`
+	// Held is by key, in hex.
+	Held map[string][]*pb.Held `json:"held"`
+	// Due is the earliest time by which the bank must confirm a later credit.
+	Due time.Time `json:"due"`
+}
+
+func seenIn(c *pb.Checkpoint) seen {
+	s := seen{Held: map[string][]*pb.Held{}, Due: dueAfter(c.GetStamp(), c.GetPayoutDelayMs())}
+	if orders := c.GetOrders(); len(orders) > 0 {
+		s.LastOrder = orders[len(orders)-1].GetId()
+	}
+	for _, a := range c.GetAccounts() {
+		if held := a.GetPayee().GetHeld(); len(held) > 0 {
+			s.Held[hex.EncodeToString(a.GetKey())] = held
+		}
+	}
+	return s
+}
+
+// newOrders returns the IDs that follow the last one seen, or all if the genesis lacks that.
+func (s seen) newOrders(genesis *pb.Checkpoint) map[string]bool {
+	ids := map[string]bool{}
+	for _, o := range slices.Backward(genesis.GetOrders()) {
+		if o.GetId() == s.LastOrder {
+			break
+		}
+		ids[o.GetId()] = true
+	}
+	return ids
+}
+
+// newCredits returns a credit with no order for each account that holds a sum which was not seen.
+func (s seen) newCredits(genesis *pb.Checkpoint) (credits []credit) {
+	machines := map[string][]string{}
+	for _, a := range genesis.GetAccounts() {
+		if owner := string(a.GetOwner()); owner != "" {
+			machines[owner] = append(machines[owner], hex.EncodeToString(a.GetKey()))
+		}
+	}
+	for _, a := range genesis.GetAccounts() {
+		key := hex.EncodeToString(a.GetKey())
+		if amount := newlyHeld(s.Held[key], a.GetPayee().GetHeld()); amount > 0 {
+			credits = append(credits, credit{deposit: deposit{Key: key, Amount: amount}, Due: s.Due, Machines: machines[string(a.GetKey())]})
+		}
+	}
+	return credits
+}
+
+// newlyHeld returns what is held beyond the earlier holds that still stand. A hold's amount only grows, and
+// one is known again only if its wait has not, so a hold that has ended hides no new one.
+func newlyHeld(earlier, now []*pb.Held) uint64 {
+	sum := protocol.HeldCredits(&pb.Payee{Held: now})
+	for _, old := range slices.Backward(earlier) {
+		for i, h := range slices.Backward(now) {
+			if h.GetAmount() >= old.GetAmount() && h.GetWaitMs() <= old.GetWaitMs() {
+				sum -= min(sum, old.GetAmount())
+				now = now[:i]
+				break
+			}
+		}
+	}
+	return sum
+}
+
+// paidUnder returns what the bank got for each key under some IDs.
+func paidUnder(ids map[string]bool, confirmed map[deposit]bool) map[string]uint64 {
+	paid := map[string]uint64{}
+	for d := range confirmed {
+		if ids[d.Order] {
+			paid[d.Key] += min(d.Amount, ^paid[d.Key])
+		}
+	}
+	return paid
+}
+
+// isInheritedAndPaid reports whether a credit has no order, and payments for its account and that one's machines cover it.
+func (c credit) isInheritedAndPaid(paid map[string]uint64) bool {
+	left := c.Amount - min(c.Amount, paid[c.Key])
+	for _, machine := range c.Machines {
+		left -= min(left, paid[machine])
+	}
+	return c.Order == "" && left == 0
+}
