@@ -56,6 +56,7 @@ func (s *state) planTakeover(o *pb.Order) (change, error) {
 		return nil, nil
 	}
 	return func(l *Ledger) {
+		l.bank.orders.add(Summarize(o, &pb.PastOrder{Epoch: l.number()}, l.now))
 		l.recovery = l.takenOver(l.recovery)
 		if revokes {
 			l.grants, l.paymentsKey = nil, nil

@@ -164,6 +164,18 @@ func TestBothKeysTogetherEndATakeoverForGood(t *testing.T) {
 	wantRefusal(t, g.Post(g.appointment(nil, &g.recovery)), wrongKey)
 }
 
+func TestATakeoverIsListedAmongTheOrdersOnce(t *testing.T) {
+	g := newGuardedNet(t)
+	g.Settle()
+	takeover := g.takeover(false)
+	accept(t, g.Post(takeover))
+	accept(t, g.Log(takeover)[0])
+	listed := g.Open().Orders()
+	if len(listed) != 1 || !listed[0].GetOrder().GetRecovery().GetTakeOver() {
+		t.Errorf("the orders are %v", listed)
+	}
+}
+
 func TestALostRecoveryKeyIsReplacedAfterItsDelay(t *testing.T) {
 	g := newGuardedNet(t)
 	lost := g.takeover(false)
