@@ -20,6 +20,7 @@ The guard costs 31 MB of resident memory. It keeps no file, and resumes at every
 - A resume that hangs is killed and run again with twice the patience, since a fixed limit would never let a slow one finish.
 - Work waits for the pause, as a runner may need the job's memory, but only for a twentieth of the phase.
 - A host works until it sees the seal, which an outage can put off for hours. With hooks it stops after two phases' time. At first it then kept its last raise for the moved seal, where that would have lowered its pace, and so it lost 17%. It now raises as it stops.
+- That raise can itself wait out a second outage, which cost 7% in virtual time. So a host with hooks also raises once for each moved seal, as soon as the usual time is over.
 - A hook's errors go to an unnamed file. With a pipe, a job that the hook starts would die when the guard closed it.
 
 ## Measured

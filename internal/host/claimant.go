@@ -38,6 +38,8 @@ type claimant struct {
 	// endPause is set while a customer's job is paused, which is never after yieldsAt.
 	endPause context.CancelFunc
 	yieldsAt time.Time
+	// securedSeal is the seal_at for which the host has last raised its claim ahead of that.
+	securedSeal int64
 
 	posts
 }
@@ -144,7 +146,11 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	next, early := c.nextPost(v)
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
-	if c.wantsPost(v, score, score == goal || c.isJobsTurn(), untilPost <= 0) && c.reserveClaim() {
+	secures := c.mustSecurePace(v, score, now)
+	if c.wantsPost(v, score, score == goal || c.isJobsTurn() || secures, untilPost <= 0) && c.reserveClaim() {
+		if secures {
+			c.securedSeal = v.epoch.GetSealAt()
+		}
 		c.postedAt, c.postedEarly = now, early
 		if untilPost <= 0 {
 			c.postedAt = max(now, next)

@@ -37,6 +37,13 @@ func (c *claimant) isJobsTurn() bool {
 	return c.host.config.Job != nil && !time.Now().Before(c.yieldsAt)
 }
 
+// mustSecurePace reports whether to raise the claim now, as an outage has moved the seal. The job's turn
+// may come during another outage, and a raise that waits that out with no more work has a lower pace.
+func (c *claimant) mustSecurePace(v *view, score uint64, now int64) bool {
+	sealAt := v.epoch.GetSealAt()
+	return c.host.config.Job != nil && now < sealAt && sealAt != c.securedSeal && c.inOvertime(v, paceNow(v, score), now)
+}
+
 // pauseJob takes the machine for the work, unless it has it already.
 func (c *claimant) pauseJob(working context.Context) {
 	job := c.host.config.Job

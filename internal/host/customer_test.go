@@ -109,6 +109,23 @@ func TestAHostThatMustYieldInOvertimeKeepsItsPace(t *testing.T) {
 	})
 }
 
+func TestAHostThatMustYieldInASecondOutageKeepsItsPace(t *testing.T) {
+	for _, first := range []time.Duration{10 * time.Second, 48 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, testScore)
+			r.start(0, tireless, new(busyJob).install)
+			time.Sleep(first)
+			r.outage(45 * time.Second)
+			time.Sleep(55*time.Second - first)
+			r.outage(45 * time.Second)
+			e := r.settle()
+			if pace := r.net.Hosts[0].In(e).GetPayout().GetPace(); pace < tirelessScore*99/100 || e.Summary().GetAttempt() > 0 {
+				t.Errorf("with a first outage after %v, its pace in attempt %d is %d", first, e.Summary().GetAttempt(), pace)
+			}
+		})
+	}
+}
+
 func TestAJobIsResumedAsSoonAsTheScoreIsClaimed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, job := newRecord(t, testScore), new(busyJob)
