@@ -36,3 +36,7 @@ The first rule lost to the first row, which earned 100.03%: every dip of a noisy
 The third row does only 45% of its checks for 99% of its pay. So whoever may lease can sell that.
 
 Rivals that do rest give up their votes: three epochs lift a cartel from 33% to 49%. That follows from letting weight fade. The alerts for floods count excused work as done, or each lease would page someone. `AssayMuchExcused` fires instead, at a third.
+
+## Coming back with too little to stake
+
+A host stakes earnings only as far as it needs to claim its weight. A lease fades that weight, so a host whose stake rested on earnings came back with a lower score, and kept it. Its excused weight now counts too.

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // MaxMachines is the most machines that one owner adopts.
@@ -86,13 +87,13 @@ func Tied(a *pb.Account) bool { return len(a.GetOwner()) > 0 || a.GetNonce() > 0
 func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), Cleared(a)) }
 
 // Capital returns what a host stakes at most, unless it restakes: what is Stakeable without
-// its earnings, or with as much of those as it takes to claim its weight, and so to keep it.
+// its earnings, or with as much of those as it takes to claim its weight, and so to keep it. Excused weight counts too.
 func Capital(p *pb.Params, a *pb.Account) uint64 {
-	funds := Stakeable(a)
-	if a.GetWeight() == 0 {
+	funds, weight := Stakeable(a), min(a.GetWeight()+a.GetAbsence().GetExcusedWeight(), puzzle.MaxScore)
+	if weight == 0 {
 		return funds - min(a.GetEarnings(), funds)
 	}
-	return max(funds-min(a.GetEarnings(), funds), min(funds, Stake(p, a.GetWeight())))
+	return max(funds-min(a.GetEarnings(), funds), min(funds, Stake(p, weight)))
 }
 
 // HoldersHash commits to what a checkpoint says of keys, owners, earnings and short rows. It is nil if that is nothing.

@@ -130,7 +130,7 @@ func (t *text) lowScore(m means) {
 	if score < last {
 		t.say("Its score fell from %d in the epoch before to %d.", last, score)
 	}
-	atSeal := &pb.Account{Balance: m.free(), Earnings: m.host.GetEarnings(), Weight: m.host.GetSeat().GetWeight()}
+	atSeal := &pb.Account{Balance: m.free(), Earnings: m.host.GetEarnings(), Weight: m.host.GetSeat().GetWeight() + m.host.GetPayout().GetExcusedWeight()}
 	kept := m.free() - protocol.Capital(m.epoch.GetParams(), atSeal)
 	switch next := m.stake(score + 1); {
 	case m.free() < next:
