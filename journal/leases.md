@@ -40,3 +40,5 @@ Rivals that do rest give up their votes: three epochs lift a cartel from 33% to 
 ## Coming back with too little to stake
 
 A host stakes earnings only as far as it needs to claim its weight. A lease fades that weight, so a host whose stake rested on earnings came back with a lower score, and kept it. Its excused weight now counts too.
+
+If leases had faded all of a class's weight, the class forgot its units, and excused weights missed a change of cost. It now keeps them while its puzzle is the same. Under another puzzle they still have no scale.
