@@ -52,7 +52,7 @@ func payoutDelayCommand() *cobra.Command {
 		Use: "delay DURATION", Short: "Let hosts sign addresses and withdraw, after this delay",
 		Long: `A host's new address comes into force after the delay, so that the host can stop a thief's.
 A credit is held for as long, so that you can match it with the bank. Allow for a weekend,
-as with 72h. Waits that have begun stay as they are, and earlier credits are not held.`,
+as with 72h. Waits that have begun are cut to it, but never grow. Earlier credits are not held.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {

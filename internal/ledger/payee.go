@@ -39,6 +39,9 @@ func (v *View) PayoutDelayMs() uint64 { return v.payoutDelayMs }
 
 // countedMs returns what the open epoch has counted towards a wait so far.
 func (s *state) countedMs() uint64 {
+	if s.before.GetStamp() == 0 {
+		return 0 // a genesis does not say when its epoch began
+	}
 	p := s.before.GetParams()
 	periodMs := max(p.GetPeriodMs(), p.GetWorkMs()+p.GetValidationMs()+p.GetEscalationMs())
 	return uint64(min(s.now-s.before.GetStamp(), periodsCounted*periodMs))
@@ -77,17 +80,18 @@ func passPayeeOn(owner, machine *account) {
 }
 
 // countWaits counts the epoch off the waits of an account of the next checkpoint, and ends those that are over.
+// None stays longer than the delay, so the operator can undo a long one that a thief of its key has set.
 func (s *state) countWaits(next *pb.Account) {
 	if next.GetPayee().GetNextAddress() == "" && len(next.GetPayee().GetHeld()) == 0 {
 		return
 	}
-	countedMs := s.countedMs()
+	left := func(waitMs uint64) uint64 { return min(waitMs-min(waitMs, s.countedMs()), s.payoutDelayMs) }
 	next.Payee = editedPayee(next.GetPayee(), func(p *pb.Payee) {
 		for _, held := range p.GetHeld() {
-			held.WaitMs -= min(held.GetWaitMs(), countedMs)
+			held.WaitMs = left(held.GetWaitMs())
 		}
 		p.Held = slices.DeleteFunc(p.Held, func(held *pb.Held) bool { return held.GetWaitMs() == 0 })
-		p.NextWaitMs -= min(p.GetNextWaitMs(), countedMs)
+		p.NextWaitMs = left(p.GetNextWaitMs())
 		if p.GetNextAddress() != "" && p.GetNextWaitMs() == 0 { // guard: address-waits
 			p.Address, p.NextAddress = p.GetNextAddress(), ""
 		}

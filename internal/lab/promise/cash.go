@@ -106,8 +106,23 @@ func (c *cashier) credit(key []byte, amount uint64, clearsAt int64) {
 	p.credits = append(p.credits, credit{amount, clearsAt})
 }
 
+// setDelay also lets every wait end after the new delay.
+func (c *cashier) setDelay(delayMs, now int64) {
+	c.delayMs = delayMs
+	for _, p := range c.purses {
+		for i, credit := range p.credits {
+			p.credits[i].clearsAt = min(credit.clearsAt, now+delayMs)
+		}
+		for address, from := range p.addresses {
+			p.addresses[address] = min(from, now+delayMs)
+		}
+	}
+}
+
 func (c *cashier) readOrder(o *pb.Order, short []uint32, now int64) {
-	c.delayMs = cmp.Or(int64(o.GetPayoutDelayMs()), c.delayMs)
+	if o.GetPayoutDelayMs() > 0 {
+		c.setDelay(int64(o.GetPayoutDelayMs()), now)
+	}
 	for i, t := range o.GetTransfers() {
 		if slices.Contains(short, uint32(i)) {
 			continue
