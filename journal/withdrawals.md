@@ -66,10 +66,19 @@ The delay is no field of `Params`, as was first planned. Hosts check the hash of
 - `deploy/withdrawal_test.go` kills the page's script at ever later points, with a dead leader, an overtaken file and a refounding.
 - `internal/lab/customers` sends replays and greedy payouts beside the simulation's faults. The checker `cash` catches its four planted bugs. Its first version began the storm too early, and judged only 54 things in 16 schedules; it now judges 207 in 10.
 - The test of the page of refusals found that a request with no instruction in it crashed a keeper. Every earlier test had built its messages whole.
+- `assay soak --customers` passed seeds 1 to 7, one at a time on four cores. With four networks on those cores, 7 of 9 had lost honest claims, and so did 4 of 4 with no customers. All kept every promise.
+
+## What a model's independent test found
+
+| find | cause | fix |
+| --- | --- | --- |
+| An address such as `500` stopped everyone's payout. | The importer doubts `12,500` as one split number. | It does not doubt an address, which the rules check. |
+| A closed account was emptied and dropped. A bounced payment opened it again for the thief. | `close` lasted only as long as the account. | A closed account is kept. Only a credit can open one. |
+| A refounding lost a payout with its withdrawal or address. The advice then paid a deposit twice, or nobody was paid. | The receipt was judged as a new payout. We had guessed that it would only wait for one delay. | `already_paid` needs only the balance. A plain debit lost: it would leave a request that the backup did have, to be served again. |
 
 ## What stays
 
 - A host that watches nothing for the whole delay loses its funds to a thief. A thief can burn them in any case.
 - A key that is stolen before its first address is in force can only be closed. Staff must then decide whom to pay.
 - Addresses are public. Sealing them to the payments key would tie every account to a key that is meant to be replaced.
-- After a refounding from a backup that payments did not wait for, the credits that make a lost payout good are held like any other. The script then stops for one delay.
+- A receipt that is taken again cannot tell lost rewards from a lost withdrawal. Rewards that were not credited first come out of the deposit. The total stays right.

@@ -35,7 +35,7 @@ var rightOfField = map[protoreflect.Name]pb.Right{
 // freeFields need no right by themselves. Each transfer needs its own.
 var freeFields = []protoreflect.Name{
 	"id", "epoch", "seen_index", "signer", "signature",
-	"transfers", "skip_short", "leave_out", "list_hash", "earnings", "deposit", "names_machines",
+	"transfers", "skip_short", "leave_out", "list_hash", "earnings", "deposit", "names_machines", "already_paid",
 }
 
 // RightsFor returns the rights that an order needs, in ascending order. There is always one.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/explorer"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -186,5 +187,28 @@ func TestANetworkIsFoundedWithNoHosts(t *testing.T) {
 	out, err := outputOf(initCommand(), "--deal", "--dir", t.TempDir(), "127.0.0.1:7410")
 	if err != nil || !strings.Contains(out, "with 0 hosts") {
 		t.Errorf("it prints %q, %v", out, err)
+	}
+}
+
+func TestALostPayoutIsTakenAgainThoughItsAddressAndWithdrawalAreLostToo(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Hosts: 2})
+	expectOn(t, c, payoutsCommand(), 0, "", "delay", "1s")
+	// This network has the second host's request, and nothing else of what led to the payout.
+	if err := c.Client.Instruct(t.Context(), c.Hosts[1].Signer, &pb.Instruction{Withdrawal: new(uint64(700))}); err != nil {
+		t.Fatal(err)
+	}
+	rows := fmt.Sprintf("key,amount,signed_address\n%x,700,new\n%x,700,home\n", c.Hosts[0].Public(), c.Hosts[1].Public())
+	receipt := filepath.Join(t.TempDir(), "lost.paid")
+	if err := writeReceipt(receipt, "lost", []byte(rows)); err != nil {
+		t.Fatal(err)
+	}
+	for _, outcome := range []string{"2 debited now", "2 already before"} {
+		expectOn(t, c, debitCommand(), 0, outcome, "--id", "lost", "--csv", fileHolding(t, rows), "--receipt", receipt)
+	}
+	for _, h := range c.Hosts {
+		if a, err := owner.Account(t.Context(), c.Client, h.Name); protocol.Total(a) != ledgertest.Funds-700 || a.GetPayee().GetWithdrawal() > 0 {
+			t.Errorf("the account is %v (%v)", a, err)
+		}
 	}
 }

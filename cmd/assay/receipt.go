@@ -23,6 +23,11 @@ const adviceOnLostDebit = `This network lacks the debit of which %s is the recei
 It was founded from a backup that payments did not wait for. Found it again from a later backup, or with --survivor.
 If there is neither, credit with --earnings just what each row lacks`
 
+const adviceOnLostPayout = `This network lacks the payout of which %s is the receipt, and some of the funds that it paid.
+It was founded from a backup that payments did not wait for. Found it again from a later backup, or with --survivor.
+If there is neither, repeat the lost credits under their IDs, and credit the lost rewards with --earnings.
+If the funds are only locked again, lend the gap by a credit, and take that back with debit --deposit once they are free`
+
 // transfer holds an order to its receipt, if that exists.
 func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
 	text, err := os.ReadFile(receipt)
@@ -47,6 +52,8 @@ func transfer(ctx context.Context, o operator.Operator, id string, rows []weight
 		return count, fmt.Errorf("%w\nIf it is the receipt of this ID in an earlier network, write the ID to %s", otherReceipt, receipt+idSuffix)
 	case errors.Is(err, operator.ErrOtherReceipt):
 		return count, otherReceipt
+	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED && rows[0].Address != "":
+		return count, fmt.Errorf("%w\n"+adviceOnLostPayout, err, receipt)
 	case pb.ReasonOf(err) == pb.Reason_REASON_UNFUNDED:
 		return count, fmt.Errorf("%w\n"+adviceOnLostDebit, err, receipt)
 	}

@@ -42,6 +42,7 @@ func earningsAfter(earnings uint64, o *pb.Order, t *pb.Transfer) uint64 {
 // debitable returns what one of an order's debits may take of an account, and words for that.
 func debitable(h holding, o *pb.Order, t *pb.Transfer) (amount uint64, what string) {
 	switch freeEarnings := min(h.balance, h.earnings); {
+	case t.GetAddress() != "" && o.GetAlreadyPaid():
 	case t.GetAddress() != "":
 		return dueAt(&h, t.GetAddress())
 	case o.GetEarnings() && h.payee != nil && protocol.Payable(h.funds()) < freeEarnings:

@@ -276,3 +276,18 @@ func TestBadInstructionsAndPayoutsAreRefused(t *testing.T) {
 	creditAndPay := []*pb.Transfer{{Host: h.Public(), Credit: 5}, {Host: h.Public(), Debit: 5, Address: "home"}}
 	wantRefusal(t, b.order(&pb.Order{Transfers: creditAndPay}), pb.Reason_REASON_MALFORMED)
 }
+
+func TestAClosedAccountStaysClosedOnceItIsEmpty(t *testing.T) {
+	b := newBazaar(t)
+	h := b.NewHost("stranger")
+	b.credit(h.Public(), 50)
+	accept(t, h.Instruct(&pb.Instruction{Address: new("home")}))
+	b.throughDelay(func() {})
+	accept(t, h.Instruct(&pb.Instruction{Close: true}))
+	accept(t, b.pay(h.Public(), "home", 50))
+	b.Settle()
+	b.credit(h.Public(), 50)
+	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new("thief")}), pb.Reason_REASON_CONFLICT)
+	b.throughDelay(func() {})
+	accept(t, b.pay(h.Public(), "home", 50))
+}

@@ -65,7 +65,7 @@ func (l *Ledger) settle() (Record, error) {
 // keeps reports whether an account goes into the next epoch. Those with nothing left are forgotten, so that throwaway identities do not pile up.
 func (s *state) keeps(next *pb.Account) bool {
 	return next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), s.number()+1) ||
-		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen()
+		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen() || next.GetPayee().GetClosed()
 }
 
 // endOf returns how a member's claim has ended, or 0 if it has none.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // ErrOtherReceipt means that a receipt is not that of the rows under their ID. Nothing was ordered.
@@ -50,6 +51,10 @@ func (p part) leavesOut() bool { return len(p.order.GetLeaveOut()) > 0 }
 func (p part) follow(receipt []weights.Amount) ([]weights.Amount, error) {
 	past := p.now.GetOrder()
 	p.order.SkipShort = false
+	if past == nil {
+		// The withdrawal or the address that was paid may be lost too, and only its host could sign that again.
+		p.order.AlreadyPaid = p.order.GetTransfers()[0].GetAddress() != ""
+	}
 	for i, t := range p.order.GetTransfers() {
 		_, wasShort := slices.BinarySearch(past.GetShort(), uint32(i))
 		comesNext := len(receipt) > 0 && bytes.Equal(receipt[0].Key, t.GetHost()) && receipt[0].Amount == t.GetDebit()
@@ -63,4 +68,13 @@ func (p part) follow(receipt []weights.Amount) ([]weights.Amount, error) {
 		}
 	}
 	return receipt, nil
+}
+
+// takeIfAlreadyPaid gives an order the transfers, and reports true, if they were carried out for a receipt of an earlier network.
+func takeIfAlreadyPaid(order *pb.Order, transfers []*pb.Transfer, past *pb.PastOrder) bool {
+	if !hasContentOf(&pb.Order{Transfers: transfers, ListHash: order.GetListHash(), AlreadyPaid: true}, past) {
+		return false
+	}
+	order.Transfers, order.AlreadyPaid = transfers, true
+	return true
 }

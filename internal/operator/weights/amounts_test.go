@@ -44,3 +44,13 @@ func TestAHostsFileLosesApostrophesOnlyIfTheProductWroteIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressOfDigitsIsNoPartOfItsAmount(t *testing.T) {
+	for _, address := range []string{"500", "062-000/12345678"} {
+		text := FormatAmounts([]Amount{{Key: make([]byte, 32), Amount: 12, Address: address}})
+		rows, _, err := ReadAmounts(strings.NewReader(string(text)), true, nil)
+		if err != nil || rows[0].Amount != 12 || rows[0].Address != address {
+			t.Errorf("%q reads as %v, %v", text, rows, err)
+		}
+	}
+}

@@ -43,6 +43,10 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 		if named && (name == i || !hasKey && name == i+1 && name == len(cells)-1) {
 			continue
 		}
+		// An address may start with digits. The rules pay none that the account has not signed.
+		if address, found := s.positions[AddressColumn]; found && address == i+1 {
+			continue
+		}
 		column := s.firstFigure(i, len(cells))
 		if column == "" {
 			return nil

@@ -3794,6 +3794,8 @@ type Order struct {
 	// Stops the payouts of these accounts, or lets them go on.
 	Freeze [][]byte `protobuf:"bytes,181,rep,name=freeze,proto3" json:"freeze,omitempty"`
 	Thaw   [][]byte `protobuf:"bytes,182,rep,name=thaw,proto3" json:"thaw,omitempty"`
+	// The payouts have been sent already, by a network whose record of them is lost. So the free balance alone must cover each.
+	AlreadyPaid bool `protobuf:"varint,183,opt,name=already_paid,json=alreadyPaid,proto3" json:"already_paid,omitempty"`
 	// The class that params are for, if that is not the main one. Without replaces_params, the order adds it.
 	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	// The class ends with the open epoch.
@@ -4042,6 +4044,13 @@ func (x *Order) GetThaw() [][]byte {
 		return x.Thaw
 	}
 	return nil
+}
+
+func (x *Order) GetAlreadyPaid() bool {
+	if x != nil {
+		return x.AlreadyPaid
+	}
+	return false
 }
 
 func (x *Order) GetClass() string {
@@ -7956,7 +7965,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xae\t\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xd2\t\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -7991,7 +8000,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bprepared\x18\xa4\b \x01(\fR\bprepared\x12'\n" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12\x17\n" +
 	"\x06freeze\x18\xb5\x01 \x03(\fR\x06freeze\x12\x13\n" +
-	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thaw\x12\x15\n" +
+	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thaw\x12\"\n" +
+	"\falready_paid\x18\xb7\x01 \x01(\bR\valreadyPaid\x12\x15\n" +
 	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
 	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
 	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01B\r\n" +
