@@ -34,6 +34,13 @@ and every payout would raise it. So each flow is compared with its own past. Rew
 sum a rise of 7.6 times takes nearly two hours to reach 1.5 times. Credits, debits and burns must also exceed a tenth of all funds, or the
 first deposit after a quiet week would page someone. A network's first large payout does raise the alert.
 
+## Totals past 2^64
+
+The totals were kept modulo 2^64, which did no harm while they only checked the sum of all accounts. A model tester credited 9·10^18 three
+times, took each back, and got wrong books. A cap on all credits was the rule of version 1, and lets three typing errors end deposits for
+good. Counting carries outside the hashed state would make each epoch's digest depend on all earlier files. So each total now has a high
+word in the checkpoint, which is hashed only once it is set. A carry under rules 2 to 4 stays lost. What is held was always exact.
+
 ## Left
 
 Weight is counted by key, so an owner's machines look like many hosts. The ranking is of one epoch. Owners' orders are not listed.

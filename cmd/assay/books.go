@@ -12,11 +12,11 @@ import (
 
 const booksFormat = `Epochs %d to %d, until %s.
   held before %20d
-+ credited    %20d
-+ rewarded    %20d
-- debited     %20d
-- fees        %20d
-- burnt       %20d
++ credited    %20s
++ rewarded    %20s
+- debited     %20s
+- fees        %20s
+- burnt       %20s
 = held        %20d
 `
 

@@ -42,10 +42,10 @@ func TestAccountsOrdersAndTheFeedAddUpToTheBooks(t *testing.T) {
 	for _, a := range accounts {
 		held += a.Total
 	}
-	if len(accounts) != len(c.Hosts)+1 || held != now.Held || now.Debited != 55 || now.Rewarded == 0 || now.Settled {
+	if len(accounts) != len(c.Hosts)+1 || held != now.Held || now.Debited != "55" || now.Rewarded == "0" || now.Settled {
 		t.Errorf("%d accounts hold %d, and the books are %+v", len(accounts), held, now)
 	}
-	if open := decodeAll[results.Books](t, expectOn(t, c, booksCommand(), 0, "", "--json", "--from", "2"))[0]; open.Credited != 777_777 || open.Fees != 0 || open.Held != held {
+	if open := decodeAll[results.Books](t, expectOn(t, c, booksCommand(), 0, "", "--json", "--from", "2"))[0]; open.Credited != "777777" || open.Fees != "0" || open.Held != held {
 		t.Errorf("the open epoch's books are %+v", open)
 	}
 	expectOn(t, c, booksCommand(), 0, fmt.Sprint(held))
@@ -56,7 +56,7 @@ func TestAccountsOrdersAndTheFeedAddUpToTheBooks(t *testing.T) {
 
 	orders := decodeAll[results.Order](t, expectOn(t, c, ordersCommand(), 0, `"hold_epoch":"9"`, "--json"))
 	signer := fmt.Sprintf("%x", c.Operator.Public())
-	if want := (results.Order{Epoch: 1, Time: orders[0].Time, ID: "payout", Does: "transfers", Transfers: 1, LeftOut: 1, Debited: 55, Signer: signer}); len(orders) != 2 || orders[0] != want {
+	if want := (results.Order{Epoch: 1, Time: orders[0].Time, ID: "payout", Does: "transfers", Transfers: 1, LeftOut: 1, Credited: "0", Debited: "55", Signer: signer}); len(orders) != 2 || orders[0] != want {
 		t.Errorf("the orders are %+v", orders)
 	}
 	expectOn(t, c, ordersCommand(), 0, ",'=deposit,transfers hold_epoch,1,0,777777,0,", "--csv", "--from", "2")
@@ -82,4 +82,21 @@ func TestAccountsOrdersAndTheFeedAddUpToTheBooks(t *testing.T) {
 	expectOn(t, c, followCommand(), exitBadInput, "not the cursor", "--cursor", "12")
 	expectOn(t, c, followCommand(), exitBadInput, "another network", "--cursor", "0000000001-0000000000-00000000")
 	expectOn(t, c, followCommand(), exitBadInput, "another network", "--cursor", "0000000007-0000000000-00000000")
+}
+
+func TestTheBooksStayExactPast64Bits(t *testing.T) {
+	t.Parallel()
+	const sum = "27000000000000000000"
+	c := keepertest.New(t, keepertest.Options{})
+	inAndOut := &pb.Transfer{Host: c.Hosts[0].Public(), Credit: 9e18, Debit: 9e18}
+	order := c.Operator.Order(&pb.Order{Id: "huge", Epoch: 1, Transfers: []*pb.Transfer{inAndOut, inAndOut, inAndOut}})
+	if _, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order}); err != nil {
+		t.Fatal(err)
+	}
+	c.Play()
+	expectOn(t, c, booksCommand(), 0, `"debited": `+sum, "--json")
+	expectOn(t, c, booksCommand(), 0, "27000004000000000000")
+	expectOn(t, c, booksCommand(), 0, `"debited": 0`, "--json", "--from", "2")
+	expectOn(t, c, ordersCommand(), 0, sum+","+sum, "--csv")
+	expectOn(t, c, followCommand(), 0, `"debited":`+sum, "--json", "--to", "1")
 }

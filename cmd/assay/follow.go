@@ -104,5 +104,5 @@ func describeItem(item proof.Item) string {
 		return fmt.Sprintf("%s %+d, to a total of %d: %s %s", c.Kind, c.Amount, c.Total, c.Host, c.Name)
 	}
 	b := results.NewBooks(item.GetBooks(), nil)
-	return fmt.Sprintf("books: credited %d, debited %d, rewarded %d, fees %d, burnt %d, held %d", b.Credited, b.Debited, b.Rewarded, b.Fees, b.Burnt, b.Held)
+	return fmt.Sprintf("books: credited %s, debited %s, rewarded %s, fees %s, burnt %s, held %d", b.Credited, b.Debited, b.Rewarded, b.Fees, b.Burnt, b.Held)
 }

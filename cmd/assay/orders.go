@@ -40,7 +40,7 @@ With --json each comes whole, but for its transfers, modules and long lists. ass
 }
 
 func orderRow(o results.Order) string {
-	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%d\t%.16s", o.Epoch, o.Time, o.ID, o.Does, o.Transfers, o.Credited, o.Debited, o.Signer)
+	return fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%s\t%s\t%.16s", o.Epoch, o.Time, o.ID, o.Does, o.Transfers, o.Credited, o.Debited, o.Signer)
 }
 
 type wholeOrder struct {

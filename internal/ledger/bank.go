@@ -198,27 +198,20 @@ func (b *bank) sorted() []*account {
 	return b.all
 }
 
-// totals are the sums that the accounts must add up to. They may wrap around.
-type totals struct{ credited, debited, rewarded, fees, burnt uint64 }
+// totals are the sums that the accounts must add up to.
+type totals struct{ protocol.Totals }
 
-func totalsOf(t *pb.Totals) totals {
-	return totals{t.GetCredited(), t.GetDebited(), t.GetRewarded(), t.GetFees(), t.GetBurnt()}
-}
+func totalsOf(t *pb.Totals) totals { return totals{protocol.TotalsOf(t)} }
 
-func (t totals) message() *pb.Totals {
-	return &pb.Totals{Credited: t.credited, Debited: t.debited, Rewarded: t.rewarded, Fees: t.fees, Burnt: t.burnt}
-}
-
-// held returns what all accounts hold together.
-func (t totals) held() uint64 { return t.credited + t.rewarded - t.debited - t.fees - t.burnt }
+func (t totals) message() *pb.Totals { return t.Message() }
 
 // room returns how much more can be credited or paid.
-func (t totals) room() uint64 { return maxSupply - t.held() }
+func (t totals) room() uint64 { return maxSupply - t.Held() }
 
 // reward counts as much of an amount as there is room for, and returns that.
 func (t *totals) reward(amount uint64) uint64 {
 	amount = min(amount, t.room())
-	t.rewarded += amount
+	t.Rewarded.Add(amount)
 	return amount
 }
 
@@ -228,8 +221,8 @@ func (t totals) audit(accounts []*pb.Account) error {
 	for _, a := range accounts {
 		sum += protocol.Total(a)
 	}
-	if sum != t.held() {
-		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, t.held())
+	if sum != t.Held() {
+		return fmt.Errorf("the accounts hold %d, but the totals come to %d", sum, t.Held())
 	}
 	return nil
 }

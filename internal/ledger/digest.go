@@ -71,13 +71,16 @@ func Summarize(o *pb.Order, past *pb.PastOrder, stamp int64) *pb.OrderSummary {
 	s := &pb.OrderSummary{Epoch: past.GetEpoch(), Stamp: stamp, Order: &pb.Order{Id: past.GetId()}, LeftOut: uint32(len(past.GetShort()))}
 	copyBriefly(s.Order, o)
 	s.Order.Signature, s.LongLists = nil, dropLongLists(s.Order.ProtoReflect())
+	var credited, debited protocol.Sum
 	for i, t := range o.GetTransfers() {
 		if _, leftOut := slices.BinarySearch(past.GetShort(), uint32(i)); !leftOut {
 			s.Transfers++
-			s.Credited += t.GetCredit()
-			s.Debited += t.GetDebit()
+			credited.Add(t.GetCredit())
+			debited.Add(t.GetDebit())
 		}
 	}
+	s.CreditedHigh, s.Credited = credited.High, credited.Low
+	s.DebitedHigh, s.Debited = debited.High, debited.Low
 	return s
 }
 

@@ -265,7 +265,7 @@ func (l *Ledger) carryOutForMachine(o *pb.OwnerOrder, owner *account, fee uint64
 
 func (l *Ledger) chargeOwner(owner *account, fee uint64, forMachine []byte) {
 	l.move(owner, &pb.Line{Kind: pb.LineKind_LINE_KIND_FEE, Amount: -int64(fee), Other: forMachine})
-	l.totals.fees += fee
+	l.totals.Fees.Add(fee)
 }
 
 // netOwnersFee comes last in an order, so that the earnings which it sweeps can cover its fee.

@@ -55,8 +55,8 @@ func (l *Ledger) settleBonds(params *pb.Params, a *account, next *pb.Account, p 
 	}
 	next.Balance += next.GetStaked() + a.bond - p.GetFee() - p.GetBurnt() - locked
 	next.Bond, next.Staked = locked, 0
-	l.totals.fees += p.GetFee()
-	l.totals.burnt += p.GetBurnt() // guard: total-burnt
+	l.totals.Fees.Add(p.GetFee())
+	l.totals.Burnt.Add(p.GetBurnt())
 }
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.

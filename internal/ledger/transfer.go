@@ -31,8 +31,8 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		if t.GetName() != "" {
 			l.bank.byName.add(t.GetName(), a)
 		}
-		l.totals.credited += t.GetCredit()
-		l.totals.debited += t.GetDebit()
+		l.totals.Credited.Add(t.GetCredit())
+		l.totals.Debited.Add(t.GetDebit())
 	}
 }
 

@@ -140,7 +140,7 @@ func TestItemsKeepTheirPlacesOnceTheirEpochIsStoredAndAddUpToTheBooks(t *testing
 		t.Fatalf("a reader that kept up got %d items, and a later one %d others", len(live.items), len(late.items))
 	}
 
-	totals, settled := new(pb.Totals), 0
+	totals, settled := new(protocol.Totals), 0
 	for _, item := range late.items {
 		line, key := item.GetLine(), protocol.Key{}
 		copy(key[:], line.GetHost())
@@ -148,19 +148,19 @@ func TestItemsKeepTheirPlacesOnceTheirEpochIsStoredAndAddUpToTheBooks(t *testing
 		case settled == 3:
 		case item.GetBooks() != nil:
 			settled++
-			if !proto.Equal(item.GetBooks().GetTotals(), totals) {
+			if !proto.Equal(item.GetBooks().GetTotals(), totals.Message()) {
 				t.Errorf("the lines come to %v, and the books are %v", totals, item)
 			}
 		case line != nil && proto.Equal(line, statements[key][0]):
 			statements[key] = statements[key][1:]
-			get(0, protocol.AddToTotals(totals, line))
+			get(0, totals.Add(line))
 		case proto.Equal(item.GetFact(), facts[0]):
 			facts = facts[1:]
 		default:
 			t.Fatalf("%v is out of its turn", item)
 		}
 	}
-	if len(facts) > 0 || settled != 3 || totals.GetBurnt() == 0 || totals.GetRewarded() == 0 {
+	if len(facts) > 0 || settled != 3 || totals.Burnt.Low == 0 || totals.Rewarded.Low == 0 {
 		t.Errorf("%d facts are left after %d epochs, with totals of %v", len(facts), settled, totals)
 	}
 }

@@ -12,12 +12,14 @@ var (
 	settledRewards = prometheus.NewDesc("settled_rewards", "The last settled epoch's rewards.", nil, nil)
 )
 
-func collectFunds(to chan<- prometheus.Metric, t *pb.Totals) {
-	for name, amount := range map[string]uint64{
-		"credited": t.GetCredited(), "debited": t.GetDebited(), "rewarded": t.GetRewarded(),
-		"fees": t.GetFees(), "burnt": t.GetBurnt(), "held": protocol.AllHeld(t),
+func collectFunds(to chan<- prometheus.Metric, totals *pb.Totals) {
+	t := protocol.TotalsOf(totals)
+	for name, sum := range map[string]protocol.Sum{
+		"credited": t.Credited, "debited": t.Debited, "rewarded": t.Rewarded,
+		"fees": t.Fees, "burnt": t.Burnt, "held": {Low: t.Held()},
 	} {
-		to <- prometheus.MustNewConstMetric(funds, prometheus.GaugeValue, float64(amount), name)
+		amount, _ := sum.Big().Float64()
+		to <- prometheus.MustNewConstMetric(funds, prometheus.GaugeValue, amount, name)
 	}
 }
 
@@ -28,7 +30,7 @@ func (s *Sources) rewardsOf(number uint64) (uint64, error) {
 		return 0, err
 	}
 	after, err := s.totalsAfter(number)
-	return protocol.TotalsSince(before, after).GetRewarded(), err
+	return after.GetRewarded() - before.GetRewarded(), err
 }
 
 func (s *Sources) totalsAfter(number uint64) (*pb.Totals, error) {

@@ -31,8 +31,8 @@ func (p period) Last() uint64 { return p.GetBooks().GetEpoch() }
 func (p period) epochs() uint64 { return p.Last() - p.First() + 1 }
 
 // Moved returns what the period has added to the totals.
-func (p period) Moved() *pb.Totals {
-	return protocol.TotalsSince(p.before.GetBooks().GetTotals(), p.GetBooks().GetTotals())
+func (p period) Moved() protocol.Totals {
+	return protocol.TotalsOf(p.GetBooks().GetTotals()).Since(protocol.TotalsOf(p.before.GetBooks().GetTotals()))
 }
 
 func (p period) HeldBefore() uint64 { return protocol.AllHeld(p.before.GetBooks().GetTotals()) }

@@ -27,11 +27,12 @@ var functions = template.FuncMap{
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
 	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
-	"absence": explain.Absence,
-	"pool":    func(e *pb.Epoch) string { return explain.Pool(protocol.RateOf(e.GetParams(), e.GetPeakPace())) },
-	"locked":  func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
-	"list":    func(items ...any) []any { return items },
-	"plus":    func(a, b any) int64 { return integer(a) + integer(b) },
+	"absence":   explain.Absence,
+	"pool":      func(e *pb.Epoch) string { return explain.Pool(protocol.RateOf(e.GetParams(), e.GetPeakPace())) },
+	"locked":    func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
+	"list":      func(items ...any) []any { return items },
+	"bigNumber": humanize.BigComma,
+	"plus":      func(a, b any) int64 { return integer(a) + integer(b) },
 }
 
 // integer takes any of the record's integers, which all fit in an int64.

@@ -1,13 +1,21 @@
 package explorer
 
-import "fmt"
+import (
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"kestrelgrid.example/assay/protocol"
+)
 
 // measure is one thing that is plotted over time.
 type measure struct {
 	title string
 	// of gives an amount that moves as its mean over a period's epochs, and any other as the last one has it.
-	of   func(period) uint64
-	show func(any) string
+	of   func(period) *big.Int
+	show func(*big.Int) string
 }
 
 // wholeWeight is the unit in which shares of the weight are plotted.
@@ -17,19 +25,25 @@ func shareOfWeight(p period, weight uint64) uint64 {
 	return uint64(share(weight, p.class.GetWeight()) / 100 * wholeWeight)
 }
 
-func showShare(n any) string { return percent(n, wholeWeight) }
+func showShare(n *big.Int) string { return percent(n.Int64(), wholeWeight) }
+
+func bigOf(n uint64) *big.Int { return new(big.Int).SetUint64(n) }
+
+func (p period) mean(sum protocol.Sum) *big.Int {
+	return new(big.Int).Div(sum.Big(), bigOf(p.epochs()))
+}
 
 var measures = []measure{
-	{"Accepted work", func(p period) uint64 { return p.class.GetWork() }, number},
-	{"Hosts with an accepted claim", func(p period) uint64 { return uint64(p.GetAccepted()) }, number},
-	{"Rewards an epoch", func(p period) uint64 { return p.Moved().GetRewarded() / p.epochs() }, number},
-	{"Paid out an epoch", func(p period) uint64 { return p.Moved().GetDebited() / p.epochs() }, number},
-	{"Held in all accounts", period.Held, number},
-	{"Burnt an epoch", func(p period) uint64 { return p.Moved().GetBurnt() / p.epochs() }, number},
-	{"Weight of the heaviest host", func(p period) uint64 { return shareOfWeight(p, p.class.GetHeaviest()) }, showShare},
-	{"Weight of the ten heaviest", func(p period) uint64 { return shareOfWeight(p, p.class.GetHeaviestTen()) }, showShare},
-	{"Hosts with weight", func(p period) uint64 { return p.class.GetHosts() }, number},
-	{"Fewest hosts with over half the weight", func(p period) uint64 { return p.class.GetHostsWithHalf() }, number},
+	{"Accepted work", func(p period) *big.Int { return bigOf(p.class.GetWork()) }, humanize.BigComma},
+	{"Hosts with an accepted claim", func(p period) *big.Int { return bigOf(uint64(p.GetAccepted())) }, humanize.BigComma},
+	{"Rewards an epoch", func(p period) *big.Int { return p.mean(p.Moved().Rewarded) }, humanize.BigComma},
+	{"Paid out an epoch", func(p period) *big.Int { return p.mean(p.Moved().Debited) }, humanize.BigComma},
+	{"Held in all accounts", func(p period) *big.Int { return bigOf(p.Held()) }, humanize.BigComma},
+	{"Burnt an epoch", func(p period) *big.Int { return p.mean(p.Moved().Burnt) }, humanize.BigComma},
+	{"Weight of the heaviest host", func(p period) *big.Int { return bigOf(shareOfWeight(p, p.class.GetHeaviest())) }, showShare},
+	{"Weight of the ten heaviest", func(p period) *big.Int { return bigOf(shareOfWeight(p, p.class.GetHeaviestTen())) }, showShare},
+	{"Hosts with weight", func(p period) *big.Int { return bigOf(p.class.GetHosts()) }, humanize.BigComma},
+	{"Fewest hosts with over half the weight", func(p period) *big.Int { return bigOf(p.class.GetHostsWithHalf()) }, humanize.BigComma},
 }
 
 // trend is the plot of a measure.
@@ -46,18 +60,20 @@ func trendsOver(columns []period) (trends []trend) {
 }
 
 func (m measure) over(columns []period) trend {
-	var top uint64
-	for _, p := range columns {
-		top = max(top, m.of(p))
+	values := make([]*big.Int, len(columns))
+	for i, p := range columns {
+		values[i] = m.of(p)
 	}
+	top := slices.MaxFunc(values, (*big.Int).Cmp)
 	last := columns[len(columns)-1]
 	c := chart{
 		Label: m.title + " over time", Top: m.show(top),
 		Ticks: []string{fmt.Sprint("epoch ", columns[0].First()), fmt.Sprint("epoch ", last.Last())},
 	}
 	for i, p := range columns {
-		if value := m.of(p); value > 0 {
-			c.stack(i, len(columns), 100, share(value, top), "amount", fmt.Sprintf("%v: %s", p, m.show(value)))
+		if value := values[i]; value.Sign() > 0 {
+			height, _ := new(big.Rat).SetFrac(value, top).Float64()
+			c.stack(i, len(columns), 100, 100*height, "amount", fmt.Sprintf("%v: %s", p, m.show(value)))
 		}
 	}
 	return trend{m.title, m.show(m.of(last)), c}

@@ -2,6 +2,7 @@ package results
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"io"
 	"iter"
 	"slices"
@@ -13,25 +14,27 @@ import (
 
 // Books is the network's totals at one moment. The first five amounts may be those of a span of epochs.
 type Books struct {
-	Epoch    uint64 `json:"epoch"`
-	Settled  bool   `json:"settled"`
-	Time     string `json:"time"`
-	Credited uint64 `json:"credited"`
-	Debited  uint64 `json:"debited"`
-	Rewarded uint64 `json:"rewarded"`
-	Fees     uint64 `json:"fees"`
-	Burnt    uint64 `json:"burnt"`
-	Held     uint64 `json:"held"`
+	Epoch    uint64      `json:"epoch"`
+	Settled  bool        `json:"settled"`
+	Time     string      `json:"time"`
+	Credited json.Number `json:"credited"`
+	Debited  json.Number `json:"debited"`
+	Rewarded json.Number `json:"rewarded"`
+	Fees     json.Number `json:"fees"`
+	Burnt    json.Number `json:"burnt"`
+	Held     uint64      `json:"held"`
 }
 
 // NewBooks flattens books, less earlier totals, which may be nil.
 func NewBooks(b *pb.Books, earlier *pb.Totals) Books {
-	t := protocol.TotalsSince(earlier, b.GetTotals())
+	t := protocol.TotalsOf(b.GetTotals()).Since(protocol.TotalsOf(earlier))
 	return Books{
 		Epoch: b.GetEpoch(), Settled: b.GetSettled(), Time: timeOf(b.GetStamp()), Held: protocol.AllHeld(b.GetTotals()),
-		Credited: t.GetCredited(), Debited: t.GetDebited(), Rewarded: t.GetRewarded(), Fees: t.GetFees(), Burnt: t.GetBurnt(),
+		Credited: digits(t.Credited), Debited: digits(t.Debited), Rewarded: digits(t.Rewarded), Fees: digits(t.Fees), Burnt: digits(t.Burnt),
 	}
 }
+
+func digits(sum protocol.Sum) json.Number { return json.Number(sum.Big().String()) }
 
 // Account is what one account holds.
 type Account struct {
@@ -60,11 +63,11 @@ type Order struct {
 	Time  string `json:"time"`
 	ID    string `json:"id"`
 	// Does names the parts that the order has, as the schema does, with spaces between.
-	Does      string `json:"does"`
-	Transfers uint32 `json:"transfers"`
-	LeftOut   uint32 `json:"left_out"`
-	Credited  uint64 `json:"credited"`
-	Debited   uint64 `json:"debited"`
+	Does      string      `json:"does"`
+	Transfers uint32      `json:"transfers"`
+	LeftOut   uint32      `json:"left_out"`
+	Credited  json.Number `json:"credited"`
+	Debited   json.Number `json:"debited"`
 	// Signer is empty if the time is.
 	Signer string `json:"signer"`
 }
@@ -76,7 +79,9 @@ var formalities = []string{"id", "epoch", "signer", "seen_index", "replaces_para
 func NewOrder(network *pb.Network, s *pb.OrderSummary) Order {
 	o := Order{
 		Epoch: s.GetEpoch(), Time: timeOf(s.GetStamp()), ID: s.GetOrder().GetId(),
-		Transfers: s.GetTransfers(), LeftOut: s.GetLeftOut(), Credited: s.GetCredited(), Debited: s.GetDebited(),
+		Transfers: s.GetTransfers(), LeftOut: s.GetLeftOut(),
+		Credited: digits(protocol.Sum{High: s.GetCreditedHigh(), Low: s.GetCredited()}),
+		Debited:  digits(protocol.Sum{High: s.GetDebitedHigh(), Low: s.GetDebited()}),
 	}
 	if s.GetStamp() != 0 {
 		o.Signer = hex.EncodeToString(protocol.SigningKey(network.GetOperatorKey(), s.GetOrder().GetSigner()))

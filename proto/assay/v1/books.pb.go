@@ -276,7 +276,10 @@ type OrderSummary struct {
 	Credited  uint64 `protobuf:"varint,6,opt,name=credited,proto3" json:"credited,omitempty"`
 	Debited   uint64 `protobuf:"varint,7,opt,name=debited,proto3" json:"debited,omitempty"`
 	// The names of any other lists that `order` lacks, since they had over 16 items.
-	LongLists     []string `protobuf:"bytes,8,rep,name=long_lists,json=longLists,proto3" json:"long_lists,omitempty"`
+	LongLists []string `protobuf:"bytes,8,rep,name=long_lists,json=longLists,proto3" json:"long_lists,omitempty"`
+	// As in Totals.
+	CreditedHigh  uint64 `protobuf:"varint,9,opt,name=credited_high,json=creditedHigh,proto3" json:"credited_high,omitempty"`
+	DebitedHigh   uint64 `protobuf:"varint,10,opt,name=debited_high,json=debitedHigh,proto3" json:"debited_high,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +368,20 @@ func (x *OrderSummary) GetLongLists() []string {
 		return x.LongLists
 	}
 	return nil
+}
+
+func (x *OrderSummary) GetCreditedHigh() uint64 {
+	if x != nil {
+		return x.CreditedHigh
+	}
+	return 0
+}
+
+func (x *OrderSummary) GetDebitedHigh() uint64 {
+	if x != nil {
+		return x.DebitedHigh
+	}
+	return 0
 }
 
 // Where an item stands in the feed.
@@ -543,7 +560,7 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x04R\x06weight\x12\x1a\n" +
 	"\bheaviest\x18\x05 \x01(\x04R\bheaviest\x12!\n" +
 	"\fheaviest_ten\x18\x06 \x01(\x04R\vheaviestTen\x12&\n" +
-	"\x0fhosts_with_half\x18\a \x01(\x04R\rhostsWithHalf\"\xef\x01\n" +
+	"\x0fhosts_with_half\x18\a \x01(\x04R\rhostsWithHalf\"\xb7\x02\n" +
 	"\fOrderSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12%\n" +
@@ -553,7 +570,10 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\bcredited\x18\x06 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\a \x01(\x04R\adebited\x12\x1d\n" +
 	"\n" +
-	"long_lists\x18\b \x03(\tR\tlongLists\"7\n" +
+	"long_lists\x18\b \x03(\tR\tlongLists\x12#\n" +
+	"\rcredited_high\x18\t \x01(\x04R\fcreditedHigh\x12!\n" +
+	"\fdebited_high\x18\n" +
+	" \x01(\x04R\vdebitedHigh\"7\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +

@@ -1751,12 +1751,18 @@ func (x *Lease) GetEpochs() uint64 {
 
 // credited + rewarded - debited - fees - burnt is the sum of all accounts, modulo 2^64.
 type Totals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credited      uint64                 `protobuf:"varint,1,opt,name=credited,proto3" json:"credited,omitempty"`
-	Debited       uint64                 `protobuf:"varint,2,opt,name=debited,proto3" json:"debited,omitempty"`
-	Rewarded      uint64                 `protobuf:"varint,3,opt,name=rewarded,proto3" json:"rewarded,omitempty"`
-	Fees          uint64                 `protobuf:"varint,4,opt,name=fees,proto3" json:"fees,omitempty"`
-	Burnt         uint64                 `protobuf:"varint,5,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Credited uint64                 `protobuf:"varint,1,opt,name=credited,proto3" json:"credited,omitempty"`
+	Debited  uint64                 `protobuf:"varint,2,opt,name=debited,proto3" json:"debited,omitempty"`
+	Rewarded uint64                 `protobuf:"varint,3,opt,name=rewarded,proto3" json:"rewarded,omitempty"`
+	Fees     uint64                 `protobuf:"varint,4,opt,name=fees,proto3" json:"fees,omitempty"`
+	Burnt    uint64                 `protobuf:"varint,5,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	// How many times each total has passed a multiple of 2^64. Rules 1 to 4 did not count that.
+	CreditedHigh  uint64 `protobuf:"varint,170,opt,name=credited_high,json=creditedHigh,proto3" json:"credited_high,omitempty"`
+	DebitedHigh   uint64 `protobuf:"varint,171,opt,name=debited_high,json=debitedHigh,proto3" json:"debited_high,omitempty"`
+	RewardedHigh  uint64 `protobuf:"varint,172,opt,name=rewarded_high,json=rewardedHigh,proto3" json:"rewarded_high,omitempty"`
+	FeesHigh      uint64 `protobuf:"varint,173,opt,name=fees_high,json=feesHigh,proto3" json:"fees_high,omitempty"`
+	BurntHigh     uint64 `protobuf:"varint,174,opt,name=burnt_high,json=burntHigh,proto3" json:"burnt_high,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1822,6 +1828,41 @@ func (x *Totals) GetFees() uint64 {
 func (x *Totals) GetBurnt() uint64 {
 	if x != nil {
 		return x.Burnt
+	}
+	return 0
+}
+
+func (x *Totals) GetCreditedHigh() uint64 {
+	if x != nil {
+		return x.CreditedHigh
+	}
+	return 0
+}
+
+func (x *Totals) GetDebitedHigh() uint64 {
+	if x != nil {
+		return x.DebitedHigh
+	}
+	return 0
+}
+
+func (x *Totals) GetRewardedHigh() uint64 {
+	if x != nil {
+		return x.RewardedHigh
+	}
+	return 0
+}
+
+func (x *Totals) GetFeesHigh() uint64 {
+	if x != nil {
+		return x.FeesHigh
+	}
+	return 0
+}
+
+func (x *Totals) GetBurntHigh() uint64 {
+	if x != nil {
+		return x.BurntHigh
 	}
 	return 0
 }
@@ -7788,13 +7829,19 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0eexcused_weight\x18\x04 \x01(\x04R\rexcusedWeight\"3\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x16\n" +
-	"\x06epochs\x18\x02 \x01(\x04R\x06epochs\"\x84\x01\n" +
+	"\x06epochs\x18\x02 \x01(\x04R\x06epochs\"\xb2\x02\n" +
 	"\x06Totals\x12\x1a\n" +
 	"\bcredited\x18\x01 \x01(\x04R\bcredited\x12\x18\n" +
 	"\adebited\x18\x02 \x01(\x04R\adebited\x12\x1a\n" +
 	"\brewarded\x18\x03 \x01(\x04R\brewarded\x12\x12\n" +
 	"\x04fees\x18\x04 \x01(\x04R\x04fees\x12\x14\n" +
-	"\x05burnt\x18\x05 \x01(\x04R\x05burnt\"j\n" +
+	"\x05burnt\x18\x05 \x01(\x04R\x05burnt\x12$\n" +
+	"\rcredited_high\x18\xaa\x01 \x01(\x04R\fcreditedHigh\x12\"\n" +
+	"\fdebited_high\x18\xab\x01 \x01(\x04R\vdebitedHigh\x12$\n" +
+	"\rrewarded_high\x18\xac\x01 \x01(\x04R\frewardedHigh\x12\x1c\n" +
+	"\tfees_high\x18\xad\x01 \x01(\x04R\bfeesHigh\x12\x1e\n" +
+	"\n" +
+	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"j\n" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
