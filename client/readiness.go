@@ -60,9 +60,29 @@ func (c *Client) readiness(ctx context.Context) (Readiness, error) {
 	return Readiness{now, last.GetEpoch()}, err
 }
 
+// ClassReadiness is how much of one class's weight knows the next rules.
+type ClassReadiness struct {
+	Class        string
+	Ready, Total uint64
+}
+
+// Share returns that as a number from 0 to 1.
+func (c ClassReadiness) Share() float64 { return float64(c.Ready) / float64(max(c.Total, 1)) }
+
+// LeastReady returns the class with weight that has the smallest share ready. Each has its own units and committees, so none makes up for another.
+func (r Readiness) LeastReady() (least ClassReadiness) {
+	for part := range protocol.Parts(r.Sealed.GetSeal()) {
+		own := ClassReadiness{part.Class, protocol.InClass(r.Sealed, part.Class).GetReadyWeight(), part.Stretch.Weight}
+		if least.Total == 0 || own.Total > 0 && own.Share() < least.Share() {
+			least = own
+		}
+	}
+	return least
+}
+
 func (r Readiness) gist() string {
 	open := r.GetEpoch()
 	return fmt.Sprint(open.GetNumber(), protocol.RulesOf(open), open.GetUpgradeEpoch(),
 		r.GetReadyKeepers(), string(protocol.RosterHash(r.GetRoster())), protocol.IsWaiting(r.GetNextRoster()),
-		r.Sealed.GetNumber(), protocol.RulesOf(r.Sealed), r.Sealed.GetReadyWeight(), protocol.SealedWeight(r.Sealed.GetSeal()))
+		r.Sealed.GetNumber(), protocol.RulesOf(r.Sealed), r.LeastReady())
 }

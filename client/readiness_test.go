@@ -39,3 +39,13 @@ func TestOneFaultyKeeperInventsNoReadinessAndNoLaterDate(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeavyClassHidesNoOtherThatIsNotReady(t *testing.T) {
+	sealed := &pb.Epoch{
+		Classes: []*pb.ClassEpoch{{Name: "gpu", ReadyWeight: 1e9}, {Name: "phone", ReadyWeight: 10}, {Name: "trial"}},
+		Seal:    &pb.Seal{Classes: []*pb.SealedClass{{Name: "gpu", TotalWeight: 1e9}, {Name: "phone", TotalWeight: 100}, {Name: "trial"}}},
+	}
+	if got := (Readiness{Sealed: sealed}).LeastReady(); got != (ClassReadiness{"phone", 10, 100}) {
+		t.Errorf("the least ready is %v", got)
+	}
+}

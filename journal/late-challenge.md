@@ -18,6 +18,8 @@ The other holds. Each move wakes every host once more, so a delay of up to a tho
 
 The middle word of the first majority decides, so one keeper adds nothing. Words after the first quarter are ignored, since limits on posts and bonds in overtime have then been worked out from `work_at`.
 
+A keeper that joined in that quarter could make a majority a second time. That overwrote `told_after_ms`, so the challenge seemed to have another stamp. The work is now put off only once.
+
 The first try did nothing at all. It sent the delay only with `told`, which a keeper withholds for 30 s after its start. So the time has a field of its own.
 
 The report's calm pay now expects the usual 120 ms to be made up. That makes every test of pay stricter by 0.2%; without it the change would have hidden other losses.

@@ -74,6 +74,9 @@ func describeReadiness(r operator.Readiness) []string {
 
 func describeReadyWeight(r operator.Readiness) string {
 	text := fmt.Sprintf("%.1f%% of the weight, by the claims of epoch %d", 100*r.ReadyShare(), r.WeightEpoch)
+	if r.WeightClass != "" {
+		text += fmt.Sprintf(", in the least ready class (%s)", r.WeightClass)
+	}
 	if r.WeightEpoch == 0 {
 		text = "not known until an epoch is sealed"
 	}
@@ -94,7 +97,7 @@ func activateCommand() *cobra.Command {
 		Short: "Order the next rules, from an epoch's boundary on",
 		Long: `Order the next rules, from an epoch's boundary on. Run it with the release that brings them.
 
-It refuses unless every keeper and relay is ready, and 80% of the weight if the rules need new hosts.
+It refuses unless every keeper and relay is ready, and 80% of each class's weight if the rules need new hosts.
 Even --force does not go ahead with too few keepers, or with none of the relays.`,
 		Args: cobra.NoArgs,
 	}

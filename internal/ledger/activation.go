@@ -112,14 +112,18 @@ func (s *state) chooseRules(next *pb.Checkpoint) {
 	next.Version, next.UpgradeEpoch, next.ReadyKeepers = s.rules(), from, s.readiness.keepers
 }
 
-// readyWeight returns the weight of the hosts whose sealed claims say that they know the next rules.
-func (s *state) readyWeight() (weight uint64) {
-	for _, position := range s.snapshot.claimants {
-		if m := s.snapshot.members[position]; m.holding.Load().knowsNextRules {
-			weight += m.weight
+// countReadyWeight notes, for each class, the weight of the hosts whose sealed claims say that they know the next rules.
+func (l *Ledger) countReadyWeight() {
+	ready := map[string]uint64{}
+	for _, position := range l.snapshot.claimants {
+		if m := l.snapshot.members[position]; m.holding.Load().knowsNextRules {
+			ready[m.class] += m.weight
 		}
 	}
-	return weight
+	l.summary.ReadyWeight = ready[protocol.MainClass]
+	for _, c := range l.summary.GetClasses() {
+		c.ReadyWeight = ready[c.GetName()]
+	}
 }
 
 // CheckFields refuses a command that has a field of later rules than those in force. Its whole batch would be skipped.

@@ -141,6 +141,21 @@ func TestTheSealCountsTheWeightThatIsReady(t *testing.T) {
 	}
 }
 
+func TestEachClassCountsItsOwnReadyWeight(t *testing.T) {
+	n := classNet(t, nil, nil)
+	playClasses(t, n, n.Hosts)
+	for _, h := range n.Hosts[:4] {
+		cmd := h.ClaimCommand(h.Work(classScore, classScore))
+		cmd.GetClaim().KnowsNextRules = true
+		h.Signer.Claim(cmd.GetClaim())
+		accept(t, n.Post(cmd))
+	}
+	n.Seal()
+	e := n.Settle().Summary()
+	equal(t, "the main class's ready weight", e.GetReadyWeight(), 3*classScore)
+	equal(t, "the other's", protocol.InClass(e, "gpu").GetReadyWeight(), classScore/5)
+}
+
 // The next release would read such a field, and find the signature false. So this one must not drop it and go on.
 func TestABatchWithAnythingOfLaterRulesIsSkipped(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})

@@ -47,7 +47,7 @@ func (l *Ledger) seal() {
 		}
 	}
 	l.freeze()
-	l.summary.ReadyWeight = l.readyWeight()
+	l.countReadyWeight()
 	// Hosts have nothing to do until the seed exists, so they are not woken.
 	l.summary.Phase, l.summary.SealedAt, l.signing = pb.Phase_PHASE_SEALED, l.now, signing{}
 }

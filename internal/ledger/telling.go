@@ -44,8 +44,8 @@ func (l *Ledger) noteDelay(keeper uint64, hadAt int64) {
 		return
 	}
 	l.clock.hadAt = with(l.clock.hadAt, keeper, min(hadAt, l.now))
-	// Past the first quarter, claims have been judged by work_at.
-	if len(l.clock.hadAt) != l.majority() || l.quarter() > 0 {
+	// Past the first quarter, claims have been judged by work_at. A new keeper can make a majority a second time.
+	if len(l.clock.hadAt) != l.majority() || l.quarter() > 0 || e.GetToldAfterMs() > 0 {
 		return
 	}
 	times := slices.Sorted(maps.Values(l.clock.hadAt))

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestTheWorkPhaseCountsFromWhenKeepersHadTheChallenge(t *testing.T) {
@@ -39,4 +40,22 @@ func TestTheWorkPhaseCountsFromWhenKeepersHadTheChallenge(t *testing.T) {
 		equal(t, "work_at after "+name, n.Open().Summary().GetWorkAt(), stamp+c.wantMs)
 		equal(t, "seal_at after "+name, n.Open().Summary().GetSealAt(), stamp+c.wantMs+workMs)
 	}
+}
+
+func TestAMajorityThatGrowsPutsTheWorkOffOnlyOnce(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Keepers: 3, Weights: []uint64{score}, Tune: func(p *pb.Params) { p.WorkMs = 60_000 }})
+	stamp := n.Open().Summary().GetWorkAt()
+	n.Now = stamp + 1000
+	say := func(keeper uint64, lateMs int64) {
+		command := ledgertest.Heartbeat(0, n.Now)
+		command.GetHeartbeat().HadChallengeAt = stamp + lateMs
+		n.LogAs(keeper, command)
+	}
+	say(1, 200)
+	say(2, 700)
+	accept(t, n.Order(&pb.Order{Id: "add", Roster: ledgertest.Roster(2, 4)}))
+	equal(t, "the join counts", join(n, 4, 2), true)
+	say(4, 900)
+	equal(t, "the challenge's stamp", protocol.ChallengeAt(n.Open().Summary()), stamp)
+	equal(t, "work_at", n.Open().Summary().GetWorkAt(), stamp+200)
 }

@@ -31,6 +31,8 @@ type Readiness struct {
 	Relays        []Server `json:"relays"`
 	// The weights are as of the seal of WeightEpoch. That is 0 if none has been sealed under these rules.
 	WeightEpoch uint64 `json:"weight_epoch"`
+	// WeightClass names the least ready class, whose weights those are, if there are several.
+	WeightClass string `json:"weight_class,omitempty"`
 	ReadyWeight uint64 `json:"ready_weight"`
 	TotalWeight uint64 `json:"total_weight"`
 
@@ -53,7 +55,11 @@ func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duratio
 	open, sealed := record.GetEpoch(), record.Sealed
 	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch(), settings: record.GetSettingsResponse}
 	if sealed != nil && protocol.RulesOf(sealed) == r.Rules {
-		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), sealed.GetReadyWeight(), protocol.SealedWeight(sealed.GetSeal())
+		least := record.LeastReady()
+		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), least.Ready, least.Total
+		if len(sealed.GetClasses()) > 0 {
+			r.WeightClass = protocol.ClassName(least.Class)
+		}
 	}
 	r.askRelays(ctx, c, timeout)
 	r.countKeepers(r.settings, c.Survey(ctx, timeout))
@@ -99,7 +105,7 @@ func CountReady(servers []Server) (count int) {
 
 // ReadyShare returns the share of the weight that is ready, from 0 to 1.
 func (r Readiness) ReadyShare() float64 {
-	return float64(r.ReadyWeight) / float64(max(r.TotalWeight, 1))
+	return client.ClassReadiness{Ready: r.ReadyWeight, Total: r.TotalWeight}.Share()
 }
 
 // NeedsHosts reports whether a host that does not know the next rules stops under them, as far as this program can tell.

@@ -7156,6 +7156,7 @@ type ClassEpoch struct {
 	// Its part of Counts.validators.
 	Validators    uint32 `protobuf:"varint,8,opt,name=validators,proto3" json:"validators,omitempty"`
 	PeakPace      uint64 `protobuf:"varint,9,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
+	ReadyWeight   uint64 `protobuf:"varint,10,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7253,6 +7254,13 @@ func (x *ClassEpoch) GetPeakPace() uint64 {
 	return 0
 }
 
+func (x *ClassEpoch) GetReadyWeight() uint64 {
+	if x != nil {
+		return x.ReadyWeight
+	}
+	return 0
+}
+
 // An epoch's phase, times and counts. A time is 0 until it is known.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -7324,7 +7332,7 @@ type Epoch struct {
 	ClosedOutAt int64 `protobuf:"varint,80,opt,name=closed_out_at,json=closedOutAt,proto3" json:"closed_out_at,omitempty"`
 	// If the next rules are ordered, the first epoch that may run under them.
 	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
-	// Set at the seal: the weight of the hosts whose claims have knows_next_rules.
+	// Set at the seal: the weight of the main class's hosts whose claims have knows_next_rules.
 	ReadyWeight uint64 `protobuf:"varint,201,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
 	// What work_at and seal_at were put off by, as the log took so long to bring keepers the challenge.
 	ToldAfterMs uint32 `protobuf:"varint,210,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
@@ -8350,7 +8358,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
 	"\baccepted\x18\x10 \x01(\rR\baccepted\x12&\n" +
-	"\x0eaccepted_small\x18\x8c\x01 \x01(\rR\racceptedSmall\"\xc9\x02\n" +
+	"\x0eaccepted_small\x18\x8c\x01 \x01(\rR\racceptedSmall\"\xec\x02\n" +
 	"\n" +
 	"ClassEpoch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -8365,7 +8373,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"validators\x18\b \x01(\rR\n" +
 	"validators\x12\x1b\n" +
-	"\tpeak_pace\x18\t \x01(\x04R\bpeakPace\"\xf4\n" +
+	"\tpeak_pace\x18\t \x01(\x04R\bpeakPace\x12!\n" +
+	"\fready_weight\x18\n" +
+	" \x01(\x04R\vreadyWeight\"\xf4\n" +
 	"\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
