@@ -109,6 +109,18 @@ func TestExcusedWeightFollowsAChangeOfUnits(t *testing.T) {
 	equal(t, "weights", [2]uint64{account.GetWeight(), account.GetAbsence().GetExcusedWeight()}, [2]uint64{0, steady / 2})
 }
 
+func TestExcusedWeightFollowsAChangeOfUnitsInAClassWithNoWeightLeft(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{steady}, Tune: func(p *pb.Params) { p.SmallBelow = 1 }})
+	accept(t, lease(n, n.Hosts[0], 99))
+	settleScores(t, n, steady)
+	for n.Open().Table().Len() > 0 {
+		n.Settle()
+	}
+	orderChange(t, n, "cost", func(p *pb.Params) { p.Cost = 2 })
+	n.Settle()
+	equal(t, "excused weight", n.AccountOf(n.Hosts[0].Public()).GetAbsence().GetExcusedWeight(), steady/2)
+}
+
 func TestLeasesAndPausesAreBounded(t *testing.T) {
 	n := threeEqualHosts(t)
 	h, stranger := n.Hosts[0], n.NewHost("stranger")

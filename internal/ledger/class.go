@@ -122,7 +122,8 @@ func (s *state) newClassSettlement(name string) *classSettlement {
 		c.tableUnits = protocol.FindClass(s.before.GetClasses(), name).GetTableOrigin().GetParams()
 	}
 	_, c.rows, c.totalWeight = s.table.Class(name)
-	if c.rows == 0 {
+	// With no row, nothing gives another puzzle's units a scale. Excused weights may still need those of the same one.
+	if c.rows == 0 && c.tableUnits.GetPuzzle() != c.params().GetPuzzle() {
 		c.tableUnits = c.params()
 	}
 	c.leavesWeight = s.hasWeightsNext(name) && !c.params().GetTrial()
