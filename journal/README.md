@@ -201,6 +201,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Proofs and the audit](proofs.md) | The group key signs a tree of facts, and the audit replays the log. |
 | [The second verifier](second-verifier.md) | Written from the protocol page alone, and what that page left open. |
 | [A second implementation of rules 3](second-verifier-rules-3.md) | It found two faults in the ledger and one unclear sentence, all in upgraded epochs. |
+| [Seven features, one set of rules](rules-of-a-market.md) | New fields hash themselves. What a reading and a second implementation found where the features meet. |
 | [Holding a tuned ledger to its rules](ledger-tests.md) | A naive twin, the release's own logs, upgrades at random entries, and 30 planted bugs. |
 | [The test network](test-network.md) | How the runner keeps from distorting what it measures. |
 | [A challenge that commits late](late-challenge.md) | The work phase counts from when keepers had the challenge, and slow early posts cost nothing. |

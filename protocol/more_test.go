@@ -39,3 +39,18 @@ func TestEveryAdditionCanBeHashed(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkCheckpointHash(b *testing.B) {
+	const accounts = 100_000
+	for name, payee := range map[string]*pb.Payee{"plain": nil, "payees": {Address: "a@bank", LastInstruction: make([]byte, 32)}} {
+		checkpoint := &pb.Checkpoint{Version: Version5}
+		for range accounts {
+			checkpoint.Accounts = append(checkpoint.Accounts, &pb.Account{Key: make([]byte, 32), Balance: 1, Earnings: 1, Payee: payee})
+		}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				CheckpointHash(checkpoint)
+			}
+		})
+	}
+}

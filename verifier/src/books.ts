@@ -15,6 +15,7 @@ import { Timetable } from "./timetable.js";
 
 const KNOWN_EPOCHS = 4n;
 const MAX_KEEPERS = 64;
+const TOTALS = ["credited", "debited", "rewarded", "fees", "burnt"] as const;
 
 /** For how many epochs an order may be carried out after it is signed. Before rules 4 its ID is then kept as long. */
 export const ORDER_EPOCHS = 1440n;
@@ -169,6 +170,11 @@ export class Books {
     return { puzzle: params.puzzle, cost: params.cost, module };
   }
 
+  /** Before rules 5, totals have no high parts. */
+  forgetCarries(): void {
+    for (const name of TOTALS) this.totals[name] = wrap(this.totals[name]);
+  }
+
   revokeAll(): void {
     this.grants.clear();
     this.paymentsKey = EMPTY;
@@ -230,14 +236,19 @@ export class Books {
   /** The checkpoint that a settled epoch ends in. `origins` are those of its classes' next tables, by name. */
   close(origins: ReadonlyMap<string, pb.TableOrigin>): pb.Checkpoint {
     const epoch = this.epoch + 1n;
-    const holds = (a: pb.Account) => a.balance > 0n || a.bond > 0n || a.weight > 0n || a.payee?.frozen;
+    const holds = (a: pb.Account) =>
+      a.balance > 0n || a.bond > 0n || a.weight > 0n || a.payee?.frozen || a.payee?.closed;
     const markedHost = (a: pb.Account) => this.rules >= 4 && a.weightedEpoch > 0n && hasMark(a.key);
     const accounts = [...this.accounts.values()]
       .filter((a) => holds(a) || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n || markedHost(a))
       .sort((a, b) => Buffer.compare(a.key, b.key));
     const lasts = (since: { epoch: bigint }) => since.epoch + ORDER_EPOCHS >= epoch;
     const orders = [...this.orders.values()].filter((order) => this.rules >= 4 || lasts(order));
-    const { credited, debited, rewarded, fees, burnt } = this.totals;
+    const totals = create(pb.TotalsSchema);
+    for (const name of TOTALS) {
+      totals[name] = wrap(this.totals[name]);
+      totals[`${name}High`] = wrap(this.totals[`${name}High`] + (this.totals[name] >> 64n));
+    }
     return create(pb.CheckpointSchema, {
       ...this.activation.close(),
       epoch,
@@ -259,13 +270,7 @@ export class Books {
       recovery: this.recovery,
       payoutDelayMs: this.payoutDelayMs,
       accounts,
-      totals: {
-        credited: wrap(credited),
-        debited: wrap(debited),
-        rewarded: wrap(rewarded),
-        fees: wrap(fees),
-        burnt: wrap(burnt),
-      },
+      totals,
       factCount: this.start.factCount + BigInt(this.facts.length),
       factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
       orders,

@@ -14,7 +14,7 @@ import { Draws } from "./snapshot.js";
 import { Committee, Trial } from "./trial.js";
 
 const QUORUM = quorum(FIRST_SLOTS);
-const MOST_FAILED = 64;
+export const MOST_FAILED = 64;
 
 /** Runs the validation and escalation phases. */
 export class Court {

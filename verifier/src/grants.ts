@@ -9,10 +9,11 @@ const MAX_GRANTS = 64;
 const HOUR_MS = 3_600_000n;
 const LIMIT_HOURS = 24n;
 
-const FREE_FIELDS =
-  "id epoch seen_index signer signature transfers skip_short leave_out list_hash earnings deposit names_machines".split(
-    " ",
-  );
+/** Fields that need no right, or whose rights follow from the transfers. */
+const FREE_FIELDS = [
+  ...["id", "epoch", "seen_index", "signer", "signature", "transfers"],
+  ...["skip_short", "leave_out", "list_hash", "earnings", "deposit", "names_machines", "already_paid"],
+];
 const RIGHT_OF_FIELD: Record<string, pb.Right> = {
   hold_epoch: pb.Right.HOLD,
   leases: pb.Right.LEASE,

@@ -172,7 +172,7 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
     const key = hex(host);
     const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
     const uncovered = address
-      ? debit > (dueTo(account, address) ?? -1n)
+      ? !order.alreadyPaid && debit > (dueTo(account, address) ?? -1n)
       : earnings && debit > credit + clearOf(account);
     const withdrawn = address ? debit - least(debit, account.earnings) : 0n;
     if (withdrawn > 0n) changePayee(account, { withdrawal: inRange(payeeOf(account).withdrawal - withdrawn) });

@@ -35,6 +35,7 @@ export function dueTo(account: pb.Account, address: string): bigint | undefined 
 
 function countedMs({ start, now }: Books): bigint {
   const { periodMs, workMs, validationMs, escalationMs } = start.params ?? create(pb.ParamsSchema);
+  if (start.stamp === 0n) return 0n;
   return least(now - start.stamp, 2n * greatest(periodMs, workMs + validationMs + escalationMs));
 }
 
@@ -61,13 +62,14 @@ export function hold(account: pb.Account, credit: pb.Held): void {
 /** Counts every wait down at a settlement, and removes the tokens that have ended. */
 export function countDown(books: Books): void {
   const counted = countedMs(books);
+  const rest = (waitMs: bigint) => least(waitMs - counted, books.payoutDelayMs);
   for (const account of books.accounts.values()) {
     account.tokens = account.tokens.filter(({ until }) => until >= books.now);
     if (!account.payee) continue;
     const { held, nextAddress, nextWaitMs } = account.payee;
     const waiting = held.filter(({ waitMs }) => waitMs > counted);
-    changePayee(account, { held: waiting.map((credit) => ({ ...credit, waitMs: credit.waitMs - counted })) });
-    if (nextWaitMs > counted) changePayee(account, { nextWaitMs: nextWaitMs - counted });
+    changePayee(account, { held: waiting.map((credit) => ({ ...credit, waitMs: rest(credit.waitMs) })) });
+    if (nextWaitMs > counted) changePayee(account, { nextWaitMs: rest(nextWaitMs) });
     else if (nextAddress !== "") changePayee(account, { ...NO_CHANGE, address: nextAddress });
   }
 }

@@ -13,7 +13,7 @@ import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
 import { Discrepancy, demand, within } from "./errors.js";
 import { checkFields } from "./fields.js";
-import { greatest, hex, same, sum } from "./frame.js";
+import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { mayPost, signingKey } from "./keys.js";
 import { checkVersion } from "./limits.js";
@@ -148,6 +148,7 @@ export class Replay {
     const { books, stage, summary } = this;
     if (stage.phase !== "work" || !books.isKeeper(keeper)) return;
     if (heartbeat.told === stage.telling.challengeAt) books.clock.told.add(keeper);
+    if (summary.toldAfterMs > 0) return;
     const lateMs = stage.telling.hear(keeper, heartbeat);
     summary.toldAfterMs += Number(lateMs);
     summary.workAt += lateMs;
@@ -179,6 +180,7 @@ export class Replay {
     if (!agreed) return;
     for (const part of agreed) recall(books, part, books.index);
     closeOut.giveUpTheRest();
+    books.forgetCarries();
     if (court) return this.finish(court);
 
     if (this.stage.phase !== "waiting") this.restartWork();
@@ -229,9 +231,6 @@ export class Replay {
     const { books, summary, table } = this;
     const selection = this.pool.select();
     const seal = snapshotOf(books, table, selection, summary);
-    summary.readyWeight = sum(selection.claims, ({ host, knowsNextRules }) =>
-      knowsNextRules ? books.account(host).weight : 0n,
-    );
     summary.sealedAt = books.now;
     this.enter({ phase: "sealed", seal, selection });
   }
@@ -513,6 +512,7 @@ export class Replay {
       ...(books.rules > HOST_RULES && { version: books.rules }),
       ...(books.rules >= 5 && { servedUntil: books.clock.servedUntil, outageMs: books.clock.outageMs }),
     };
+    if (books.rules < 5) books.forgetCarries();
     if (this.closeOut) books.rules = 5;
     this.result = { epoch, facts: books.facts, hosts, after: books.close(settlement.origins) };
   }

@@ -8,7 +8,7 @@ import { MAIN } from "./classes.js";
 import type { Court } from "./court.js";
 import { cutOff } from "./cutoffs.js";
 import { conductByRow, isFalseWithoutBond } from "./duties.js";
-import { at, greatest, hex, least } from "./frame.js";
+import { at, greatest, hex, least, sum } from "./frame.js";
 import { inRange, paceOf, reward, worthUnder } from "./money.js";
 import { sweepAll } from "./owners.js";
 import { countDown } from "./payees.js";
@@ -52,7 +52,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const pace = trial ? paceOfClaim(trial) : 0n;
     if (innocent && trial?.accepted) payout.pace = pace;
     const spoiltPace = trial?.spoilt ? pace : 0n;
-    const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.hasFirstCommittee;
+    const tooLateToCheck = trial?.givenUp && trial.hasFailedSample && !trial.openedInTime;
     if (trial?.opened && !tooLateToCheck && !unbonded) payout.fee = trial.spoilt ? 0n : params.fee;
     else if (trial && (trial.opened || !wideOpenings)) payout.fee = unopenedFee(params, staked(trial));
     if (params.trial || (deadlines.closedOutAt && !trial?.accepted && !trial?.isFalse)) payout.fee = 0n;
@@ -86,18 +86,21 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     bond: bondOf(trial.params, staked(trial)),
     unusedOvertimeMs: unusedOvertime(trial),
   }));
+  const readyWeightOf = (name: string) =>
+    sum(parties, (party) => (party.class === name && party.trial?.claim.knowsNextRules ? party.tableWeight : 0n));
   const classes = books.classes.map(({ name, params }, i) =>
     create(ClassEpochSchema, {
       name,
       params,
       validators: sealed.table.stretch(name).rows.length,
+      readyWeight: readyWeightOf(name),
       ...at(tables, i).summary,
     }),
   );
   return {
     hosts: sealed.recordSettlement(parties, records),
     origins: new Map(tables.map(({ origin }, i) => [at(names, i), origin])),
-    summary: { ...at(tables, 0).summary, classes: classes.slice(1) },
+    summary: { ...at(tables, 0).summary, readyWeight: readyWeightOf(MAIN), classes: classes.slice(1) },
   };
 }
 

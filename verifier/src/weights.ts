@@ -50,7 +50,8 @@ export function weigh(
   const scoredUnderRules1 = rules >= 4 && start.version === 1 && (start.totals?.rewarded ?? 0n) > 0n;
   const totalPace = sum(all, ({ payout }) => payout.pace);
   const hasRows = all.some(({ tableWeight }) => tableWeight > 0n);
-  const was = !hasRows ? params : scoredUnderRules1 ? start.params : origin.params;
+  const was =
+    !hasRows && origin.params?.puzzle !== params.puzzle ? params : scoredUnderRules1 ? start.params : origin.params;
   const pacesCapped = rules >= 4 && was?.puzzle !== params.puzzle && origin.carriedEpochs === 0 && needsNoNewcomer(all);
   const scalingPace = sum(all, ({ tableWeight, payout }) => (pacesCapped && tableWeight === 0n ? 0n : payout.pace));
   const [rule, convert] = conversion(params, was, all, scalingPace, pacesCapped ? boundingKeys(all) : {});

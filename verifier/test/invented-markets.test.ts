@@ -8,9 +8,11 @@ import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Item } from "../src/export.js";
 import { isKnownField, nameOf, visitFields } from "../src/fields.js";
+import { at } from "../src/frame.js";
 import { isJoint } from "../src/joint.js";
 import { FIRST_ADDITION } from "../src/more.js";
 import { agree } from "./invent/agreement.js";
+import { PHASES } from "./invent/reach.js";
 import { scratch } from "./project.js";
 
 const NETWORKS = Math.max(4, Number(process.env.NETWORKS ?? 0));
@@ -49,7 +51,11 @@ test("the audit agrees on invented markets, which set every addition", () => {
     for (const [name, isShownBy] of Object.entries(SITUATIONS)) if (isShownBy(item)) missed.delete(name);
   };
   for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed.size > 0); seed++) {
-    agree({ seed, version: 5, pruned: false, keys: true, market: true }, join(folder, String(seed)), note);
+    const start =
+      seed % 4 === 0
+        ? { version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }
+        : { version: 5 };
+    agree({ seed, ...start, pruned: false, keys: true, market: true }, join(folder, String(seed)), note);
   }
   assert.deepEqual([...missed], []);
 });

@@ -3,10 +3,12 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { MAIN } from "../../src/classes.js";
 import { saltOf } from "../../src/compact.js";
+import { MOST_FAILED } from "../../src/court.js";
 import { EMPTY, at, hex, sha256 } from "../../src/frame.js";
 import * as hashes from "../../src/hashes.js";
-import { OUTPUT_BYTES, SHORT_BYTES, jobOf, picksOf, unitOutput } from "../../src/puzzle.js";
+import { OUTPUT_BYTES, SHORT_BYTES, hasFailed, jobOf, picksOf, shortOutput, unitOutput } from "../../src/puzzle.js";
 import { briefOf, hashBrief } from "../../src/rules2/briefs.js";
+import { ALL_SAMPLES } from "../../src/samples.js";
 import type { Sealed } from "../../src/sealed.js";
 import type { Signer } from "./cast.js";
 import type { Kind, Scene } from "./scene.js";
@@ -54,6 +56,9 @@ export function opening(scene: Scene, { selection, seal }: Sealed): Kind | undef
   const work = scene.works.get(hex(root));
   if (!work) return undefined;
   const { outputs, proof } = work.open(picksOf(seal.id, host, score));
+  const puzzle = scene.books.puzzleOf(at(selection.claims, index));
+  if (ALL_SAMPLES.filter((sample) => hasFailed(puzzle, shortOutput(outputs, sample))).length > MOST_FAILED)
+    return undefined;
   const value = create(pb.OpeningSchema, { epoch, sealId: seal.id, host, score, root, outputs, proof });
   value.signature = scene.signer(host).sign(hashes.openingHash(scene.books.networkId, value));
   if (scene.version >= 3) return { case: "opening", value: { ...value, proofDigest: sha256(proof) } };

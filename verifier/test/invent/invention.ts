@@ -12,7 +12,6 @@ import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
 import { backup, batchSigner, closing, heartbeat, someSigner } from "./batches.js";
 import type { Signer } from "./cast.js";
-import { Custody } from "./custody.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
@@ -50,7 +49,7 @@ export interface Plan {
   keys?: boolean;
   /** The name of the test module that is its puzzle. */
   module?: string;
-  /** Under rules 5, with `keys`. It uses all that those added for markets. */
+  /** With `keys`. From version 5 on, it uses all that those added for markets. */
   market?: boolean;
 }
 
@@ -69,8 +68,7 @@ export class Invention {
   readonly scene: Scene;
   readonly reach: Reach;
   readonly keyring?: Keyring;
-  private readonly market?: Market;
-  private readonly custody?: Custody;
+  private readonly laterMarket?: Market;
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
@@ -88,10 +86,7 @@ export class Invention {
     );
     this.reach = new Reach(Math.max(lastRules, 2));
     if (plan.keys) this.keyring = new Keyring(this.scene);
-    if (plan.market && this.keyring) {
-      this.market = new Market(this.scene, this.keyring);
-      this.custody = new Custody(this.scene, this.keyring);
-    }
+    if (plan.market && this.keyring) this.laterMarket = new Market(this.scene, this.keyring);
     this.firstEpoch = this.scene.books.epoch;
   }
 
@@ -122,6 +117,10 @@ export class Invention {
       ...hosts.map((value): Item => ({ case: "host", value })),
       { case: "after", value: after },
     ];
+  }
+
+  private get market(): Market | undefined {
+    return this.scene.isMarket ? this.laterMarket : undefined;
   }
 
   private nextEntry(): pb.Entry {
@@ -206,7 +205,7 @@ export class Invention {
       .filter((kind) => !stopped || (kind.case !== "opening" && kind.case !== "ballot"))
       .map((kind) => this.market?.dress(kind) ?? kind);
     const commands = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
-    commands.push(...(this.market?.commands() ?? []), ...(this.custody?.commands() ?? []));
+    commands.push(...(this.market?.commands() ?? []));
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);
     const repeated = posted.at(-1 - dice.below(40));

@@ -7,6 +7,7 @@ import * as hashes from "../../src/hashes.js";
 import { MAX_CLAIMS } from "../../src/limits.js";
 import { dueTo, payeeOf } from "../../src/payees.js";
 import type { Dice, Signer } from "./cast.js";
+import { Custody } from "./custody.js";
 import type { Keyring } from "./keyring.js";
 import { seenIndex } from "./operator.js";
 import type { Kind, Scene } from "./scene.js";
@@ -16,7 +17,8 @@ type OrderFields = MessageInitShape<typeof pb.OrderSchema>;
 
 const CLASSES = ["arm", "gpu", "gpu-2"];
 const ADDRESSES = ["a@bank", "b/1"];
-const MODULE = readModule("mix");
+/** It fails on some units. */
+const MODULE = readModule("patchy");
 
 /** Gives some params a pool, a surprise or a least size. */
 export function withMarketSettings(dice: Dice, params: pb.Params): pb.Params {
@@ -33,6 +35,7 @@ export function withMarketSettings(dice: Dice, params: pb.Params): pb.Params {
 
 export class Market {
   private readonly tokens: Signer[];
+  private readonly custody: Custody;
   /** The class that each host would like to be in, by key in hex. */
   private readonly wishes = new Map<string, string>();
 
@@ -40,6 +43,7 @@ export class Market {
     private readonly scene: Scene,
     private readonly keyring: Keyring,
   ) {
+    this.custody = new Custody(scene, keyring);
     this.tokens = Array.from({ length: 18 }, () => keyring.newKey());
   }
 
@@ -80,7 +84,7 @@ export class Market {
     if (dice.oneIn(8)) made.push(this.ownerOrder());
     if (dice.oneIn(10)) made.push(this.enrolment());
     if (dice.oneIn(8)) made.push(this.readiness());
-    return made;
+    return [...made, ...this.custody.commands()];
   }
 
   private someKey(): Uint8Array {
@@ -96,7 +100,7 @@ export class Market {
     const { dice, books } = this.scene;
     const parts: (() => OrderFields)[] = [
       () => this.classOrder(),
-      () => ({ transfers: dice.some(() => this.payout()), skipShort: dice.oneIn(2) }),
+      () => ({ transfers: dice.some(() => this.payout()), alreadyPaid: dice.oneIn(4), skipShort: dice.oneIn(2) }),
       () => ({ leases: dice.some(() => ({ host: this.someKey(), epochs: dice.pick([0n, 1n, 2n, 9n, 65_536n]) })) }),
       () => ({ freeze: dice.some(() => this.someKey()).slice(1), thaw: dice.some(() => this.someKey()) }),
     ];

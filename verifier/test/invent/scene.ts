@@ -9,7 +9,7 @@ import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
 import { Dice, Group, newSigner, type Signer } from "./cast.js";
 import { withMarketSettings } from "./market.js";
-import { inventStart } from "./start.js";
+import { aboutToCarry, inventStart } from "./start.js";
 import type { Work } from "./work.js";
 
 export type Kind = pb.Command["kind"];
@@ -91,7 +91,7 @@ export class Scene {
     /** If it has one, all its params name it. */
     private readonly module?: Uint8Array,
     /** It uses all that version 5 added for markets. */
-    readonly isMarket = false,
+    private readonly hasMarket = false,
   ) {
     const dice = (this.dice = new Dice(seed));
     this.operator = newSigner(dice);
@@ -101,11 +101,12 @@ export class Scene {
     const { roster } = this.group(1n);
     const start = inventStart(dice, version, this.hosts, roster);
     if (module && start.params) Object.assign(start, { module, params: this.withPuzzle(start.params) });
-    if (isMarket && start.params) start.params = withMarketSettings(dice, start.params);
+    if (this.isMarket && start.params) start.params = withMarketSettings(dice, start.params);
     // Only a host with no weight can choose its class.
-    if (isMarket)
+    if (this.isMarket)
       for (const account of start.accounts.slice(dice.below(4)))
         Object.assign(account, { weight: 0n, balance: account.balance + account.bond, bond: 0n });
+    if (hasMarket && start.epoch > 1n) start.totals = aboutToCarry(start);
     this.lastEpoch = start.epoch + BigInt(EPOCHS - 1);
     const keys = {
       groupKey: at(roster.commits, 0),
@@ -116,6 +117,10 @@ export class Scene {
     this.books = new Books(network, start);
     this.replay = new Replay(this.books, this.briefHashes);
     this.odds = drawOdds(dice, version);
+  }
+
+  get isMarket(): boolean {
+    return this.hasMarket && this.version >= 5;
   }
 
   withPuzzle(params: pb.Params): pb.Params {
@@ -132,7 +137,7 @@ export class Scene {
     const { dice } = this;
     const make = () => {
       if (this.version < 4) return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3]));
-      if (this.isMarket && generation > 1n) return this.nextInMarket(generation);
+      if (this.hasMarket && generation > 1n) return this.nextInMarket(generation);
       // Rules 4 take only a small change, in which those who stay keep their entries.
       const staying = dice.oneIn(8) ? [] : this.groups[Number(generation) - 1]?.roster.keepers;
       return new Group(dice, this.secret, generation, dice.pick([1, 2, 3, 3, 3, 3, 3, 3]), staying);

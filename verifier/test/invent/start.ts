@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { ORDER_EPOCHS } from "../../src/books.js";
-import { MAX_INT64, at } from "../../src/frame.js";
+import { MAX_INT64, at, sum } from "../../src/frame.js";
 import type { Dice, Signer } from "./cast.js";
 
 /** How far short of a limit on funds a late start is. */
@@ -76,4 +76,12 @@ export function inventStart(dice: Dice, version: number, hosts: Signer[], roster
     if (version >= 3) start.tableOrigin.params = { ...params, ...dice.pick(OTHER_UNITS) };
   }
   return start;
+}
+
+/** Totals for a checkpoint's accounts, of which all but one are about to pass 2^64. */
+export function aboutToCarry({ accounts }: pb.Checkpoint): pb.Totals {
+  const [nearly, held] = [2n ** 64n - 10n, sum(accounts, ({ balance, bond }) => balance + bond)];
+  const totals = { credited: nearly, rewarded: nearly, debited: nearly, fees: nearly, burnt: nearly };
+  const balancing = accounts.length > 10 ? "fees" : "debited";
+  return create(pb.TotalsSchema, { ...totals, [balancing]: BigInt.asUintN(64, -held) });
 }
