@@ -46,6 +46,7 @@ func TestAClassIsAddedUsedChangedAndRetired(t *testing.T) {
 	expectOn(t, c, resultsCommand(), 0, "back_pay\n", "--epoch", "1", "--csv")
 	expectOn(t, c, accountCommand(), 0, "class    gpu", "fast")
 	class(exitBadInput, "locks out 100.0% of the weight", "set", "gpu", "--min-score", "400")
+	class(exitBadInput, "locks out 100.0% of the weight", "set", "gpu", "--trial")
 	class(exitBadInput, "would lose their weight", "retire", "gpu")
 	class(0, "ends with the open epoch", "retire", "gpu", "--force")
 	class(0, "until epoch 3", "list")

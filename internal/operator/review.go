@@ -162,6 +162,8 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	least := min(max(score/2, p.GetMinScore(), protocol.FirstScore(func(s uint64) bool { return f.earned(s, p) >= p.GetFee() })), score)
 	stake, funds := protocol.Stake(p, least), protocol.Capital(p, a)
 	switch {
+	case p.GetTrial():
+		return "would earn nothing in a trial, and lose its weight"
 	case score < p.GetMinScore():
 		return fmt.Sprintf("would score about %d, and the minimum is %d", score, p.GetMinScore())
 	case f.loses(a, p):
@@ -177,7 +179,7 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 // bonded returns an account as it stands once a settlement has locked another bond behind its weight.
 func bonded(a *pb.Account, bond uint64) *pb.Account {
 	held := protocol.Total(a)
-	return &pb.Account{Weight: a.GetWeight(), Earnings: a.GetEarnings(), Balance: held - min(held, bond)}
+	return &pb.Account{Weight: a.GetWeight(), Absence: a.GetAbsence(), Earnings: a.GetEarnings(), Balance: held - min(held, bond)}
 }
 
 // reward returns what a host earns in an epoch, once its weight has caught up and if it does all its slots.
