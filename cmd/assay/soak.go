@@ -50,6 +50,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
 	withBucket := cmd.Flags().Bool("bucket", false, "in each schedule, also keep old epochs and the backup in a bucket that fails")
 	market := cmd.Flags().Bool("market", false, "add surprise, a reward pool and leases to each schedule")
+	grants := cmd.Flags().Bool("grants", false, "add a single and a joint key, which try more than their grants allow, to each schedule")
 	customers := cmd.Flags().Bool("customers", false, "add deposits, withdrawals, payouts and enrolments to each schedule")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -69,6 +70,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		if *withBucket {
 			addBucket(&config)
 		}
+		if *grants {
+			addGrants(&config)
+		}
 		if *customers {
 			addCustomers(&config)
 		}
@@ -83,6 +87,15 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	}
 	cmd.AddCommand(spinCommand())
 	return cmd
+}
+
+func addGrants(config *soak.Config) {
+	generate := config.Generate
+	config.Generate = func(seed int64) *scenario.Scenario {
+		s := generate(seed)
+		s.Grants = true
+		return s
+	}
 }
 
 func addCustomers(config *soak.Config) {

@@ -52,19 +52,19 @@ func (c *Crowd) Next(r Record) *pb.Command {
 		func() *pb.Command { return c.pay(r, host.Public()) },
 		func() *pb.Command { return c.pay(r, c.owner.Public()) },
 		func() *pb.Command { return c.growFleet(r) },
-		func() *pb.Command { return pick(c, c.sent...) },
+		func() *pb.Command { return pick(c.rand, c.sent...) },
 	}
 	var command *pb.Command
 	if r.PayoutDelayMs == 0 || len(c.sent) == 0 {
 		command = c.order(r, &pb.Order{PayoutDelayMs: uint64(r.Epoch.GetParams().GetWorkMs())})
 	} else {
-		command = pick(c, steps...)()
+		command = pick(c.rand, steps...)()
 	}
 	c.sent = append(c.sent, command)
 	return command
 }
 
-func pick[T any](c *Crowd, from ...T) T { return from[c.rand.IntN(len(from))] }
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 func (c *Crowd) amount() uint64 { return 1 + c.rand.Uint64N(largestAmount) }
 
@@ -99,8 +99,8 @@ func (c *Crowd) instruct(r Record, host protocol.Signer) *pb.Command {
 func (c *Crowd) pay(r Record, key []byte) *pb.Command {
 	a := r.Account(key)
 	row := &pb.Transfer{
-		Host: key, Address: pick(c, a.GetPayee().GetAddress(), a.GetPayee().GetAddress(), a.GetPayee().GetNextAddress()),
-		Debit: pick(c, protocol.Due(a), protocol.Due(a), protocol.Due(a)+1, a.GetBalance()),
+		Host: key, Address: pick(c.rand, a.GetPayee().GetAddress(), a.GetPayee().GetAddress(), a.GetPayee().GetNextAddress()),
+		Debit: pick(c.rand, protocol.Due(a), protocol.Due(a), protocol.Due(a)+1, a.GetBalance()),
 	}
 	if row.GetAddress() == "" || row.GetDebit() == 0 {
 		return c.credit(r, key, c.amount())

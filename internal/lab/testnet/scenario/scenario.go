@@ -64,6 +64,8 @@ type Scenario struct {
 	Bucket bool `toml:"bucket,omitempty"`
 	// Customers adds depositors and an owner who sign addresses, withdraw and enrol machines, and their payouts.
 	Customers bool `toml:"customers,omitempty"`
+	// Grants adds a single and a joint key, which try more than their changing grants allow.
+	Grants bool `toml:"grants,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
 	SteadyWork bool `toml:"steady_work,omitempty"`
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.

@@ -8,15 +8,20 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 )
 
-// StartCustomers has a crowd deposit, withdraw and enrol machines until ctx ends, if the scenario wants one.
+// StartCustomers plays any crowd and staff that the scenario wants, until ctx ends.
 func (st *Stage) StartCustomers(ctx context.Context, c *client.Client) error {
-	if !st.Scenario.Customers {
+	if !st.Scenario.Customers && !st.Scenario.Grants {
 		return nil
 	}
 	operator, err := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
 	if err != nil {
 		return err
 	}
-	go customers.New(operator, uint64(st.Scenario.Seed)).Play(ctx, c)
+	if st.Scenario.Customers {
+		go customers.New(operator, uint64(st.Scenario.Seed)).Play(ctx, c)
+	}
+	if st.Scenario.Grants {
+		go customers.NewStaff(operator, uint64(st.Scenario.Seed)).Play(ctx, c)
+	}
 	return nil
 }

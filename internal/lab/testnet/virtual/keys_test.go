@@ -4,11 +4,13 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/lab/promise"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
@@ -83,4 +85,28 @@ func TestARecoveryOnABadDayCostsHostsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKeysKeepToTheirGrantsThroughFaultsAndARecovery(t *testing.T) {
+	t.Parallel()
+	const kill = `{epoch = 1, action = "kill", target = "leader", at = %q, for = "5s"},`
+	const theftAfter, delay = 35 * time.Second, 10 * time.Second
+	const ordersOfTheTheft = 3
+	s, dir := withFault(t, 1, 100*time.Millisecond, fmt.Sprintf(kill+kill, "work+10s", "work+30s")), t.TempDir()
+	s.Grants = true
+	later := func(ctx context.Context, st *stage.Stage, c *client.Client) error {
+		time.Sleep(theftAfter)
+		return theftAndRecovery(delay)(ctx, st, c)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // the last timers and connections end
+		r, err := virtual.Play(t.Context(), s, dir, t.Output(), later)
+		if failure := soak.Judge(s, r, err); failure != "" {
+			t.Fatal(failure)
+		}
+		judged := r.Promises[slices.IndexFunc(r.Promises, func(p promise.Result) bool { return p.Promise == "grants" })].Checked
+		if judged <= ordersOfTheTheft {
+			t.Errorf("only %d orders were judged", judged)
+		}
+	})
 }

@@ -126,6 +126,9 @@ func (w *world) play(procedures []Procedure) error {
 		if err := w.Release(ctx, operator); err != nil {
 			return err
 		}
+		if err := w.StartCustomers(ctx, operator); err != nil {
+			return err
+		}
 		if err := w.OrderChanges(ctx, operator, status, func(scenario.Change) {}); err != nil {
 			return err
 		}
