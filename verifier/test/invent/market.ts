@@ -33,6 +33,13 @@ export function withMarketSettings(dice: Dice, params: pb.Params): pb.Params {
   };
 }
 
+/** Puts three funded hosts in a class whose weights were measured under unknown settings. */
+export function addClassInOtherUnits(start: pb.Checkpoint): void {
+  start.classes = [create(pb.ClassSchema, { name: CLASSES[0], params: start.params })];
+  const funded = start.accounts.filter(({ balance }) => balance >= 5000n);
+  for (const account of funded.slice(-3)) Object.assign(account, { class: CLASSES[0], weight: 50n });
+}
+
 export class Market {
   private readonly tokens: Signer[];
   private readonly custody: Custody;

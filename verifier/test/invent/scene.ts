@@ -8,7 +8,7 @@ import { checkpointHash } from "../../src/hashes.js";
 import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
 import { Dice, Group, newSigner, type Signer } from "./cast.js";
-import { withMarketSettings } from "./market.js";
+import { addClassInOtherUnits, withMarketSettings } from "./market.js";
 import { aboutToCarry, inventStart } from "./start.js";
 import type { Work } from "./work.js";
 
@@ -107,6 +107,7 @@ export class Scene {
       for (const account of start.accounts.slice(dice.below(4)))
         Object.assign(account, { weight: 0n, balance: account.balance + account.bond, bond: 0n });
     if (hasMarket && start.epoch > 1n) start.totals = aboutToCarry(start);
+    if (this.isMarket && start.epoch > 1n) addClassInOtherUnits(start);
     this.lastEpoch = start.epoch + BigInt(EPOCHS - 1);
     const keys = {
       groupKey: at(roster.commits, 0),
