@@ -41,3 +41,9 @@ What stays:
 - Some honest sums alert: the operator's own unseen credits, holds that an unseen adoption moved, and an eighth hold that an unseen credit prolonged. A row with an empty ID confirms each.
 - An auditor that lags by half the delay can take a new hold for an ended one. Its other alerts are late by then too.
 - An auditor that has lost its folder knows no last ID, so old deposits can cover a false one.
+
+## Grants beside faults
+
+`assay soak --grants` has a single and a joint key try more than their changing grants allow. Its first test in virtual time judged one order, which showed that this rig ignored `customers` too. With a limit worth six orders it missed a planted lack of any limit. With one worth two, it caught that in 3 runs of 3.
+
+Of four schedules with `--grants --customers`, two at a time on four cores of a busy machine, all kept every promise. But in seed 1, 146 honest hosts got no claim into epoch 1, whose work lasts 5 s, and a claim's answer took up to 3.8 s. That seed passed once alone, and once in the same pair without `--grants`. A lack of CPU at the start is likely, and not shown.
