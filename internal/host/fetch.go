@@ -54,7 +54,11 @@ func (r *round) keepFetching() bool {
 func (r *round) awaitNextSweep(began time.Time, before *view) {
 	longest := min(millis(r.params().GetValidationMs()/sweepsPerWindow), millis(longestPollMs))
 	latest := time.After(longest)
-	gap := min(max(began.Sub(r.began)/2, firstPause), longest)
+	growth := began.Sub(r.began) / 2
+	if r.damageIsWide.Load() {
+		growth *= 2 // each sweep then makes only a ballot that is refused
+	}
+	gap := min(max(growth, firstPause), longest)
 	select {
 	case <-time.After(gap - time.Since(began)):
 	case <-before.superseded:
