@@ -487,3 +487,15 @@ A model that wrote none of them read every changed or deleted line of a test, sc
 - The verifier's batches are read without unknown fields, as a keeper reads them, and each vector keeps its outcome. An empty table is lawful now, and is refused at the draw.
 - Three commands left the test of URLs, since they take a bucket now.
 - Three planted bugs follow renamed code.
+
+## Two planted bugs that the simulation had lost
+
+New faults changed what each seed plays, and two planted bugs were no longer caught.
+
+- **A flipped copy** was not met in 5,000 schedules. `TestBurstsFromBadMemory` now plays bursts and flips together, and catches it at its second seed.
+- **A restarted follower's progress** made leader and follower answer each other ever faster, until one schedule took 129 GB. The simulation now fails a schedule with over 40,000 events in a virtual second. The most in about 500 sound ones was 8,275.
+
+`TestBriefsThatAreAllAlteredLeadToNoVoteAndFewRequests` failed once, with 33 ballots for a limit of 32. A host sent exactly 32 in all of 160 other runs, and we did not find the source of the extra one.
+The limit stays. A host whose briefs are all damaged now backs off faster, and sends 27.
+
+`TestOnlyTheLatestModulesAreKeptAndNoneUnderAnotherName` had the cache's size of 4 written in, which classes raised. It now reads the size.

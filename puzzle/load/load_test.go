@@ -21,13 +21,17 @@ func TestOnlyTheLatestModulesAreKeptAndNoneUnderAnotherName(t *testing.T) {
 	if load(0, 1) == nil {
 		t.Fatal("a module with another hash was taken")
 	}
-	// Module 4 takes the place of module 0, and module 1 is still kept.
-	for _, n := range []uint64{0, 0, 1, 2, 3, 4, 1, 0} {
+	order := []uint64{0}
+	for n := range uint64(keptModules) {
+		order = append(order, n)
+	}
+	// One more takes the place of module 0, and module 1 is still kept.
+	for _, n := range append(order, keptModules, 1, 0) {
 		if err := load(n, n); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if fetches != 7 {
-		t.Errorf("the source was asked %d times, want 7", fetches)
+	if want := keptModules + 3; fetches != want {
+		t.Errorf("the source was asked %d times, want %d", fetches, want)
 	}
 }

@@ -24,7 +24,7 @@ var breaks = map[string]string{
 //
 //	go test ./internal/lab/sim -tags mutants -run Planted -v -timeout 0
 func TestPlantedBugsAreCaught(t *testing.T) {
-	violation := regexp.MustCompile(`-replay \d+: \w+ broken`)
+	violation := regexp.MustCompile(`(-replay|seed) \d+: \w+ broken`)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay, err := buildtest.Overlay(t.TempDir(), bug...)
@@ -59,4 +59,6 @@ func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 }
 
 // playedBy names the test for each bug that plain schedules cannot meet.
-var playedBy = map[string]string{"give out a draw ahead of time": "TestMarkets"}
+var playedBy = map[string]string{
+	"give out a draw ahead of time": "TestMarkets", "fill an entry with a flipped copy": "TestBurstsFromBadMemory",
+}

@@ -50,6 +50,9 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, phase, (*world).planFaults)
 }
 
+// mostEventsASecond is five times the most that a sound schedule has had. A storm of messages would otherwise fill the memory.
+const mostEventsASecond = 40_000
+
 // run plays some faults on a network whose windows each have the given length.
 func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world), additions ...addition) (Result, error) {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
@@ -58,10 +61,17 @@ func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world), 
 		return Result{}, err
 	}
 	plan(w)
-	for w.failure == nil && !w.finished {
+	for thisSecond := 0; w.failure == nil && !w.finished; {
 		next := heap.Pop(&w.events).(*event)
+		if next.at/time.Second != w.now/time.Second {
+			thisSecond = 0
+		}
 		w.now = next.at
 		next.run()
+		thisSecond++
+		if thisSecond > mostEventsASecond {
+			w.fail("halt", "messages multiply without end")
+		}
 	}
 	result := Result{Counts: w.counts, Length: w.now, History: w.history()}
 	if w.failure != nil {
