@@ -499,3 +499,7 @@ New faults changed what each seed plays, and two planted bugs were no longer cau
 The limit stays. A host whose briefs are all damaged now backs off faster, and sends 27.
 
 `TestOnlyTheLatestModulesAreKeptAndNoneUnderAnotherName` had the cache's size of 4 written in, which classes raised. It now reads the size.
+- Two tests of a failing store read through a restarted keeper. A right answer from memory had failed them, and their faults and checks are the same.
+- The judge of cash ends a wait after a newly ordered delay, as the rule now does. The totals' tests and the planted bond follow wider sums, and are as exact.
+- The payout test writes its list with the command that the script now uses. The guide's test and the explorer's want more than before.
+- Every fourth invented market now starts with an upgrade, and the same situations must occur.

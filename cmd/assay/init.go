@@ -20,6 +20,7 @@ import (
 
 type initFlags struct {
 	dir, name, hosts, backup string
+	bucket                   string
 	deal, force              bool
 	relays, survivors        []string
 	params                   *paramChanges
@@ -58,6 +59,7 @@ where that is longer, and the claims of the open epoch are refunded.`,
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from the backup at a `place`, which is a folder or s3://...")
 	flags.StringArrayVar(&f.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
+	flags.StringVar(&f.bucket, "bucket", "", "with --survivor, the `URL` of the bucket that has the old keepers' old epochs")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -80,6 +82,9 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	if len(f.survivors) > 0 && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
 		return errors.New("--survivor needs --from-backup, and a control total needs --hosts")
+	}
+	if f.bucket != "" && len(f.survivors) == 0 {
+		return errors.New("--bucket needs --survivor; new keepers take theirs from `assay keeper --bucket`")
 	}
 	start, report, err := f.start(cmd)
 	if err != nil {
@@ -125,7 +130,7 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 		start.Module = module
 		return start, "", nil
 	}
-	start, report, err = succeed(cmd.Context(), f.backup, f.survivors)
+	start, report, err = succeed(cmd.Context(), f.backup, f.survivors, f.bucket)
 	if err != nil {
 		return nil, "", badIfDamaged(err)
 	}

@@ -13,12 +13,15 @@ import (
 
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
 // The report says in sentences how far that state reaches.
-func succeed(ctx context.Context, folder string, survivors []string) (start *operator.Start, report string, _ error) {
+func succeed(ctx context.Context, folder string, survivors []string, theirBucket string) (start *operator.Start, report string, _ error) {
 	b, err := backup.Open(folder)
 	if err != nil {
 		return nil, "", err
 	}
 	defer b.Close()
+	if b.KeepersBucket, err = openBucket(ctx, "bucket", theirBucket); err != nil {
+		return nil, "", err
+	}
 	for _, data := range survivors {
 		if err := b.Salvage(ctx, data, keeper.DefaultKeepOpenings); err != nil {
 			return nil, "", fmt.Errorf("--survivor %s: %w", data, err)

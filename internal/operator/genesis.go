@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,6 +81,11 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	}
 	for _, o := range last.GetOrders() {
 		s.orders = append(s.orders, inherited(o))
+	}
+	hasWeight := func(a *pb.Account) bool { return a.GetWeight() > 0 }
+	if s.Params.GetSmallBelow() == 0 && !slices.ContainsFunc(s.Accounts, hasWeight) {
+		s.Params = proto.CloneOf(s.Params)
+		s.Params.SmallBelow = protocol.DefaultSmallBelow // as for any network that starts empty
 	}
 	return s
 }

@@ -82,3 +82,15 @@ func TestASuccessorKeepsThePoolsPeak(t *testing.T) {
 		t.Errorf("the peak is %d", got)
 	}
 }
+
+func TestASuccessorWithNoWeightStartsSmall(t *testing.T) {
+	m := newDoomed(t, nil, doomedScore)
+	m.must(m.SetClass("gpu", nil, nil).Err)
+	m.play(m.Hosts...)
+	m.must(m.Hosts[0].Leave().Err)
+	m.play()
+	m.refound()
+	if got := m.Open().Summary().GetParams().GetSmallBelow(); got != protocol.DefaultSmallBelow {
+		t.Errorf("small_below is %d", got)
+	}
+}
