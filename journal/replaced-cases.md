@@ -474,6 +474,7 @@ A model that wrote none of them read every changed or deleted line of a test, sc
 | The crippled keeper under surprise | If draws take over half of its time it must let one epoch settle, and over three quarters none. A stalled draw counts for nothing, so only luck excuses. The old schedules have the old limit. |
 | The schedules for keys | They were new, but were narrowed after two failures. So no schedule checks that all others serve beside a lone gray fault during a change of keepers. |
 | `TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay` | Its delay is 3 minutes, not 6, and the cash may take two delays, not one and a third. That is needed, since a wait ends only at a settlement. It is stricter about cash that comes early. |
+| The planted bug that fills an entry with a flipped copy | The plain schedules need no longer catch it. `TestBurstsFromBadMemory` must, which always runs and aims at that moment. |
 | Scenarios with a bucket | Their epochs are exported without openings, so their audit checks no proof. |
 | `scenarios/target.toml` | It is another workload, with the same faults and seed: three times the hosts, at half the score, with 150 s of work for 60 and 20 s of escalation for 600. It is a measurement that CI does not play, and [its page](target.md) reports the misses at each size. |
 
@@ -503,3 +504,4 @@ The limit stays. A host whose briefs are all damaged now backs off faster, and s
 - The judge of cash ends a wait after a newly ordered delay, as the rule now does. The totals' tests and the planted bond follow wider sums, and are as exact.
 - The payout test writes its list with the command that the script now uses. The guide's test and the explorer's want more than before.
 - Every fourth invented market now starts with an upgrade, and the same situations must occur.
+- The simulation's limit on events a second only adds a way to fail. The test of kept modules follows their new number, and still counts each fetch.
