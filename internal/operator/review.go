@@ -48,11 +48,11 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 	if err != nil {
 		return nil, err
 	}
-	accounts, err := o.Client.WeightedAccounts(ctx)
+	accounts, err := o.Client.Accounts(ctx, &pb.ListAccountsRequest{All: true})
 	if err != nil {
 		return nil, err
 	}
-	accounts = slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetClass() != o.Class })
+	accounts = hostsOf(o.Class, accounts)
 	speeds, err := o.measure(ctx, now.GetEpoch(), accounts)
 	if err != nil {
 		return nil, err
@@ -68,6 +68,15 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 		speeds.efforts = timeEfforts(ctx, source, proposed, next, open, cmp.Or(speeds.newest, now.GetTableOrigin().GetParams(), open))
 	}
 	return review(now, accounts, speeds, proposed), nil
+}
+
+// hostsOf returns the accounts with weight in a class. A host that is leased or paused will come back, so its excused weight is put back.
+func hostsOf(class string, accounts []*pb.Account) []*pb.Account {
+	for _, a := range accounts {
+		a.Weight += a.GetAbsence().GetExcusedWeight()
+		a.Absence = nil
+	}
+	return slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetClass() != class || a.GetWeight() == 0 })
 }
 
 func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured, proposed *pb.Params) *Review {

@@ -97,3 +97,15 @@ func TestAnImportedWeightBelowTheMinimumIsStillProtected(t *testing.T) {
 		t.Errorf("it locks out %v of the weight", r.LockedShare)
 	}
 }
+
+func TestAChangeThatLocksOutLeasedHostsIsRefused(t *testing.T) {
+	p, accounts := protocol.DefaultParams(), market()
+	for _, a := range accounts {
+		a.Weight, a.Absence = 0, &pb.Absence{ExcusedWeight: a.GetWeight()}
+	}
+	accounts = append(accounts, &pb.Account{Name: "idle", Balance: 1})
+	r := review(settings(p, p, p), hostsOf(protocol.MainClass, accounts), measured{}, changed(func(p *pb.Params) { p.BondPerUnit = 200 }))
+	if r.Hosts != 3 || len(r.Lockouts) != 2 || r.Objection() == nil {
+		t.Errorf("the review is %+v", r)
+	}
+}
