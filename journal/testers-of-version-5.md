@@ -53,3 +53,30 @@ The fourth checked about 200,000 votes, 18,000 look-ups and 775 orders through 5
 **Not tried.** Delay on links, full queues, wrong clocks, lying keepers, changes of keepers, upgrades, real crowds, `--founded-from`, and new modules on the assembly interpreter.
 
 **What it taught.** Five of the eight finds cost pay, and each of those came from a guess: a best time for a mean, a tick for "hosts have heard", a balance for "never falls and rises". Three were in code under two hours old, which its authors' tests had passed.
+
+## A market's features
+
+Two more model testers tried keys, payouts, fleets and the feed, and then classes, pools, leases, buckets and rolling upgrades. They made 16 finds. Seven were in a refounding, which copies the books field by field.
+
+| find | what became of it |
+| --- | --- |
+| An address of digits made `debit` refuse the file of `payouts due`, so one host stopped all payouts | mended; its script passes |
+| A closed account was dropped once empty, and the stolen key then set a new address | closed accounts are kept; its script passes |
+| Redoing a payout that a backup lacked paid a deposit twice, or paid nobody | orders have `already_paid`; its script passes |
+| After a refounding the auditor forgot a false deposit, which was cashed with no alert | mended; its script passes |
+| A thief's hold of a year outlived the recovery | waits are cut to the delay in force; its script passes |
+| A recovered owner could not make a token, as two flags clashed | mended; its script passes |
+| The books wrapped at 2^64 | totals have 128 bits; only its test was run |
+| A refounding took two periods off every wait | mended; its script passes |
+| A class that had just been retired blocked a refounding | mended; its script passes |
+| A refounding raised a pool's rate fivefold | mended; its script passes |
+| A host that stakes earnings sank to 37% of its pay after a lease | 99.6% now |
+| A wholly leased class came back at 85% after a change of cost | mended, but not for a change of puzzle |
+| Two outages cost a host with hooks 27% | full pay now |
+| `init --survivor` asked for a flag that it lacked | mended and played once; it has no test |
+| With all weight faded, `params` locked out leased hosts, and a refounding needed a flag | both mended, with tests |
+| `class set --trial` wiped weights without `--force` | mended, with a test |
+
+Their own checkers found nothing wrong in the clients' record: 73 epochs with 46 faults, 3,129 credits and 360 payments at `47821a2e`, and 46 epochs with classes, surprise and a failing bucket at `ed7f1fc5`.
+Both were before the fixes, on small networks. Neither tried lying keepers or power loss.
+In one rerun a tester's frozen keepers vanished with no log line. It suspected its own harness, and did not show that.
