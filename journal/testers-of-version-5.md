@@ -80,3 +80,7 @@ Two more model testers tried keys, payouts, fleets and the feed, and then classe
 Their own checkers found nothing wrong in the clients' record: 73 epochs with 46 faults, 3,129 credits and 360 payments at `47821a2e`, and 46 epochs with classes, surprise and a failing bucket at `ed7f1fc5`.
 Both were before the fixes, on small networks. Neither tried lying keepers or power loss.
 In one rerun a tester's frozen keepers vanished with no log line. It suspected its own harness, and did not show that.
+
+After the fixes, on 32 idle cores, `assay soak --runs 8` passed. With `--market --customers --grants --bucket`, a first try was stopped at 170 s with three schedules passed, and a second at 360 s with seven.
+Seed 5 then passed alone in about 220 s. Its seven epochs begin at random times, but we did not show that this, and no stall, is why it took longer before.
+On four busy cores, over a dozen schedules lost honest claims, with and without the new features. Those that were played again alone passed.
