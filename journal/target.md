@@ -91,3 +91,9 @@ With runners that start early and are used in full, 350 cores would do for the h
 - All hosts are equally far away.
 - Hosts get 8 s before the challenge, of which a swarm's own trial takes about 7.
 - The check of open files does not count those of runners.
+
+## Questions for a cluster
+
+1. All hosts post at the same moments, and a host widens its margin before the seal by the queue that it has met. How long is that queue among 100,000 hosts, with keepers in three sites, and what does it cost in a minute of work? On one machine, hosts take the keepers' cores at just those moments. A trivial puzzle answers that, with 232 cores for five minutes.
+2. The question above, on the module itself.
+3. What the lost site adds to a run with no fault, and what a host costs keepers and relays at 100,000, beside the last release.

@@ -4,17 +4,22 @@ It takes files from anyone who can reach it, so it is for private test networks 
 """
 import http.server
 import threading
+import time
 import urllib.request
 from pathlib import Path
 
 FOLDER = Path("drop")
 CHUNK = 1 << 20
+# When the observer made each mark, by its clock.
+marks: dict[str, float] = {}
 opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
-        self.answer(200 if (FOLDER / Path(self.path).name).exists() else 404)
+        made = marks.get(Path(self.path).name)
+        self.answer(200 if made else 404)
+        self.wfile.write(str(made).encode())
 
     def do_PUT(self) -> None:
         path, left = FOLDER / Path(self.path).name, int(self.headers["Content-Length"])
@@ -42,11 +47,16 @@ def serve(address: str) -> None:
     threading.Thread(target=server.serve_forever, daemon=True).start()
 
 
-def has(address: str, name: str) -> bool:
+def mark(name: str) -> None:
+    marks.setdefault(name, time.time())
+
+
+def marked_at(address: str, name: str) -> float:
+    """Return the time of a mark, or 0 if it has not been made."""
     try:
-        return bool(opener.open(f"http://{address}/{name}", timeout=10))
-    except OSError:
-        return False
+        return float(opener.open(f"http://{address}/{name}", timeout=10).read())
+    except (OSError, ValueError):
+        return 0
 
 
 def put(address: str, path: Path) -> bool:

@@ -1,12 +1,16 @@
-"""What a process uses, and what a keeper says of itself."""
+"""What a process and a machine use, and what a keeper says of itself."""
 import functools
+import http.client
 import os
 import re
 import ssl
 import urllib.request
+from collections import Counter
 from pathlib import Path
 
 Sample = dict[str, float]
+
+KINDS_OF_LINE = 50
 
 
 @functools.cache
@@ -19,7 +23,7 @@ def get(url: str, timeout: float = 5) -> bytes:
     """Return a page, or nothing if it cannot be had."""
     try:
         return bytes(opener().open(url, timeout=timeout).read())
-    except OSError:
+    except (OSError, http.client.HTTPException):
         return b""
 
 
@@ -38,6 +42,33 @@ def usage(pid: int) -> Sample:
 def stolen() -> float:
     """Return the CPU seconds for which this virtual machine has waited for its host's cores."""
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+def machine_state() -> Sample:
+    """Return this machine's CPU seconds so far, its free and sent megabytes, and its TCP connections and repeated segments."""
+    user, nice, system, _, _, irq, softirq = (int(n) / os.sysconf("SC_CLK_TCK") for n in Path("/proc/stat").read_text().split()[1:8])
+    free_kib = int(re.findall(r"MemAvailable:\s+(\d+)", Path("/proc/meminfo").read_text())[0])
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    tcp = dict(zip(names, values))
+    sent = max(int(line.partition(":")[2].split()[8]) for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return {
+        "user": user + nice, "system": system + irq + softirq, "stolen": stolen(), "free": free_kib * 1024 / 1e6, "sent": sent / 1e6,
+        "connections": int(tcp["CurrEstab"]), "repeated": int(tcp["RetransSegs"]),
+    }
+
+
+def digest(log: Path) -> str:
+    """Return how often a log has each kind of line, with the first and the last. Many hosts' log is too long to keep."""
+    counts: Counter[str] = Counter()
+    first: dict[str, str] = {}
+    last: dict[str, str] = {}
+    with log.open(errors="replace") as lines:
+        for line in lines:
+            kind = re.sub(r"\w*\d[\w.]*", "", line)
+            counts[kind] += 1
+            first.setdefault(kind, line)
+            last[kind] = line
+    return "".join(f"{count} times:\n{first[kind]}{last[kind]}" for kind, count in counts.most_common(KINDS_OF_LINE))
 
 
 def keeper_state(address: str) -> Sample:

@@ -9,6 +9,7 @@ import json
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -17,14 +18,16 @@ from pathlib import Path
 from typing import Any
 
 import drop
-from measure import Sample, get, keeper_state, stolen, usage
+from measure import Sample, digest, get, keeper_state, machine_state, stolen, usage
 
 Process = subprocess.Popen[bytes]
 
 PORTS_A_SERVER = 4  # the API, the peers, the profiler and a spare
 PROFILER_PORT = 2
 PROFILE_SECONDS = 10
-SEALED = 4  # PHASE_SEALED in the schema
+WORK, SEALED = 3, 4  # phases in the schema
+LOGS = Path("logs")
+LONGEST_LOG = 200_000  # bytes; of a longer one only a digest is kept
 SAMPLE_PAUSE = 0.5
 # What the processes of a machine may use between them.
 MEMORY_MIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 >> 20
@@ -41,9 +44,14 @@ class Machine:
         self.names = [f"{kind}-{i + 1}" for kind in ("keeper", "relay") for i in range(len(plan[kind + "s"]))]
         self.names += [f"hosts-{i + 1}" for i in range(len(plan["hosts"]))]
         places = [place.split(":")[0] for place in plan["keepers"] + plan["relays"] + plan["hosts"]]
-        if unknown := set(args.kill) - {"leader", "relay", *(name for name in self.names if not name.startswith("hosts"))}:
-            raise SystemExit(f"--kill: the plan has no {', '.join(sorted(unknown))}")
+        if unknown := {*args.kill, *args.lose} - {"leader", "relay", *(name for name in self.names if not name.startswith("hosts"))}:
+            raise SystemExit(f"the plan has no {', '.join(sorted(unknown))}")
         self.mine = [name for name, place in zip(self.names, places) if place == args.me]
+        self.servers: dict[str, Process] = {}
+        self.figures: dict[str, Sample] = {name: {} for name in self.mine}
+        self.lost_keepers = {i + 1: address for i, address in enumerate(plan["keepers"]) if f"keeper-{i + 1}" in args.lose}
+        LOGS.mkdir()
+        threading.Thread(target=self.watch_machine, daemon=True).start()
 
     def parts(self) -> list[Callable[[], None]]:
         kinds = {"keeper": self.keeper, "relay": self.relay, "hosts": self.hosts}
@@ -61,6 +69,10 @@ class Machine:
             process.kill()
             process.wait()
 
+    def keep_logs(self) -> None:
+        for log in LOGS.iterdir():
+            (self.args.out / log.name).write_text(digest(log) if log.stat().st_size > LONGEST_LOG else log.read_text(errors="replace"))
+
     def start(self, name: str, line: str, sharers: int = 1, cores: list[int] | None = None) -> Process:
         """Start one of several like processes, on its own cores or with twice its share of all."""
         env, words = dict(os.environ), shlex.split(line)
@@ -70,7 +82,7 @@ class Machine:
             words = ["taskset", "-c", ",".join(map(str, cores)), *words]
         elif sharers > 1:
             env["GOMAXPROCS"] = str(max(2, 2 * len(os.sched_getaffinity(0)) // sharers))
-        with open(self.args.out / f"{name}.log", "ab") as log:
+        with open(LOGS / f"{name}.log", "ab") as log:
             process = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=log, env=env)
         self.processes.append(process)
         return process
@@ -81,8 +93,8 @@ class Machine:
                 raise TimeoutError(f"gave up waiting for {what}")
             time.sleep(pause)
 
-    def marked(self, name: str) -> bool:
-        return drop.has(self.plan["observer"], name)
+    def marked(self, name: str) -> float:
+        return drop.marked_at(self.plan["observer"], name)
 
     def send(self, path: Path) -> None:
         self.wait_for(f"the observer to take {path.name}", lambda: drop.put(self.plan["observer"], path))
@@ -91,85 +103,122 @@ class Machine:
         Path(name).write_text(json.dumps({**(figures or {}), "stolen": (stolen() - self.stolen_before) / len(self.mine)}))
         self.send(Path(name))
 
+    def at(self, mark: str, seconds: float, act: Callable[[], object]) -> None:
+        """Do something in the background, some seconds after one of the observer's marks."""
+        def wait_and_act() -> None:
+            self.sleep_until(mark, seconds)
+            act()
+
+        threading.Thread(target=wait_and_act, daemon=True).start()
+
+    def sleep_until(self, mark: str, seconds: float) -> None:
+        self.wait_for(f"the {mark}", lambda: self.marked(mark))
+        time.sleep(max(self.marked(mark) + seconds - time.time(), 0))
+
+    def note(self, name: str, sample: Sample) -> None:
+        with open(self.args.out / f"{name}.samples", "a") as file:
+            print(*(f"{key}={value:.1f}".removesuffix(".0") for key, value in {"t": time.time(), **sample}.items()), file=file)
+
+    def watch_machine(self) -> None:
+        while not self.stopped:
+            self.note("machine", machine_state())
+            time.sleep(SAMPLE_PAUSE)
+
     def keeper(self, name: str, index: int) -> None:
         address = self.plan["keepers"][index]
         profiler = profiler_of(address)
         line = f"{self.script['keepers'][index]} --pprof {profiler}"
         if cores := self.plan["keeper_cores"]:
             line = f"taskset -c 0-{cores - 1} {line}"
-        process = self.start(name, line, len(self.mine))
-        self.wait_for(name, lambda: get(f"https://{address}/readyz"))
+        self.serve(name, line, address)
+        self.time_to_serve(address)
         self.tell(f"{name}.ready")
-        samples: list[Sample] = []
-        figures: Sample = {}
+        if self.lost_keepers and name not in self.args.lose:
+            self.refuse_the_lead(name, line, index)
+        figures = self.figures[name]
 
-        def sample() -> bool:
-            nonlocal process
-            state = keeper_state(address)
-            if "sealed_at" not in figures and is_sealed(state):
-                figures["sealed_at"] = time.time()
-                self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
-                led = bool(samples) and samples[-1].get("leader") == index + 1
-                if name in self.args.kill or led and "leader" in self.args.kill:
-                    process = self.kill_and_restart(name, line, process)
-                    figures["restart_s"] = self.time_to_serve(address)
-            if state.get("heap", 0) > 1.1 * figures.get("heap", 0):
-                figures["heap"] = state["heap"]
-                self.save_profile(profiler, "heap", f"{name}.heap.prof")
-            samples.append({"t": time.time(), **usage(process.pid), **state})
+        def sample() -> float:
+            state = {} if "lost" in figures else keeper_state(address)
+            if state.get("heap", 0) > 1.1 * figures.get("largest_heap", 0) and self.args.profile is not None:
+                figures["largest_heap"] = state["heap"]
+                threading.Thread(target=self.save_profile, args=(profiler, "heap", f"{name}.heap.prof")).start()
+            state |= usage(self.servers[name].pid)
+            figures.update(state)
+            self.note(name, state)
             return self.marked("observed")
 
-        try:
-            self.wait_for("the end of the run", sample, SAMPLE_PAUSE)
-        finally:
-            self.save_samples(name, samples, figures.get("sealed_at", time.time()))
-        self.send(self.args.out / f"{name}.log")
-        self.tell(f"{name}.json", {**figures, **samples[-1]})
+        self.wait_for("the end of the run", sample, SAMPLE_PAUSE)
+        self.send(LOGS / f"{name}.log")
+        self.finish(name, address)
 
-    def save_samples(self, name: str, samples: list[Sample], sealed_at: float) -> None:
-        with open(self.args.out / f"{name}.samples", "w") as file:
-            for sample in samples:
-                print(*(f"{key}={value:.1f}".removesuffix(".0") for key, value in {**sample, "t": sample["t"] - sealed_at}.items()), file=file)
+    def refuse_the_lead(self, name: str, line: str, index: int) -> None:
+        """Restart a keeper whenever it leads, until the observer has seen a leader in the site that is to be lost."""
+        def step_down() -> float:
+            if keeper_state(self.plan["keepers"][index]).get("leader") == index + 1:
+                self.restart(name, line, 0)
+            return self.marked("serving")
+
+        self.wait_for("a leader in the site", step_down)
+
+    def relay(self, name: str, index: int) -> None:
+        self.wait_for("the keepers", lambda: self.marked("keeping"))
+        address = self.plan["relays"][index]
+        self.serve(name, f"{self.script['relays'][index]} --pprof {profiler_of(address)} --memory {MEMORY_MIB // len(self.mine)}MiB", address)
+        await_ready(name, self.servers[name])
+        self.tell(f"{name}.ready")
+        self.wait_for("the end of the run", lambda: self.marked("observed"))
+        self.finish(name, address)
+
+    def serve(self, name: str, line: str, address: str) -> None:
+        """Start a keeper or a relay, and plan its profiles and its fault."""
+        def kill() -> None:
+            self.restart(name, line, self.args.down)
+            self.figures[name]["restart_s"] = self.time_to_serve(address)
+
+        def kill_if_it_leads() -> None:
+            if name == f"keeper-{self.figures[name].get('leader', 0):.0f}":
+                kill()
+
+        def lose() -> None:
+            self.servers[name].send_signal(signal.SIGSTOP)
+            self.figures[name]["lost"] = 1
+
+        self.servers[name] = self.start(name, line, len(self.mine))
+        if name in self.args.lose:
+            self.at("seal", self.args.kill_after, lose)
+        elif name in self.args.kill or name == "relay-1" and "relay" in self.args.kill:
+            self.at("seal", self.args.kill_after, kill)
+        elif "leader" in self.args.kill:
+            self.at("seal", self.args.kill_after, kill_if_it_leads)
+        if name.startswith("keeper") or name == f"relay-{len(self.plan['relays'])}":
+            self.plan_profiles(name, profiler_of(address))
+
+    def finish(self, name: str, address: str) -> None:
+        if name not in self.args.lose:
+            (self.args.out / f"{name}.metrics").write_bytes(get(f"https://{address}/metrics"))
+        self.tell(f"{name}.json", self.figures[name] | usage(self.servers[name].pid))
+
+    def plan_profiles(self, name: str, profiler: str) -> None:
+        if self.args.profile is None:
+            return
+        for mark, seconds in [("challenge", seconds) for seconds in self.args.profile] or [("seal", 0)]:
+            self.at(mark, seconds, functools.partial(self.save_profile, profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.{mark}+{seconds:g}.prof"))
 
     def save_profile(self, profiler: str, page: str, name: str) -> None:
-        def save() -> None:
-            (self.args.out / name).write_bytes(get(f"http://{profiler}/debug/pprof/{page}", 6 * PROFILE_SECONDS))
+        if profile := get(f"http://{profiler}/debug/pprof/{page}", 6 * PROFILE_SECONDS):
+            (self.args.out / name).write_bytes(profile)
 
-        if self.args.profile:
-            threading.Thread(target=save).start()
-
-    def kill_and_restart(self, name: str, line: str, process: Process) -> Process:
-        time.sleep(self.args.kill_after)
-        process.kill()
-        process.wait()
+    def restart(self, name: str, line: str, down: float) -> None:
+        self.servers[name].kill()
+        self.servers[name].wait()
         print(f"killed {name}", flush=True)
-        time.sleep(self.args.down)
-        return self.start(name, line, len(self.mine))
+        time.sleep(down)
+        self.servers[name] = self.start(name, line, len(self.mine))
 
     def time_to_serve(self, address: str) -> float:
         began = time.time()
         self.wait_for(address, lambda: get(f"https://{address}/readyz"), 0.05)
         return time.time() - began
-
-    def await_seal(self) -> None:
-        self.wait_for("the seal", lambda: any(is_sealed(keeper_state(keeper)) for keeper in self.plan["keepers"]), SAMPLE_PAUSE / 2)
-
-    def relay(self, name: str, index: int) -> None:
-        self.wait_for("the keepers", lambda: self.marked("keeper-1.ready"))
-        profiler = profiler_of(self.plan["relays"][index])
-        line = f"{self.script['relays'][index]} --pprof {profiler} --memory {MEMORY_MIB // len(self.mine)}MiB"
-        process = self.start(name, line, len(self.mine))
-        await_ready(name, process)
-        self.tell(f"{name}.ready")
-        dies = name in self.args.kill or index == 0 and "relay" in self.args.kill
-        if dies or index == 0 and self.args.profile:
-            self.await_seal()
-        if index == 0:
-            self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
-        if dies:
-            process = self.kill_and_restart(name, line, process)
-        self.wait_for("the end of the run", lambda: self.marked("observed"))
-        self.tell(f"{name}.json", usage(process.pid))
 
     def hosts(self, name: str, index: int) -> None:
         """Run this machine's share of the host processes. If it has the cores to itself, and enough, each gets its own."""
@@ -178,18 +227,15 @@ class Machine:
         each = len(cores) // len(lines) if self.mine == [name] else 0
         history = Path(f"{name}.history")
         profiler = f"127.0.0.1:{int(self.plan['observer'].split(':')[1]) - 1}"
-        profiled = index == 0 and self.args.profile
-        if profiled:
+        if index == 0:
             lines[0] += f" --pprof {profiler}"
+            self.plan_profiles(name, profiler)
         swarms = [
             self.start(name, f"{line} --history {history}", len(lines), cores[i * each:(i + 1) * each]) for i, line in enumerate(lines)
         ]
         for swarm in swarms:
             await_ready(name, swarm)
         self.tell(f"{name}.ready")
-        if profiled:
-            self.await_seal()
-            self.save_profile(profiler, f"profile?seconds={PROFILE_SECONDS}", f"{name}.cpu.prof")
         self.wait_for("the end of the run", lambda: self.marked("observed"))
         used = [usage(swarm.pid) for swarm in swarms]
         for swarm in swarms:
@@ -202,14 +248,21 @@ class Machine:
 
     def observer(self) -> None:
         drop.serve(self.plan["observer"])
-        self.await_all("ready", [name for name in self.names if not name.startswith("hosts")])
-        (drop.FOLDER / "serving").touch()
+        self.await_all("ready", [name for name in self.names if name.startswith("keeper")])
+        if self.lost_keepers:
+            self.wait_for("a leader in the site", lambda: any(keeper_state(at).get("leader") == keeper for keeper, at in self.lost_keepers.items()))
+        drop.mark("keeping")
+        self.await_all("ready", [name for name in self.names if name.startswith("relay")])
+        drop.mark("serving")
         self.await_all("ready", self.names)
         observer = self.start("observer", self.script["observer"])
         await_ready("the observer", observer)
+        time.sleep(self.args.lead_in)
         subprocess.run(shlex.split(self.script["release"]), check=True)
+        self.mark_phase("challenge", WORK)
+        self.mark_phase("seal", SEALED)
         self.wait_for("the observer", lambda: observer.poll() is not None)
-        (drop.FOLDER / "observed").touch()
+        drop.mark("observed")
         self.await_all("json", self.names)
         for file in Path("net/history").iterdir():
             shutil.move(file, drop.FOLDER)
@@ -222,6 +275,15 @@ class Machine:
         (self.args.out / "summary.txt").write_text(summary)
         print(summary, end="")
 
+    def mark_phase(self, mark: str, phase: int) -> None:
+        def has_begun() -> bool:
+            state = next(filter(None, map(keeper_state, reversed(self.plan["keepers"]))), None)
+            return state is not None and (state["epoch"], state["phase"]) >= (1, phase)
+
+        self.wait_for(f"the {mark}", has_begun, SAMPLE_PAUSE / 2)
+        drop.mark(mark)
+        print(f"{mark} at {drop.marks[mark]:.1f}", flush=True)
+
     def await_all(self, suffix: str, names: list[str]) -> None:
         for name in names:
             path = drop.FOLDER / f"{name}.{suffix}"
@@ -230,10 +292,6 @@ class Machine:
 
 def profiler_of(address: str) -> str:
     return f"127.0.0.1:{int(address.split(':')[1]) + PROFILER_PORT}"
-
-
-def is_sealed(state: Sample) -> bool:
-    return state.get("phase", 0) >= SEALED or state.get("epoch", 0) > 1
 
 
 def await_ready(name: str, process: Process) -> None:
@@ -245,7 +303,8 @@ def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
     lines = [f"violations={len(report['violations'])} {report['violations'][:3]} connections_per_host={report['connections_per_host']}"]
     figures = ("honest_final_s", "honest_verdict_s", "honest_opened_s", "seed_s", "ballot_sent_s", "settled_s", "clock_offset_ms", "ballots", "ack_ms",
                "validator_samples", "keeper_samples", "keeper_sample_share", "keeper_cpu_ms_per_host", "honest_hosts_without_claim",
-               "honest_pay_lost", "honest_pay_lost_by")
+               "honest_pay_lost", "honest_pay_lost_by", "honest_pay_lost_worst", "honest_pay", "honest_calm_pay", "claim_ack_ms", "opening_ack_ms",
+               "outage_s", "fates")
     for epoch in report["epochs"]:
         lines.append(" ".join(f"{key}={count}" for key, count in epoch["honest"].items() if count))
         lines += [f"{key}={epoch[key]}" for key in figures if key in epoch]
@@ -254,4 +313,5 @@ def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
         for key in ("cpu", "stolen", "peak", "written", "refused", "term", "restart_s", "crashed"):
             if values := [used[key] for used in own if used.get(key)]:
                 lines.append(f"{kind} {key}: sum={sum(values):.1f} max={max(values):.1f}")
+    lines += [f"{name} was lost while keeper {used['leader']:.0f} led" for name, used in parts.items() if "lost" in used and "leader" in used]
     return "\n".join(lines) + "\n"

@@ -6,14 +6,19 @@
 import argparse
 import json
 import os
+import resource
 import shutil
+import signal
 import subprocess
 import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
+from typing import Any
 
 from parts import PORTS_A_SERVER, Machine
+
+FILES_WITH_A_RUNNER = 8  # its pipes and its process, and the host's connections while it changes servers
 
 
 def machines(text: str) -> list[str]:
@@ -26,11 +31,19 @@ def machines(text: str) -> list[str]:
     return names
 
 
+def check_open_files(scenario: dict[str, Any]) -> None:
+    hosts, limit = scenario["hosts"], resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    files = hosts.get("count", 0) * FILES_WITH_A_RUNNER
+    if "runner" in hosts and 0 < scenario.get("swarms", 0) * limit < files:
+        sys.exit(f"hosts and their runners need {files} files, and a process may open {limit} here: set swarms = {files // limit + 1}")
+
+
 def prepare(args: argparse.Namespace) -> None:
     scenario = tomllib.loads(args.scenario.read_text())
     relays = scenario.get("relays", 0)
     if bool(relays) != bool(args.relays):
         sys.exit("give --relays if, and only if, the scenario has relays")
+    check_open_files(scenario)
     servers = args.keepers + [args.relays[i % len(args.relays)] for i in range(relays)]
     addresses = [f"{name}:{args.port + PORTS_A_SERVER * (i + 1)}" for i, name in enumerate(servers)]
     keeper_addresses, relay_addresses = addresses[:len(args.keepers)], addresses[len(args.keepers):]
@@ -39,7 +52,14 @@ def prepare(args: argparse.Namespace) -> None:
     command = ["./assay", "stage", "prepare", str(args.scenario.resolve()), "--dir", "net", "--json", "--keeper", ",".join(keeper_addresses)]
     if relays:
         command += ["--relay", ",".join(relay_addresses)]
-    script = json.loads(subprocess.run(command, cwd=args.dir, stdout=subprocess.PIPE, check=True).stdout)
+    if args.runner:
+        shutil.copy(args.runner, args.dir)
+    folder = args.dir.resolve()
+    env = {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
+    printed = subprocess.run(command, cwd=folder, env=env, stdout=subprocess.PIPE, text=True, check=True).stdout
+    # Both name the runner by its full path, which will not hold once the folder is copied.
+    script, saved = json.loads(printed.replace(f"{folder}/", "./")), folder / "net/scenario.toml"
+    saved.write_text(saved.read_text().replace(f"{folder}/", "../"))
     # Earlier releases share connections unless they are told otherwise.
     own = str(scenario.get("own_connections", True)).lower()
     script["swarms"] = [f"{line} --own-connections={own}" for line in script["swarms"]]
@@ -57,12 +77,14 @@ def run(args: argparse.Namespace) -> None:
     os.chdir(args.work)
     machine = Machine(json.loads(Path("plan.json").read_text()), args)
     parts = machine.parts()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     with ThreadPoolExecutor(len(parts) + 1) as pool:
         try:
             for part in as_completed([pool.submit(part) for part in parts]):
                 part.result()
         finally:
             machine.stop()
+            machine.keep_logs()
     if not args.keep:
         shutil.rmtree(Path.cwd())
     sys.exit(machine.exit_code)
@@ -76,6 +98,7 @@ def main() -> None:
     p.add_argument("scenario", type=Path)
     p.add_argument("dir", type=Path, help="the new folder")
     p.add_argument("--assay", type=Path, required=True, help="the program, which is copied into the folder")
+    p.add_argument("--runner", type=Path, help="the runner that the scenario names, which is copied too; build it for the oldest processor")
     p.add_argument("--keepers", type=machines, required=True, help="one machine for each keeper, as in m0..4")
     p.add_argument("--keeper-cores", type=int, default=0, help="pin each keeper to this many of its machine's cores")
     p.add_argument("--relays", type=machines, default=[], help="the machines that share the relays")
@@ -89,9 +112,11 @@ def main() -> None:
     r.add_argument("--work", type=Path, required=True, help="a new folder for data, which is removed after the run")
     r.add_argument("--out", type=Path, required=True, help="a folder for logs, samples, profiles and the report")
     r.add_argument("--keep", action="store_true", help="keep the data")
-    r.add_argument("--profile", action="store_true", help="take each keeper's CPU profile from the seal on, and its heap at its largest")
+    r.add_argument("--profile", type=float, nargs="*", metavar="S", help="take CPU profiles at the seal, or so many seconds after the challenge")
+    r.add_argument("--lead-in", type=float, default=0, help="seconds for hosts to connect and start their runners before the epoch begins")
+    r.add_argument("--lose", type=machines, default=[], help="freeze this site for good, as in keeper-1..2,relay-1..4; one of its keepers is made the leader")
     r.add_argument("--kill", type=machines, default=[], help="kill these and start them again: leader, relay (the first), or as in keeper-1..2,relay-1..4")
-    r.add_argument("--kill-after", type=float, default=1, help="seconds from the seal to the kill")
+    r.add_argument("--kill-after", type=float, default=1, help="seconds from the seal to the kill or the loss")
     r.add_argument("--down", type=float, default=2, help="seconds from the kill to the restart")
     r.add_argument("--patience", type=float, default=1800, help="seconds after which the run is given up")
     args = parser.parse_args()

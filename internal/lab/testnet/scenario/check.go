@@ -14,6 +14,14 @@ import (
 // maxLoss leaves a link able to carry something.
 const maxLoss = 0.9
 
+func (s *Scenario) checkNearestHost() error {
+	n := s.Network
+	if n.NearestHost.Duration != 0 && (!n.InSwarms || !s.OwnConnections) {
+		return errors.New("network.nearest_host needs network.in_swarms and own_connections")
+	}
+	return within("network.nearest_host", n.NearestHost.Duration, 0, n.HostDelay.Duration)
+}
+
 // check fills in the defaults that depend on other keys, and reports the first mistake.
 func (s *Scenario) check(dir string) error {
 	if err := s.readModules(dir); err != nil {
@@ -29,6 +37,7 @@ func (s *Scenario) check(dir string) error {
 		within("the number of changes", len(s.Changes), 0, MaxChanges),
 		within("network.keeper_delay", s.Network.KeeperDelay.Duration, 0, maxDelay),
 		within("network.host_delay", s.Network.HostDelay.Duration, 0, maxDelay),
+		s.checkNearestHost(),
 		within("network.loss", s.Network.Loss, 0, maxLoss),
 		protocol.CheckParams(s.Params()),
 	)

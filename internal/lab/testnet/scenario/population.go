@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -88,6 +89,15 @@ func (h Host) SteadyRate(score uint64) float64 {
 		return 0
 	}
 	return float64(score) / h.scenario.Timing.Work.Seconds()
+}
+
+// Delay returns the time that data takes between the host and a server, one way.
+func (h Host) Delay() time.Duration {
+	nearest, farthest := h.scenario.Network.NearestHost.Duration, h.scenario.Network.HostDelay.Duration
+	if nearest == 0 {
+		return farthest
+	}
+	return nearest + time.Duration(h.scenario.Random("delay", h.Index).Int64N(int64(farthest-nearest)+1))
 }
 
 // Funds returns the host's first balance. It can lose its highest stake in

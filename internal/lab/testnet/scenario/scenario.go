@@ -115,6 +115,8 @@ type Network struct {
 	// number of hosts and on separate machines. It is off because a swarm that is short of cores then delays
 	// by more than was asked. Turn it on when `assay run` cannot hold all connections. See journal/target.md.
 	InSwarms bool `toml:"in_swarms,omitempty"`
+	// NearestHost, if set, gives each host a delay of its own, between this and HostDelay.
+	NearestHost Duration `toml:"nearest_host,omitempty"`
 }
 
 // OnLinks returns the lasting conditions of the links outside the hosts' processes, or else of those between keepers.

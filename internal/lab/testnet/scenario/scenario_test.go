@@ -158,6 +158,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"8" is not a duration`:             "[timing]\nwork = 8\n" + tenHosts,
 		"work_ms must be":                   "[timing]\nwork = '-8s'\n" + tenHosts,
 		"escalation_slots must be":          "[params]\nescalation_slots = 7\n" + tenHosts,
+		"nearest_host needs":                "network = {host_delay = '2s', nearest_host = '1s'}\n" + tenHosts,
+		"nearest_host must be":              "network = {host_delay = '1s', nearest_host = '2s', in_swarms = true}\n" + tenHosts,
 		"network.loss must be":              "[network]\nloss = nan\n" + tenHosts,
 		`not "zipf"`:                        tenHosts + "weights = 'zipf'",
 		"parameter of pareto":               tenHosts + "weights = 'pareto:0'",

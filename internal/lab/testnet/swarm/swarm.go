@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -125,7 +126,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	var connections *client.Client
 	for _, member := range members {
 		if connections == nil || s.Scenario.OwnConnections {
-			if connections, err = s.connect(ctx, s.record.connected); err != nil {
+			if connections, err = s.connect(ctx, member.Delay(), s.record.connected); err != nil {
 				return err
 			}
 		}
@@ -168,7 +169,7 @@ func (s *swarm) startFakes(ctx context.Context, group *errgroup.Group, members [
 	if len(members) == 0 {
 		return nil
 	}
-	connections, err := s.connect(ctx, func(conn net.Conn) net.Conn { return conn })
+	connections, err := s.connect(ctx, members[0].Delay(), func(conn net.Conn) net.Conn { return conn })
 	if err != nil {
 		return err
 	}
@@ -192,7 +193,7 @@ func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections
 		role.Funds, role.Scores, role.EpochsOut = new(member.Funds()), member.Scores(), s.epochsOut
 	}
 	if delays := s.Scenario.Network; s.Scenario.SteadyWork {
-		role.Steady = &history.SteadyWork{HostDelayUs: delays.HostDelay.Microseconds(), KeeperDelayUs: delays.KeeperDelay.Microseconds()}
+		role.Steady = &history.SteadyWork{HostDelayUs: member.Delay().Microseconds(), KeeperDelayUs: delays.KeeperDelay.Microseconds()}
 	}
 	if g := member.Group; g != nil {
 		role.Behaviour, role.Epochs, role.Factor = string(g.Behaviour), g.Epochs, g.Factor
@@ -211,7 +212,7 @@ func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections
 }
 
 // connect returns a client that follows the routes, and passes each connection that it makes through accepted.
-func (s *swarm) connect(life context.Context, accepted func(net.Conn) net.Conn) (*client.Client, error) {
+func (s *swarm) connect(life context.Context, delay time.Duration, accepted func(net.Conn) net.Conn) (*client.Client, error) {
 	routed := func(ctx context.Context, network, address string) (net.Conn, error) {
 		target := cmp.Or(s.Routes[address], address)
 		if resolved, found := s.resolved.Load(address); found {
@@ -229,7 +230,7 @@ func (s *swarm) connect(life context.Context, accepted func(net.Conn) net.Conn) 
 		return client.New(s.Network, client.Options{Dial: routed})
 	}
 	link := new(proxy.Link)
-	link.Impose(proxy.Condition{Delay: conditions.HostDelay.Duration, Loss: conditions.Loss})
+	link.Impose(proxy.Condition{Delay: delay, Loss: conditions.Loss})
 	overLink := func(_ context.Context, network, address string) (net.Conn, error) {
 		return link.Dial(life, func() (net.Conn, error) { return routed(life, network, address) }), nil
 	}

@@ -131,6 +131,19 @@ func TestHostsAreAsFarAwayWhoeverDelaysThem(t *testing.T) {
 	}
 }
 
+func TestHostsMayBeUnequallyFarAway(t *testing.T) {
+	const nearest, farthest = 10 * time.Millisecond, 300 * time.Millisecond
+	s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, 0, farthest, ""), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Network.InSwarms, s.Network.NearestHost.Duration = true, nearest
+	wait := time.Duration(play(t, s).Epochs[0].ClaimAckMS.P50) * time.Millisecond
+	if wait < farthest/2 || wait >= 2*farthest {
+		t.Errorf("the middle claim waited %v, at %v to %v each way", wait, nearest, farthest)
+	}
+}
+
 func TestBadDays(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
