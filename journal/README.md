@@ -82,6 +82,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Rolling upgrades](rolling-upgrades.md) | A release runs the rules in force. They change at a settlement, on the operator's order and enough keepers' word. |
 | [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |
 | [Grants](grants.md) | One rule for who may sign, a limit that holds in any 24 hours, and why only the bank can catch a false credit. |
+| [A quota for granted keys](quota.md) | What a stolen key can add to the record, and how a refusal is final without an entry. |
 | [Joint keys](joint-keys.md) | M of n as a kind of key, since a policy in the ledger has a bypass. |
 | [Recovery keys](recovery-keys.md) | Who wins when either key may be the stolen one, and what a thief can do during the delay. |
 | [Cutoffs](order-cutoffs.md) | How a signed order stops being good, with no counter to keep. |

@@ -38,5 +38,5 @@ the ID and amount, because the thief sees real deposits first and can use their 
 A random game in `internal/ledger` has two keys sign, race and replay orders while grants, keepers and networks change, against a model that keeps every amount's time.
 The simulation does the same beside its faults, and the judge's promise `grants` reads the log. Eleven planted bugs are each caught, six by the simulation.
 
-**What is left.** The limit bounds amounts, not orders. Any granted key can add IDs that are kept for good, as the payments key always could, and can use up one that
+**What is left.** The limit bounds amounts, and [a quota](quota.md) orders. Any granted key can use up an ID that
 another program meant to use. That program then gets a refusal, never a false success.

@@ -41,4 +41,16 @@ Rivals that do rest give up their votes: three epochs lift a cartel from 33% to 
 
 A host stakes earnings only as far as it needs to claim its weight. A lease fades that weight, so a host whose stake rested on earnings came back with a lower score, and kept it. Its excused weight now counts too.
 
-If leases had faded all of a class's weight, the class forgot its units, and excused weights missed a change of cost. It now keeps them while its puzzle is the same. Under another puzzle they still have no scale.
+If leases had faded all of a class's weight, the class forgot its units, and excused weights missed a change of cost. It now keeps them while its puzzle is the same.
+
+## Another puzzle, with no weight left
+
+Nothing then relates the old units to the new. A host that scored eight times as much came back at 82% of its pay.
+
+| option | why not |
+| --- | --- |
+| Scale all excused weights by the first hosts to return. | The class must remember old units beside new ones, and one host's token claim would shrink everyone's. |
+| Cap every excused weight by the next pace. | A host that claims slowly beside its customer would lose its excuse. |
+| **Mark the weight `unscaled`, and let the host's own next pace take its place.** | |
+
+A host can gain by it once, if it returns with more machines: at most the one epoch's pay that a newcomer forgoes. It gains no votes, and only the operator can bring it about.

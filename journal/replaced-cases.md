@@ -505,3 +505,7 @@ The limit stays. A host whose briefs are all damaged now backs off faster, and s
 - The payout test writes its list with the command that the script now uses. The guide's test and the explorer's want more than before.
 - Every fourth invented market now starts with an upgrade, and the same situations must occur.
 - The simulation's limit on events a second only adds a way to fail. The test of kept modules follows their new number, and still counts each fetch.
+
+## A limited key's orders
+
+`TestKnownIssueUnboundedOrders` wanted fewer than 2,000 of a key's orders stored. [The quota](quota.md) must let a large market give 100,000, so that number could not stay. `TestAKeyCannotSwellTheRecord` first uses up most of the quota with large orders. It then wants the exact number of entries, for a grant and for the payments key, in that epoch and the next.

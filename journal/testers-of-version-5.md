@@ -56,7 +56,7 @@ The fourth checked about 200,000 votes, 18,000 look-ups and 775 orders through 5
 
 ## A market's features
 
-Two more model testers tried keys, payouts, fleets and the feed, and then classes, pools, leases, buckets and rolling upgrades. They made 16 finds. Seven were in a refounding, which copies the books field by field.
+Two more model testers tried keys, payouts, fleets and the feed, and then classes, pools, leases, buckets and rolling upgrades. They made 16 finds. Seven were in a refounding, which then copied the books field by field. It now makes them as a settlement does.
 
 | find | what became of it |
 | --- | --- |
@@ -71,7 +71,7 @@ Two more model testers tried keys, payouts, fleets and the feed, and then classe
 | A class that had just been retired blocked a refounding | mended; its script passes |
 | A refounding raised a pool's rate fivefold | mended; its script passes |
 | A host that stakes earnings sank to 37% of its pay after a lease | 99.6% now |
-| A wholly leased class came back at 85% after a change of cost | mended, but not for a change of puzzle |
+| A wholly leased class came back at 85% after a change of cost | mended, and [later](leases.md) for a change of puzzle too |
 | Two outages cost a host with hooks 27% | full pay now |
 | `init --survivor` asked for a flag that it lacked | mended and played once; it has no test |
 | With all weight faded, `params` locked out leased hosts, and a refounding needed a flag | both mended, with tests |

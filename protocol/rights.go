@@ -130,8 +130,10 @@ func SpendingAfter(g *pb.Grant, now int64, amount uint64) []*pb.Spending {
 }
 
 func recentSpending(g *pb.Grant, now int64) []*pb.Spending {
-	return slices.DeleteFunc(slices.Clone(g.GetSpent()), func(s *pb.Spending) bool { return s.GetHour()+hoursADay < uint64(now/hourMs) })
+	return slices.DeleteFunc(slices.Clone(g.GetSpent()), func(s *pb.Spending) bool { return overADayAgo(s.GetHour(), now) })
 }
+
+func overADayAgo(hour uint64, now int64) bool { return cappedSum(hour, hoursADay) < uint64(now/hourMs) }
 
 // Moved returns the sum of an order's credits and debits, without the rows that it leaves out.
 func Moved(o *pb.Order, short []uint32) (sum uint64) {

@@ -44,8 +44,8 @@ type keyList struct {
 }
 
 func (l keyList) text() string {
-	text := fmt.Sprintf("operator  %x (replacements so far: %d)\npayments  %s\n%s",
-		l.operatorKey, l.replacements, cmp.Or(hex.EncodeToString(l.GetPaymentsKey()), "none"), recoveryText(l.GetRecovery()))
+	text := fmt.Sprintf("operator  %x (replacements so far: %d)\npayments  %s%s\n%s", l.operatorKey, l.replacements,
+		cmp.Or(hex.EncodeToString(l.GetPaymentsKey()), "none"), l.quotaText(l.GetPaymentsKey()), recoveryText(l.GetRecovery()))
 	for _, g := range l.GetGrants() {
 		text += fmt.Sprintf("granted   %x %s", g.GetKey(), signing.DescribeGrant(g))
 		if protocol.GrantEnded(g, l.now) {
@@ -53,9 +53,18 @@ func (l keyList) text() string {
 		} else if g.GetLimit() > 0 {
 			text += fmt.Sprintf("; has moved %d", protocol.Spent(g, l.now))
 		}
-		text += "\n"
+		text += l.quotaText(g.GetKey()) + "\n"
 	}
 	return text
+}
+
+// quotaText is empty for a key that has used under a hundredth of its quota.
+func (l keyList) quotaText(key []byte) string {
+	percent := protocol.MulDiv(protocol.QuotaUsed(l.GetUsage(), key, l.now), 100, protocol.QuotaRows)
+	if percent == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; has used %d%% of its quota of rows", percent)
 }
 
 func (l keyList) object() map[string]any {

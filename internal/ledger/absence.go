@@ -87,13 +87,13 @@ func (s *state) planPause(a *account, until uint64) (change, error) {
 }
 
 // settleAbsence takes an account's absence into the next epoch, once it has been paid.
-func (s *state) settleAbsence(of *account, next *pb.Account, convert func(uint64) uint64) {
+func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlement) {
 	if next.GetAbsence() == nil {
 		return
 	}
 	// A key with neither weight nor claim has no payout.
 	now, p := s.number(), &pb.Payout{Left: of.read().leaving}
-	s.excuse(p, of, convert)
+	class.excuse(p, of)
 	if of.position != absent {
 		p = s.payouts[of.position]
 	}
@@ -105,6 +105,7 @@ func (s *state) settleAbsence(of *account, next *pb.Account, convert func(uint64
 		if stays(p) && protocol.Known(next.GetWeightedEpoch(), now+1) {
 			a.ExcusedWeight = nextExcusedWeight(p)
 		}
+		a.Unscaled = (a.GetUnscaled() || class.unscaled) && a.GetExcusedWeight() > 0 && p.GetPace() == 0
 		if !stays(p) || a.GetLeasedUntil() <= now {
 			a.LeasedUntil = 0
 		}
@@ -127,9 +128,16 @@ func nextExcusedWeight(p *pb.Payout) uint64 {
 	return max(fading, paid-min(paid, p.GetNextWeight()))
 }
 
-// excuse notes an account's absence in its payout. convert turns a weight into the epoch's units.
-func (s *state) excuse(p *pb.Payout, a *account, convert func(uint64) uint64) {
-	if absence := a.holding.Load().absence; absence != nil {
-		p.Excused, p.ExcusedWeight = stays(p) && protocol.Excused(absence, s.number()), convert(absence.GetExcusedWeight())
+// excuse notes an account's absence in its payout, which has its pace.
+func (s *classSettlement) excuse(p *pb.Payout, a *account) {
+	h := a.holding.Load()
+	p.Excused = stays(p) && protocol.Excused(h.absence, s.epoch.number())
+	switch {
+	case h.absence.GetExcusedWeight() == 0:
+	case a.classWith(h) != a.class: // it is worth nothing in another class
+	case p.GetPace() > 0 && (s.unscaled || h.absence.GetUnscaled()):
+		p.ExcusedWeight = p.GetPace()
+	default:
+		p.ExcusedWeight = s.convert(h.absence.GetExcusedWeight())
 	}
 }

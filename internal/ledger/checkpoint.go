@@ -51,16 +51,18 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 	return c, nil
 }
 
-// checkpoint returns the state that the epoch after the open one starts from.
-func (l *Ledger) checkpoint(accounts []*pb.Account, classes map[string]*classSettlement) *pb.Checkpoint {
-	origin := func(class string) *pb.TableOrigin { return classes[class].nextOrigin() }
+// checkpoint returns the state that the epoch after the open one starts from. It takes the accounts as the open one leaves them.
+func (l *Ledger) checkpoint(accounts []*pb.Account, origin func(class string) *pb.TableOrigin) *pb.Checkpoint {
+	for _, a := range accounts {
+		l.fitNextClasses(a)
+	}
 	next := l.number() + 1
 	return &pb.Checkpoint{
 		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
-		Orders: l.orders, Cutoffs: l.lastingCutoffs(next),
+		Orders: l.orders, Cutoffs: l.lastingCutoffs(next), Usage: l.usage,
 		Grants: l.grants, Recovery: l.recovery, BackupsClosed: l.backupsClosed, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
 	}
 }

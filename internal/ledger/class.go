@@ -69,6 +69,8 @@ type classSettlement struct {
 	tableUnits  *pb.Params
 	rows        int
 	totalWeight uint64
+	// unscaled is set if its puzzle has changed, and it has no row by which to convert excused weights.
+	unscaled bool
 	// leavesWeight is unset if it is a trial, now or next, or is retired.
 	leavesWeight bool
 	members      []member
@@ -87,14 +89,6 @@ func (s *classSettlement) nextOrigin() *pb.TableOrigin {
 		return nil
 	}
 	return s.origin
-}
-
-// conversionOf is convert for the weight that a key was excused, which is worth nothing in another class than its own.
-func (s *classSettlement) conversionOf(a *account) func(weight uint64) uint64 {
-	if a.classWith(a.holding.Load()) != a.class {
-		return func(uint64) uint64 { return 0 }
-	}
-	return s.convert
 }
 
 // weighClasses works out the next weights, once every member has been assessed.
@@ -117,13 +111,10 @@ func (l *Ledger) weighClasses() map[string]*classSettlement {
 }
 
 func (s *state) newClassSettlement(name string) *classSettlement {
-	c := &classSettlement{epoch: s, summary: protocol.InClass(s.summary, name), tableUnits: s.tableUnits}
-	if name != protocol.MainClass {
-		c.tableUnits = protocol.FindClass(s.before.GetClasses(), name).GetTableOrigin().GetParams()
-	}
+	c := &classSettlement{epoch: s, summary: protocol.InClass(s.summary, name), tableUnits: s.tableOrigin(name).GetParams()}
 	_, c.rows, c.totalWeight = s.table.Class(name)
-	// With no row, nothing gives another puzzle's units a scale. Excused weights may still need those of the same one.
-	if c.rows == 0 && c.tableUnits.GetPuzzle() != c.params().GetPuzzle() {
+	c.unscaled = c.rows == 0 && c.tableUnits.GetPuzzle() != c.params().GetPuzzle()
+	if c.unscaled {
 		c.tableUnits = c.params()
 	}
 	c.leavesWeight = s.hasWeightsNext(name) && !c.params().GetTrial()
@@ -131,11 +122,14 @@ func (s *state) newClassSettlement(name string) *classSettlement {
 	return c
 }
 
-// leaveRetiredClass puts an account in the main class, if its own ends with this epoch.
-func (s *state) leaveRetiredClass(next *pb.Account) {
+// fitNextClasses takes an account's weight if its class will have none, and puts it in the main class if its own ends with this epoch.
+func (s *state) fitNextClasses(next *pb.Account) {
+	if !s.hasWeightsNext(next.GetClass()) {
+		next.Weight = 0
+	}
 	if s.nextParamsOf(next.GetClass()) == nil {
 		next.Class = protocol.MainClass
-		next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) { a.ExcusedWeight = 0 })
+		next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) { a.ExcusedWeight, a.Unscaled = 0, false })
 	}
 }
 

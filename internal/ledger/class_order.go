@@ -13,14 +13,15 @@ import (
 // NextClasses returns the next epoch's classes beside the main one, without their modules.
 // The origins are those of their tables in the open epoch.
 func (v *View) NextClasses() []*pb.Class {
-	return editClasses(v.classesSoFar(), func(c *pb.Class) { c.Module = nil })
+	return editClasses(withOrigins(v.nextClasses, v.tableOrigin), func(c *pb.Class) { c.Module = nil })
 }
 
-// classesSoFar returns the classes that the next epoch would start with, if the open one weighed nothing.
-func (s *state) classesSoFar() []*pb.Class {
-	return withOrigins(s.nextClasses, func(class string) *pb.TableOrigin {
-		return protocol.FindClass(s.before.GetClasses(), class).GetTableOrigin()
-	})
+// tableOrigin returns where a class's weights in the open epoch come from.
+func (s *state) tableOrigin(class string) *pb.TableOrigin {
+	if class == protocol.MainClass {
+		return s.before.GetTableOrigin()
+	}
+	return protocol.FindClass(s.before.GetClasses(), class).GetTableOrigin()
 }
 
 // NextParamsOf returns a class's settings in the next epoch, or nil if that has no such class.

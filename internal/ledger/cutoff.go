@@ -171,6 +171,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "a new keeper joined"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
 		cause = "another order set one of its settings"
+	case strings.HasPrefix(c.GetSubject(), "quota "):
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as its key has run out of its quota of rows; %s", remedy)
 	case strings.HasPrefix(c.GetSubject(), "opened "):
 		cause = "its owner's account may have been opened"
 	}
@@ -199,7 +201,7 @@ func (l *Ledger) addCutoff(c *pb.Cutoff) {
 
 // lastingCutoffs returns each subject's last cutoff, unless all the orders that it voids are too old for an epoch anyway.
 func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
-	return slices.DeleteFunc(l.cutoffs, func(c *pb.Cutoff) bool {
+	return slices.DeleteFunc(slices.Clone(l.cutoffs), func(c *pb.Cutoff) bool {
 		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch)
 	})
 }

@@ -27,15 +27,15 @@ func may(grant *pb.Grant, right pb.Right) bool {
 	return grant == nil || slices.Contains(grant.GetRights(), right)
 }
 
-// signersSubject returns the subject that voids all that a key has signed when its rights change.
-func (s *state) signersSubject(grant *pb.Grant) string {
+// signersSubjects returns the subjects that void all that a key has signed, when its rights change or its quota runs out.
+func (s *state) signersSubjects(grant *pb.Grant) []string {
 	switch {
 	case grant == nil:
-		return operatorSubject
+		return []string{operatorSubject}
 	case bytes.Equal(grant.GetKey(), s.paymentsKey):
-		return paymentsSubject
+		return []string{paymentsSubject, quotaSubject(grant.GetKey())}
 	}
-	return keySubject(grant.GetKey())
+	return []string{keySubject(grant.GetKey()), quotaSubject(grant.GetKey())}
 }
 
 func checkOrderedGrants(grants []*pb.Grant) error {

@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -265,18 +264,4 @@ func TestOnlySoManyKeysHaveGrants(t *testing.T) {
 	oneMore := &pb.Grant{Key: n.Hosts[0].Public(), Rights: []pb.Right{pb.Right_RIGHT_HOLD}}
 	wantRefusal(t, n.Post(orderBy(n, n.Operator, &pb.Order{Grants: []*pb.Grant{oneMore}})), pb.Reason_REASON_LIMIT)
 	equal(t, "the checkpoint's grants", len(n.Settle().After().GetGrants()), protocol.MaxGrants)
-}
-
-func TestKnownIssueUnboundedOrders(t *testing.T) {
-	const tries = 2000
-	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-	clerk := inOperatorsName(n, "clerk")
-	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT)
-	stored := 0
-	for range tries {
-		if n.Post(orderBy(n, clerk, depositOf(n, 1))).NeedsEntry() {
-			stored++
-		}
-	}
-	knownbug.Want(t, stored < tries, "a key with a limit of 1 a day had %d orders or refusals stored", stored)
 }

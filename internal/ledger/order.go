@@ -32,18 +32,25 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
 	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkGrants(o), s.checkLimit(grant, o, short))
-	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId()), s.signersSubject(grant)}, sets, subjectsReliedOnBy(o))...)
+	useQuota, overQuota := s.planQuota(grant, o)
+	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId())}, s.signersSubjects(grant), sets, subjectsReliedOnBy(o))...)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
 		return nil, checkRepeat(o, past)
 	case dead != nil:
-		return nil, whyRefused(dead, refusal)
+		return nil, whyRefused(dead, cmp.Or(overQuota, refusal))
+	case overQuota != nil:
+		return useQuota, overQuota
 	case refusal != nil:
 		// The refusal is logged, so that the order can never be carried out.
-		return func(l *Ledger) { l.cutOff(idSubject(o.GetId())) }, refusal
+		return func(l *Ledger) {
+			useQuota(l)
+			l.cutOff(idSubject(o.GetId()))
+		}, refusal
 	}
 	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short}
 	return func(l *Ledger) {
+		useQuota(l)
 		l.carryOut(o, done)
 		l.spend(grant, o, short)
 		l.cutOff(sets...)

@@ -32,17 +32,15 @@ func (l *Ledger) settle() (Record, error) {
 	for _, a := range l.bank.sorted() {
 		next := a.message(a.read())
 		class := classes[next.GetClass()]
-		convert := class.conversionOf(a)
 		if a.position != absent {
-			l.excuse(l.payouts[a.position], a, convert)
+			class.excuse(l.payouts[a.position], a)
 			l.pay(class.summary, a, next, l.payouts[a.position])
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
 		} else if h := a.read(); h.leaving && !h.moving {
 			next.Allowance = 0
 		}
-		l.settleAbsence(a, next, convert)
+		l.settleAbsence(a, next, class)
 		l.settleRecovery(next)
-		l.leaveRetiredClass(next)
 		l.countWaits(next)
 		l.dropEndedTokens(next)
 		if l.keeps(next) {
@@ -53,7 +51,7 @@ func (l *Ledger) settle() (Record, error) {
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)
-	l.after = l.checkpoint(accounts, classes)
+	l.after = l.checkpoint(accounts, func(class string) *pb.TableOrigin { return classes[class].nextOrigin() })
 	l.chooseRules(l.after)
 	settled := &View{l.state}
 	if err := l.openEpoch(settled.after); err != nil {

@@ -40,8 +40,9 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
-	// grants and recovery are replaced whole.
+	// grants, usage and recovery are replaced whole.
 	grants   []*pb.Grant
+	usage    []*pb.Usage
 	recovery *pb.Recovery
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
@@ -59,13 +60,11 @@ type state struct {
 	before, after *pb.Checkpoint
 	beforeHash    []byte
 	table         *committee.Table
-	// tableUnits are the settings under which the table's weights were measured, or nil if that is not known.
-	tableUnits *pb.Params
-	facts      []*pb.Fact
-	signing    signing
-	clock      clock
-	service    service
-	windows    windows
+	facts         []*pb.Fact
+	signing       signing
+	clock         clock
+	service       service
+	windows       windows
 
 	// snapshot is nil until the seal, court until the seed, and the other two until the settlement.
 	snapshot  *snapshot
@@ -86,10 +85,9 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups, l.backupsClosed = from.GetNextRoster(), from.GetBackups(), from.GetBackupsClosed()
-	l.grants, l.recovery = from.GetGrants(), from.GetRecovery()
+	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses = from.GetClasses()
-	l.tableUnits = from.GetTableOrigin().GetParams()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		Version: from.GetVersion(), Rules: protocol.HostRulesUnder(from.GetVersion()), UpgradeEpoch: from.GetUpgradeEpoch(),

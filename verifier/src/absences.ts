@@ -15,6 +15,7 @@ export const absenceOf = ({ absence }: pb.Account) => absence ?? NO_ABSENCE;
 function change(account: pb.Account, fields: Partial<pb.Absence>): void {
   const absence = { ...absenceOf(account), ...fields };
   const { leasedUntil, pausedUntil, nextPause, excusedWeight } = absence;
+  absence.unscaled &&= excusedWeight > 0n;
   account.absence = leasedUntil || pausedUntil || nextPause || excusedWeight ? absence : undefined;
 }
 
@@ -59,7 +60,12 @@ export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean
     pausedUntil: stays && pausedUntil >= next ? pausedUntil : 0n,
     nextPause: nextPause > next ? nextPause : 0n,
     excusedWeight: stays && isKnown(account, next) ? kept : 0n,
+    unscaled: account.absence.unscaled && pace === 0n,
   });
+}
+
+export function markUnscaled(account: pb.Account): void {
+  change(account, { unscaled: true });
 }
 
 export function forgetExcusedWeight(account: pb.Account): void {

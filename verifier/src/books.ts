@@ -79,6 +79,7 @@ export class Books {
   paymentsKey: Uint8Array;
   /** By key in hex. */
   grants: Map<string, pb.Grant>;
+  usage: pb.Usage[];
   /** The operator's. */
   recovery: pb.Recovery | undefined;
   payoutDelayMs: bigint;
@@ -137,6 +138,7 @@ export class Books {
     this.paymentsKey = start.paymentsKey;
     this.nextClasses = start.classes;
     this.grants = new Map(start.grants.map((grant) => [hex(grant.key), grant]));
+    this.usage = start.usage;
     this.recovery = start.recovery;
     this.payoutDelayMs = start.payoutDelayMs;
     this.backupsClosed = start.backupsClosed;
@@ -267,6 +269,7 @@ export class Books {
         tableOrigin: origins.get(name),
       })),
       grants: [...this.grants.values()].sort((a, b) => Buffer.compare(a.key, b.key)),
+      usage: this.usage,
       recovery: this.recovery,
       payoutDelayMs: this.payoutDelayMs,
       accounts,

@@ -9,14 +9,14 @@ const ADDITIONS_VERSION = 5;
 
 /** The numbers of the fields whose rules it has. The schema is generated, so it may well have others. */
 const NUMBERS: Record<string, string> = {
-  Absence: "1-4",
+  Absence: "1-5",
   Account: "1-14 140 150 160 180-181",
   Backlog: "1-2",
   Backup: "1-5",
   Ballot: "1-11 60",
   Batch: "1-6",
   Call: "1-3",
-  Checkpoint: "1-15 40 60-61 70 90 140 160-162 180 200-201",
+  Checkpoint: "1-15 40 60-61 70 90 140 160-163 180 200-201",
   Claim: "1-6 60 140 200",
   ClaimRecord: "1-19",
   Class: "1-3 1000",
@@ -71,6 +71,7 @@ const NUMBERS: Record<string, string> = {
   Totals: "1-5 170-174",
   Transfer: "1-4 180",
   Upgrade: "1-2",
+  Usage: "1-3",
   Witness: "1-3",
 };
 

@@ -6,8 +6,8 @@ import { demand } from "./errors.js";
 import { EMPTY, MAX_UINT64, hex, isRising, least, same, sum } from "./frame.js";
 
 const MAX_GRANTS = 64;
-const HOUR_MS = 3_600_000n;
-const LIMIT_HOURS = 24n;
+export const HOUR_MS = 3_600_000n;
+export const LIMIT_HOURS = 24n;
 
 /** Fields that need no right, or whose rights follow from the transfers. */
 const FREE_FIELDS = [

@@ -5,7 +5,7 @@ import { lease } from "./absences.js";
 import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
 import { MAIN, classesAfter, fit } from "./classes.js";
-import { cutOff, isLive, keySubject, openedSubject } from "./cutoffs.js";
+import { cutOff, isLive, keySubject, openedSubject, quotaSubject } from "./cutoffs.js";
 import { demand, within } from "./errors.js";
 import { hex, least, same, sum } from "./frame.js";
 import { checkGrants, keysAfter, spentAfter } from "./grants.js";
@@ -24,6 +24,7 @@ import { checkAdditions, checkOrder, checkOrderKeys, checkOrderRows } from "./li
 import { inRange } from "./money.js";
 import { changePayee, clearOf, dueTo, holdCredit, payeeOf } from "./payees.js";
 import { isModuleOf } from "./puzzle.js";
+import { useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
 import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
 import { subjectsOf } from "./subjects.js";
@@ -72,7 +73,10 @@ export function carryOut(books: Books, order: pb.Order, nextToBegin: bigint): bo
   if (!author || books.orders.has(order.id)) return false;
   const grant = author === "granted" ? books.grants.get(hex(key)) : undefined;
   const [ownSubject, { heeded, set }] = [`id ${order.id}`, subjectsOf(books, order)];
+  const hasQuota = author !== "operator" && books.rules >= 5;
+  if (hasQuota) heeded.push(quotaSubject(key));
   if (!isLive(books, order, [ownSubject, grant ? keySubject(key) : `${author} key`, ...heeded])) return false;
+  if (hasQuota && !useQuota(books, key, order)) return false;
   const done = enter(books, order, author === "operator" || !!grant?.rights.includes(pb.Right.NAME), grant);
   for (const subject of done ? set : [ownSubject]) cutOff(books, subject);
   if (done) for (const { host, epochs } of order.leases) lease(books.account(host), nextToBegin, epochs);

@@ -1,7 +1,7 @@
 // Offences and payouts.
 import { create } from "@bufbuild/protobuf";
 import { ClassEpochSchema, Offence, PayoutSchema, type Account, type Params } from "../gen/assay/v1/record_pb.js";
-import { absenceOf, forgetExcusedWeight, isAbsent, settleAbsence } from "./absences.js";
+import { absenceOf, forgetExcusedWeight, isAbsent, markUnscaled, settleAbsence } from "./absences.js";
 import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import { MAIN } from "./classes.js";
@@ -74,6 +74,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     return weigh(books, own, members, parties.length, deadlines.closedOutAt > 0n);
   });
   const tableOf = (member: { class: string }) => at(tables, names.indexOf(member.class));
+  for (const account of books.accounts.values()) if (tableOf(account).unscaled) markUnscaled(account);
   for (const party of parties) pay(books, party, tableOf(party));
   sweepAll(books);
   const partyOf = new Map(parties.map((party) => [party.account, party]));
@@ -108,7 +109,9 @@ function pay(books: Books, party: Party, table: Weighed): void {
   const { account, payout, params, stays } = party;
   settleStake(books, party);
   payout.excused = stays && isAbsent(account, books.epoch);
-  if (party.class === account.class) payout.excusedWeight = table.converted(absenceOf(account).excusedWeight);
+  const { excusedWeight, unscaled } = absenceOf(account);
+  if (party.class === account.class && excusedWeight > 0n)
+    payout.excusedWeight = (unscaled && payout.pace) || table.converted(excusedWeight);
   const worth = params.trial ? () => 0n : worthUnder(params, table.summary.peakPace);
   payout.earned = worth(payout.pace);
   const due = reward(worth, payout.pace, payout.weight + payout.excusedWeight, payout.slotsDone, payout.slotsOwed);

@@ -36,6 +36,8 @@ export interface Weighed {
   summary: Pick<ClassEpoch, "tableRule" | "stayingWeight" | "backedWeight" | "totalPace" | "pacesCapped" | "peakPace">;
   /** Puts a weight of the old table in this epoch's units. */
   converted(weight: bigint): bigint;
+  /** Its puzzle has changed, and it had no row. */
+  unscaled: boolean;
 }
 
 /** Fills in `weight` and `nextWeight` of every payout of a class. `members` counts those of all classes. */
@@ -50,8 +52,8 @@ export function weigh(
   const scoredUnderRules1 = rules >= 4 && start.version === 1 && (start.totals?.rewarded ?? 0n) > 0n;
   const totalPace = sum(all, ({ payout }) => payout.pace);
   const hasRows = all.some(({ tableWeight }) => tableWeight > 0n);
-  const was =
-    !hasRows && origin.params?.puzzle !== params.puzzle ? params : scoredUnderRules1 ? start.params : origin.params;
+  const unscaled = !hasRows && origin.params?.puzzle !== params.puzzle;
+  const was = unscaled ? params : scoredUnderRules1 ? start.params : origin.params;
   const pacesCapped = rules >= 4 && was?.puzzle !== params.puzzle && origin.carriedEpochs === 0 && needsNoNewcomer(all);
   const scalingPace = sum(all, ({ tableWeight, payout }) => (pacesCapped && tableWeight === 0n ? 0n : payout.pace));
   const [rule, convert] = conversion(params, was, all, scalingPace, pacesCapped ? boundingKeys(all) : {});
@@ -89,6 +91,7 @@ export function weigh(
       peakPace,
     },
     converted,
+    unscaled,
   };
 }
 

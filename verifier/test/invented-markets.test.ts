@@ -29,6 +29,9 @@ const SITUATIONS: Record<string, (item: Item) => unknown> = {
     i.value.totalPace > 0n &&
     i.value.peakPace * i.value.params.rewardPerUnit > i.value.params.rewardPool,
   "pay for excused weight": (i) => i.case === "host" && i.value.payout?.excusedWeight && i.value.payout.reward,
+  "a pace in place of an excused weight": (i) =>
+    i.case === "host" && i.value.payout?.pace && i.value.payout.pace === i.value.payout.excusedWeight,
+  "a key over its quota": (i) => i.case === "after" && i.value.cutoffs.some((c) => c.subject.startsWith("quota ")),
   "a joint operator": (i) => i.case === "after" && i.value.roster?.successions.some((s) => isJoint(s.acceptance)),
   "a recovered operator": (i) => i.case === "after" && i.value.roster?.successions.some((s) => s.appointer.length),
   "a recovered owner": (i) => i.case === "after" && i.value.accounts.some((a) => a.nonce && a.signer.length),

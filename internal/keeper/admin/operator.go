@@ -43,7 +43,7 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Order: view.PastOrder(r.GetOrderId()),
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
-		Grants: view.Grants(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),
+		Grants: view.Grants(), Usage: view.Usage(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),
 	}, nil
 }
 

@@ -17,7 +17,7 @@ func keyGauges(s *Sources) []gauge {
 		{"recovery_due_seconds", "When the recovery key takes over or is replaced, or 0.", of(func(view *ledger.View) float64 {
 			return seconds(max(view.Recovery().GetTakeoverAt(), view.Recovery().GetNextAt()))
 		})},
-		{"grant_used_ratio", "The largest share of its daily limit that a key has moved.", of(mostOfALimit)},
+		{"grant_used_ratio", "The largest share of its daily limit or quota that a key has used.", of(mostOfALimit)},
 		{"grant_expiry_seconds", "When the first grant ends, or 0.", of(firstExpiry)},
 	}
 }
@@ -30,8 +30,13 @@ func keysChecksum(view *ledger.View) float64 {
 	return float64(crc32.ChecksumIEEE(text))
 }
 
-func mostOfALimit(view *ledger.View) (most float64) {
+func mostOfALimit(view *ledger.View) float64 {
+	ofQuota := func(key []byte) float64 {
+		return float64(protocol.QuotaUsed(view.Usage(), key, view.Now())) / protocol.QuotaRows
+	}
+	most := ofQuota(view.PaymentsKey())
 	for _, g := range view.Grants() {
+		most = max(most, ofQuota(g.GetKey()))
 		if g.GetLimit() > 0 {
 			most = max(most, float64(protocol.Spent(g, view.Now()))/float64(g.GetLimit()))
 		}

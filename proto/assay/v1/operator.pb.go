@@ -167,7 +167,9 @@ type GetSettingsResponse struct {
 	// As in Checkpoint.
 	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	// The next epoch's classes beside the main one, with where their weights in the open epoch come from.
-	NextClasses   []*Class `protobuf:"bytes,140,rep,name=next_classes,json=nextClasses,proto3" json:"next_classes,omitempty"`
+	NextClasses []*Class `protobuf:"bytes,140,rep,name=next_classes,json=nextClasses,proto3" json:"next_classes,omitempty"`
+	// As in Checkpoint.
+	Usage         []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *GetSettingsResponse) GetPayoutDelayMs() uint64 {
 func (x *GetSettingsResponse) GetNextClasses() []*Class {
 	if x != nil {
 		return x.NextClasses
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
 	}
 	return nil
 }
@@ -1667,7 +1676,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\xf3\x04\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\"\x9b\x05\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1684,7 +1693,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x123\n" +
-	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\"\xc1\x01\n" +
+	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\x12&\n" +
+	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\"\xc1\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1829,15 +1839,16 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Grant)(nil),                   // 32: assay.v1.Grant
 	(*Recovery)(nil),                // 33: assay.v1.Recovery
 	(*Class)(nil),                   // 34: assay.v1.Class
-	(*Account)(nil),                 // 35: assay.v1.Account
-	(*Books)(nil),                   // 36: assay.v1.Books
-	(*Order)(nil),                   // 37: assay.v1.Order
-	(*Succession)(nil),              // 38: assay.v1.Succession
-	(*Keeper)(nil),                  // 39: assay.v1.Keeper
-	(*Network)(nil),                 // 40: assay.v1.Network
-	(*Checkpoint)(nil),              // 41: assay.v1.Checkpoint
-	(*RelayList)(nil),               // 42: assay.v1.RelayList
-	(*Consent)(nil),                 // 43: assay.v1.Consent
+	(*Usage)(nil),                   // 35: assay.v1.Usage
+	(*Account)(nil),                 // 36: assay.v1.Account
+	(*Books)(nil),                   // 37: assay.v1.Books
+	(*Order)(nil),                   // 38: assay.v1.Order
+	(*Succession)(nil),              // 39: assay.v1.Succession
+	(*Keeper)(nil),                  // 40: assay.v1.Keeper
+	(*Network)(nil),                 // 41: assay.v1.Network
+	(*Checkpoint)(nil),              // 42: assay.v1.Checkpoint
+	(*RelayList)(nil),               // 43: assay.v1.RelayList
+	(*Consent)(nil),                 // 44: assay.v1.Consent
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	26, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -1851,52 +1862,53 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	32, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
 	33, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
 	34, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
-	35, // 11: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	35, // 12: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	36, // 13: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	26, // 14: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	37, // 15: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 16: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	38, // 17: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	39, // 18: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	26, // 19: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	40, // 20: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	41, // 21: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 22: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	23, // 23: assay.v1.Draft.papers:type_name -> assay.v1.Paper
-	21, // 24: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
-	25, // 25: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
-	37, // 26: assay.v1.Paper.order:type_name -> assay.v1.Order
-	26, // 27: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
-	42, // 28: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
-	24, // 29: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
-	43, // 30: assay.v1.Paper.approval:type_name -> assay.v1.Consent
-	28, // 31: assay.v1.Paper.replaced:type_name -> assay.v1.Params
-	1,  // 32: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 33: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 34: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 35: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 36: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
-	11, // 37: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	13, // 38: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	15, // 39: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	17, // 40: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	19, // 41: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 42: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 43: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 44: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 45: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 46: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
-	12, // 47: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	14, // 48: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	16, // 49: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	18, // 50: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	20, // 51: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	42, // [42:52] is the sub-list for method output_type
-	32, // [32:42] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	35, // 11: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
+	36, // 12: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	36, // 13: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	37, // 14: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	26, // 15: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	38, // 16: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 17: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	39, // 18: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	40, // 19: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 20: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	41, // 21: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	42, // 22: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 23: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	23, // 24: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 25: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 26: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	38, // 27: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 28: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	43, // 29: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 30: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	44, // 31: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	28, // 32: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 33: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 34: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 35: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 36: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 37: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 38: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 39: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 40: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 41: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 42: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 43: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 44: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 45: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 46: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 47: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 48: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 49: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 50: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 51: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 52: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	43, // [43:53] is the sub-list for method output_type
+	33, // [33:43] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

@@ -1633,6 +1633,8 @@ type Absence struct {
 	NextPause uint64 `protobuf:"varint,3,opt,name=next_pause,json=nextPause,proto3" json:"next_pause,omitempty"`
 	// The weight that excused epochs have cost it, and that it has not won back. It counts for pay, and not for votes.
 	ExcusedWeight uint64 `protobuf:"varint,4,opt,name=excused_weight,json=excusedWeight,proto3" json:"excused_weight,omitempty"`
+	// That weight is of an earlier puzzle, and nothing could convert it. The next pace takes its place.
+	Unscaled      bool `protobuf:"varint,5,opt,name=unscaled,proto3" json:"unscaled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1693,6 +1695,13 @@ func (x *Absence) GetExcusedWeight() uint64 {
 		return x.ExcusedWeight
 	}
 	return 0
+}
+
+func (x *Absence) GetUnscaled() bool {
+	if x != nil {
+		return x.Unscaled
+	}
+	return false
 }
 
 // The operator's word that a host is rented out.
@@ -2184,6 +2193,8 @@ type Checkpoint struct {
 	Classes []*Class `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
 	// No keeper's word adds a backup to the list.
 	BackupsClosed bool `protobuf:"varint,162,opt,name=backups_closed,json=backupsClosed,proto3" json:"backups_closed,omitempty"`
+	// What granted keys have lately added to the record.
+	Usage         []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2405,6 +2416,13 @@ func (x *Checkpoint) GetBackupsClosed() bool {
 		return x.BackupsClosed
 	}
 	return false
+}
+
+func (x *Checkpoint) GetUsage() []*Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // A keeper's word on how much of the record a backup holds durably.
@@ -4367,6 +4385,68 @@ func (x *Spending) GetAmount() uint64 {
 	return 0
 }
 
+// What one key's orders in one hour count against its quota.
+type Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Record time, in whole hours.
+	Hour          uint64 `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Rows          uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_assay_v1_record_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Usage) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Usage) GetHour() uint64 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Usage) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 // A key that can take the place of the operator's or an owner's, after a delay.
 type RecoveryKey struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -4383,7 +4463,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4475,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4488,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4463,7 +4543,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4555,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4568,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4544,7 +4624,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4556,7 +4636,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4569,7 +4649,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4619,7 +4699,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4711,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +4724,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -4672,7 +4752,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4764,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4777,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -4731,7 +4811,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4823,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4836,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -4839,7 +4919,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +4931,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4944,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -4991,7 +5071,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5083,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5096,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5056,7 +5136,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5148,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5081,7 +5161,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5132,7 +5212,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5224,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5237,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5232,7 +5312,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5324,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5337,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5327,7 +5407,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5339,7 +5419,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5352,7 +5432,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5390,7 +5470,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5402,7 +5482,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5415,7 +5495,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5496,7 +5576,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5508,7 +5588,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5521,7 +5601,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -5803,7 +5883,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5815,7 +5895,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5828,7 +5908,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -5871,7 +5951,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5883,7 +5963,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5896,7 +5976,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -5953,7 +6033,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5965,7 +6045,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5978,7 +6058,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6019,7 +6099,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6111,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6124,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6117,7 +6197,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6129,7 +6209,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6142,7 +6222,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -6275,7 +6355,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6287,7 +6367,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6300,7 +6380,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6426,7 +6506,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6438,7 +6518,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6451,7 +6531,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -6627,7 +6707,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6639,7 +6719,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6652,7 +6732,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -6800,7 +6880,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6812,7 +6892,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6825,7 +6905,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -6872,7 +6952,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6884,7 +6964,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6897,7 +6977,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -6996,7 +7076,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7008,7 +7088,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7021,7 +7101,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7163,7 +7243,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7175,7 +7255,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7188,7 +7268,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -7344,7 +7424,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7356,7 +7436,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7369,7 +7449,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -7678,7 +7758,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7690,7 +7770,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7703,7 +7783,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -7828,13 +7908,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
 	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x95\x01\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xb1\x01\n" +
 	"\aAbsence\x12!\n" +
 	"\fleased_until\x18\x01 \x01(\x04R\vleasedUntil\x12!\n" +
 	"\fpaused_until\x18\x02 \x01(\x04R\vpausedUntil\x12\x1d\n" +
 	"\n" +
 	"next_pause\x18\x03 \x01(\x04R\tnextPause\x12%\n" +
-	"\x0eexcused_weight\x18\x04 \x01(\x04R\rexcusedWeight\"3\n" +
+	"\x0eexcused_weight\x18\x04 \x01(\x04R\rexcusedWeight\x12\x1a\n" +
+	"\bunscaled\x18\x05 \x01(\bR\bunscaled\"3\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x16\n" +
 	"\x06epochs\x18\x02 \x01(\x04R\x06epochs\"\xb2\x02\n" +
@@ -7867,7 +7948,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xff\a\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xa7\b\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -7901,7 +7982,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12*\n" +
 	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\x12&\n" +
-	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\"r\n" +
+	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\x12&\n" +
+	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
@@ -8080,7 +8162,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\"6\n" +
 	"\bSpending\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x04R\x04hour\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x91\x01\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"A\n" +
+	"\x05Usage\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04hour\x18\x02 \x01(\x04R\x04hour\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\"\x91\x01\n" +
 	"\vRecoveryKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bdelay_ms\x18\x02 \x01(\x03R\adelayMs\x12\x14\n" +
@@ -8540,7 +8626,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -8589,34 +8675,35 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Readiness)(nil),        // 44: assay.v1.Readiness
 	(*Grant)(nil),            // 45: assay.v1.Grant
 	(*Spending)(nil),         // 46: assay.v1.Spending
-	(*RecoveryKey)(nil),      // 47: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 48: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 49: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 50: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 51: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 52: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 53: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 54: assay.v1.MachineChange
-	(*Token)(nil),            // 55: assay.v1.Token
-	(*Enrolment)(nil),        // 56: assay.v1.Enrolment
-	(*Payee)(nil),            // 57: assay.v1.Payee
-	(*Held)(nil),             // 58: assay.v1.Held
-	(*Instruction)(nil),      // 59: assay.v1.Instruction
-	(*Command)(nil),          // 60: assay.v1.Command
-	(*Witness)(nil),          // 61: assay.v1.Witness
-	(*Batch)(nil),            // 62: assay.v1.Batch
-	(*Entry)(nil),            // 63: assay.v1.Entry
-	(*SealedClass)(nil),      // 64: assay.v1.SealedClass
-	(*Seal)(nil),             // 65: assay.v1.Seal
-	(*Fact)(nil),             // 66: assay.v1.Fact
-	(*Payout)(nil),           // 67: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 68: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 69: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 70: assay.v1.HostRecord
-	(*Counts)(nil),           // 71: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 72: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 73: assay.v1.Epoch
-	(*Refusal)(nil),          // 74: assay.v1.Refusal
+	(*Usage)(nil),            // 47: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 48: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 49: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 50: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 51: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 52: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 53: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 54: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 55: assay.v1.MachineChange
+	(*Token)(nil),            // 56: assay.v1.Token
+	(*Enrolment)(nil),        // 57: assay.v1.Enrolment
+	(*Payee)(nil),            // 58: assay.v1.Payee
+	(*Held)(nil),             // 59: assay.v1.Held
+	(*Instruction)(nil),      // 60: assay.v1.Instruction
+	(*Command)(nil),          // 61: assay.v1.Command
+	(*Witness)(nil),          // 62: assay.v1.Witness
+	(*Batch)(nil),            // 63: assay.v1.Batch
+	(*Entry)(nil),            // 64: assay.v1.Entry
+	(*SealedClass)(nil),      // 65: assay.v1.SealedClass
+	(*Seal)(nil),             // 66: assay.v1.Seal
+	(*Fact)(nil),             // 67: assay.v1.Fact
+	(*Payout)(nil),           // 68: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 69: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 70: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 71: assay.v1.HostRecord
+	(*Counts)(nil),           // 72: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 73: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 74: assay.v1.Epoch
+	(*Refusal)(nil),          // 75: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -8627,9 +8714,9 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	18, // 7: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	48, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	57, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	55, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	49, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	58, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	56, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	16, // 11: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
 	16, // 12: assay.v1.Class.params:type_name -> assay.v1.Params
 	23, // 13: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
@@ -8643,81 +8730,82 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	15, // 21: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
 	26, // 22: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
 	45, // 23: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	48, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	49, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
 	24, // 25: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	29, // 26: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 27: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 28: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	50, // 29: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 30: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	41, // 31: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	19, // 32: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	16, // 33: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 34: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	50, // 35: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	43, // 36: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	45, // 37: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	49, // 38: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 39: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	46, // 40: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	47, // 41: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	47, // 42: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	47, // 43: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	51, // 44: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	21, // 45: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	52, // 46: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	49, // 47: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	55, // 48: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	54, // 49: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	58, // 50: assay.v1.Payee.held:type_name -> assay.v1.Held
-	27, // 51: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	28, // 52: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	30, // 53: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	33, // 54: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	40, // 55: assay.v1.Command.share:type_name -> assay.v1.Share
-	42, // 56: assay.v1.Command.order:type_name -> assay.v1.Order
-	31, // 57: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	34, // 58: assay.v1.Command.call:type_name -> assay.v1.Call
-	36, // 59: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	53, // 60: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	35, // 61: assay.v1.Command.join:type_name -> assay.v1.Join
-	38, // 62: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	37, // 63: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	26, // 64: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	59, // 65: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	56, // 66: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	44, // 67: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	60, // 68: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	61, // 69: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	62, // 70: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	64, // 71: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,  // 72: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 73: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 74: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	33, // 75: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	66, // 76: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	66, // 77: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	66, // 78: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	39, // 79: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 80: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	29, // 81: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	68, // 82: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	67, // 83: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	69, // 84: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	16, // 85: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,  // 86: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,  // 87: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 88: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	65, // 89: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	71, // 90: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 91: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	72, // 92: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,  // 93: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	47, // 26: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	29, // 27: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 28: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 29: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	51, // 30: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 31: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	41, // 32: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	19, // 33: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	16, // 34: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 35: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	51, // 36: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	43, // 37: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	45, // 38: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	50, // 39: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 40: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	46, // 41: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	48, // 42: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	48, // 43: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	48, // 44: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	52, // 45: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	21, // 46: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	53, // 47: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	50, // 48: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	56, // 49: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	55, // 50: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	59, // 51: assay.v1.Payee.held:type_name -> assay.v1.Held
+	27, // 52: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	28, // 53: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	30, // 54: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	33, // 55: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	40, // 56: assay.v1.Command.share:type_name -> assay.v1.Share
+	42, // 57: assay.v1.Command.order:type_name -> assay.v1.Order
+	31, // 58: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	34, // 59: assay.v1.Command.call:type_name -> assay.v1.Call
+	36, // 60: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	54, // 61: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	35, // 62: assay.v1.Command.join:type_name -> assay.v1.Join
+	38, // 63: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	37, // 64: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	26, // 65: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	60, // 66: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	57, // 67: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	44, // 68: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	61, // 69: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	62, // 70: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	63, // 71: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	65, // 72: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,  // 73: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 74: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 75: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	33, // 76: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	67, // 77: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	67, // 78: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	67, // 79: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	39, // 80: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 81: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	29, // 82: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	69, // 83: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	68, // 84: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	70, // 85: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	16, // 86: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,  // 87: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,  // 88: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 89: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	66, // 90: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	72, // 91: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 92: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	73, // 93: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,  // 94: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -8726,10 +8814,10 @@ func file_assay_v1_record_proto_init() {
 		return
 	}
 	file_assay_v1_record_proto_msgTypes[32].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[43].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[44].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[49].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[50].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[45].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[50].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -8754,7 +8842,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,11 +19,10 @@ import { Market } from "./market.js";
 import { nextKeepers, order, orderAtOnce, release, rosterInBreach } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
-import { readModule } from "./start.js";
+import { readModule, FIRST_STAMP } from "./start.js";
 import * as voting from "./voting.js";
 import * as voting2 from "./voting2.js";
 
-const FIRST_STAMP = 1_800_000_000_000n;
 const HOUR_MS = 3_600_000n;
 
 /** One in how many entries of a phase is the upgrade, so that it can fall anywhere in the longer ones. */

@@ -34,9 +34,9 @@ export class Keyring {
   readonly payers: Signer[];
 
   constructor(private readonly scene: Scene) {
-    for (const signer of [scene.operator, ...scene.hosts]) this.secrets.set(hex(signer.key), signer);
+    for (const signer of [scene.operator, ...scene.hosts, ...scene.payers]) this.secrets.set(hex(signer.key), signer);
     this.owners = [this.newKey(true), this.newKey()];
-    this.payers = [this.newKey(), this.newKey()];
+    this.payers = scene.payers.length > 0 ? scene.payers : [this.newKey(), this.newKey()];
   }
 
   /** Signs an entry's commands again, mostly with the keys in force, and puts some of its own among them. */

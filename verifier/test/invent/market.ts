@@ -3,15 +3,17 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { MAIN, withShared } from "../../src/classes.js";
 import { EMPTY, greatest, hex, same, sha256 } from "../../src/frame.js";
+import { HOUR_MS } from "../../src/grants.js";
 import * as hashes from "../../src/hashes.js";
 import { MAX_CLAIMS } from "../../src/limits.js";
 import { dueTo, payeeOf } from "../../src/payees.js";
+import { QUOTA } from "../../src/quota.js";
 import type { Dice, Signer } from "./cast.js";
 import { Custody } from "./custody.js";
 import type { Keyring } from "./keyring.js";
 import { seenIndex } from "./operator.js";
 import type { Kind, Scene } from "./scene.js";
-import { inventParams, readModule } from "./start.js";
+import { FIRST_STAMP, inventParams, readModule } from "./start.js";
 
 type OrderFields = MessageInitShape<typeof pb.OrderSchema>;
 
@@ -38,6 +40,22 @@ export function addClassInOtherUnits(start: pb.Checkpoint): void {
   start.classes = [create(pb.ClassSchema, { name: CLASSES[0], params: start.params })];
   const funded = start.accounts.filter(({ balance }) => balance >= 5000n);
   for (const account of funded.slice(-3)) Object.assign(account, { class: CLASSES[0], weight: 50n });
+}
+
+/** Adds a class that has only excused weights, in unknown units. */
+export function addLeasedClass(start: pb.Checkpoint): void {
+  start.classes.push(create(pb.ClassSchema, { name: CLASSES[2], params: start.params }));
+  const absence = create(pb.AbsenceSchema, { leasedUntil: start.epoch + 2n, excusedWeight: 7n });
+  const idle = start.accounts.filter(({ balance, weight }) => balance >= 5000n && weight === 0n);
+  for (const account of idle.slice(-3))
+    Object.assign(account, { class: CLASSES[2], absence, weightedEpoch: start.epoch });
+}
+
+/** Leaves a key's quota room for a few orders, since the first item is too old to count. */
+export function nearlyUsed({ key }: Signer): pb.Usage[] {
+  return [25n, 24n].map((ago) =>
+    create(pb.UsageSchema, { key, hour: FIRST_STAMP / HOUR_MS - ago, rows: QUOTA - 100n }),
+  );
 }
 
 export class Market {

@@ -8,7 +8,7 @@ import { checkpointHash } from "../../src/hashes.js";
 import type { Opened } from "../../src/puzzle.js";
 import { Replay } from "../../src/replay.js";
 import { Dice, Group, newSigner, type Signer } from "./cast.js";
-import { addClassInOtherUnits, withMarketSettings } from "./market.js";
+import { addClassInOtherUnits, addLeasedClass, nearlyUsed, withMarketSettings } from "./market.js";
 import { aboutToCarry, inventStart } from "./start.js";
 import type { Work } from "./work.js";
 
@@ -67,6 +67,8 @@ function drawOdds(dice: Dice, version: number) {
 export class Scene {
   readonly dice: Dice;
   readonly operator: Signer;
+  /** Keys that the first checkpoint may know as granted ones. */
+  readonly payers: Signer[];
   readonly hosts: Signer[];
   readonly lastEpoch: bigint;
   /** By root in hex. */
@@ -108,6 +110,9 @@ export class Scene {
         Object.assign(account, { weight: 0n, balance: account.balance + account.bond, bond: 0n });
     if (hasMarket && start.epoch > 1n) start.totals = aboutToCarry(start);
     if (this.isMarket && start.epoch > 1n) addClassInOtherUnits(start);
+    this.payers = this.isMarket ? [newSigner(dice), newSigner(dice)] : [];
+    start.usage = this.payers.slice(1).flatMap(nearlyUsed);
+    if (this.isMarket) addLeasedClass(start);
     this.lastEpoch = start.epoch + BigInt(EPOCHS - 1);
     const keys = {
       groupKey: at(roster.commits, 0),

@@ -7,6 +7,8 @@ import { ORDER_EPOCHS } from "../../src/books.js";
 import { MAX_INT64, at, sum } from "../../src/frame.js";
 import type { Dice, Signer } from "./cast.js";
 
+export const FIRST_STAMP = 1_800_000_000_000n;
+
 /** How far short of a limit on funds a late start is. */
 const ROOM = 3000n;
 

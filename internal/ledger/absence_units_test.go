@@ -1,0 +1,32 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{steady, steady, steady}, Tune: func(p *pb.Params) { p.SmallBelow = 1 }})
+	accept(t, lease(n, n.Hosts[0], 99))
+	accept(t, lease(n, n.Hosts[1], 99))
+	settleScores(t, n, steady, steady, steady)
+	for n.Open().Table().Len() > 0 {
+		n.Settle()
+	}
+	orderChange(t, n, "puzzle", otherPuzzle)
+
+	const faster = 8 * steady
+	percents := func(scores ...uint64) (paid [3]uint64) {
+		e := settleScores(t, n, scores...)
+		for i := range scores {
+			p := n.Hosts[i].In(e).GetPayout()
+			paid[i] = 100 * p.GetReward() / p.GetEarned()
+		}
+		return paid
+	}
+	equal(t, "pay of the first to return", percents(faster), [3]uint64{100})
+	equal(t, "pay with the second, and with one that had no lease", percents(faster, faster, faster), [3]uint64{100, 100, 80})
+	equal(t, "pay once the first has doubled its pace", percents(2*faster, faster), [3]uint64{90, 100})
+}

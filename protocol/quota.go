@@ -1,0 +1,40 @@
+package protocol
+
+import (
+	"bytes"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// A quota bounds what a granted key can add to the record, in rows. journal/quota.md has the reasons.
+const (
+	// QuotaRows is twice what a day's payouts take, if 100,000 hosts are paid every half hour.
+	QuotaRows = 10_000_000
+	// LastingRows is what an order and a new account each count as, since checkpoints keep those.
+	LastingRows = 32
+)
+
+// QuotaUsed returns how many rows count against a key's quota at a time: those of that hour and the 24 before.
+func QuotaUsed(usage []*pb.Usage, key []byte, now int64) (rows uint64) {
+	for _, u := range usage {
+		if bytes.Equal(u.GetKey(), key) && !overADayAgo(u.GetHour(), now) {
+			rows = cappedSum(rows, u.GetRows())
+		}
+	}
+	return rows
+}
+
+// UsageAfter returns all keys' usage once one has added some rows. It changes no part of the old list.
+func UsageAfter(usage []*pb.Usage, key []byte, now int64, rows uint64) []*pb.Usage {
+	latest := &pb.Usage{Key: key, Hour: uint64(now / hourMs), Rows: rows}
+	after := make([]*pb.Usage, 0, len(usage)+1)
+	for _, u := range usage {
+		switch {
+		case u.GetHour() == latest.GetHour() && bytes.Equal(u.GetKey(), key):
+			latest.Rows += u.GetRows()
+		case !overADayAgo(u.GetHour(), now):
+			after = append(after, u)
+		}
+	}
+	return append(after, latest)
+}

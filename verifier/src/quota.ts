@@ -1,0 +1,27 @@
+// How much a granted key may add to the record.
+import { create } from "@bufbuild/protobuf";
+import * as pb from "../gen/assay/v1/record_pb.js";
+import type { Books } from "./books.js";
+import { cutOff, quotaSubject } from "./cutoffs.js";
+import { hex, same, sum } from "./frame.js";
+import { HOUR_MS, LIMIT_HOURS } from "./grants.js";
+
+export const QUOTA = 10_000_000n;
+const LASTING_ROWS = 32;
+
+/** Counts a live order against its key's quota, and returns whether it fits. */
+export function useQuota(books: Books, key: Uint8Array, { transfers, leases, freeze }: pb.Order): boolean {
+  const strangers = transfers.filter(({ host }) => !books.accounts.has(hex(host)));
+  const size = BigInt(transfers.length + leases.length + freeze.length + LASTING_ROWS * (1 + strangers.length));
+  const hour = books.now / HOUR_MS;
+  const recent = books.usage.filter((item) => item.hour >= hour - LIMIT_HOURS);
+  const own = recent.filter((item) => same(item.key, key));
+  if (size + sum(own, ({ rows }) => rows) > QUOTA) {
+    cutOff(books, quotaSubject(key), books.epoch + 1n, 0n);
+    return false;
+  }
+  const merged = own.filter((item) => item.hour === hour);
+  const latest = create(pb.UsageSchema, { key, hour, rows: size + sum(merged, ({ rows }) => rows) });
+  books.usage = [...recent.filter((item) => !merged.includes(item)), latest];
+  return true;
+}
