@@ -38,4 +38,14 @@ The pool is shared by full pay. What newcomers and idle validators forgo is not 
 
 **We expected floods to tie exactly, and they do not.** Noise sets a new record now and then, and a flood keeps the records out. That holds for any cap: more work must lower the rate, so barring new work keeps it. Leaving headroom above the peak would hide the noise, and make the gain larger at the edge. So the promise is only that a flood never raises the rate. In a growing network, keeping newcomers out is worth their share.
 
+**We looked again at the 100.55%.** It is no chance result. `experiments/reward-pool/floods.py` models a cartel of half that floods for free, for 97 of 100 epochs. It gives its mean pay, and in brackets its best.
+
+| rule | 40 machines, 1,000 matches | 4,000 machines, 50 matches | 40, and the work grows by 10% |
+| --- | --- | --- | --- |
+| **the peak** | 100.39% (101.16) | 100.05% (100.14) | 104.72% |
+| a record raises the peak by 3% more | 100.37% (103.56) | 100.06% (102.71) | 104.78% |
+| an epoch's rate also falls by a sixteenth of the work that is missing | 97.48% (98.25) | 97.12% (97.20) | 101.64% |
+
+Headroom could make one tournament tie, and changes nothing in the mean. The last rule makes floods lose in a network that does not grow. But the record cannot tell a flood from an outage, so every host would lose 3% while half the others were down or leased. We kept the peak: it gives an attacker 0.4% for silencing half of a small network for two days, and takes nothing from hosts for others' faults.
+
 A surge is a way to do harm, though not to profit. It takes real work and its bonds, and one order undoes it. `AssayPoolUnderpays` fires once a reset would raise the rate by a quarter. Fees and bonds stay, since they answer for what checks cost, and hosts decline a claim that no longer covers its fee.
