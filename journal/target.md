@@ -97,3 +97,4 @@ With runners that start early and are used in full, 350 cores would do for the h
 1. All hosts post at the same moments, and a host widens its margin before the seal by the queue that it has met. How long is that queue among 100,000 hosts, with keepers in three sites, and what does it cost in a minute of work? On one machine, hosts take the keepers' cores at just those moments. A trivial puzzle answers that, with 232 cores for five minutes.
 2. The question above, on the module itself.
 3. What the lost site adds to a run with no fault, and what a host costs keepers and relays at 100,000, beside the last release.
+4. The answer to the first was 1.3 s, and 8% of the pay. How much of that queue can a host ignore before its closing posts come late? Three margins, on the same 232 cores for ten minutes.
