@@ -40,6 +40,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Where a module is kept](module-storage.md) | In the order and in checkpoints, with no store of its own. |
 | [A module that fails on some units](broken-modules.md) | An opening with a failed sample is refused, so nobody gains and no bond burns. |
 | [Runners](runners.md) | A host's native program does its work and never its votes. |
+| [A runner starts before the challenge](early-runner.md) | It outlasts epochs, and a swarm's hosts take turns at its copies. |
 
 ## Funds and keys
 

@@ -15,7 +15,8 @@ func init() {
 		Use:   "swarm",
 		Short: "Run one process's share of a scenario's hosts",
 		Long: `Run one process's share of a scenario's hosts until interrupted, and record
-what they send and get. It prints "ready" once they have started.
+what they send and get. It prints "ready" once they have started, and
+any runners have had their trial.
 
 Each host has its own key, draw, checks and ballots. Its key follows from the
 scenario, so use this on test networks only.`,

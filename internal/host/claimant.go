@@ -61,14 +61,9 @@ func (t *term) claim(working context.Context) {
 	if v := t.view(); v != nil && c.goal(v) > 0 {
 		c.pauseJob(working)
 	}
-	untilOpened, stop := context.WithCancel(t.ctx)
-	defer stop()
-	if puzzle.IsModule(params.GetPuzzle()) {
-		c.startRunner(t.ctx)
-	} else {
-		c.startRunner(untilOpened)
-	}
+	c.startRunner()
 	c.run(working)
+	c.supervisor.tryAgain()
 }
 
 // puzzleOf returns the puzzle and the job of the host's own claim in an epoch. It fails only if ctx ends.

@@ -58,7 +58,7 @@ type Config struct {
 	// Pool bounds the cores in use. The default is one of its own, with all.
 	Pool *Pool
 	// Runner, if it has a command, computes the units of the host's own claims, and most of a module's samples.
-	// Its copies are at most the pool's cores, and by default as many.
+	// Its copies are at most the pool's cores, and by default as many. Hosts of a pool with the same command share them.
 	Runner runner.Config
 	// Log defaults to none.
 	Log *slog.Logger

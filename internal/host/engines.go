@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -10,9 +11,28 @@ import (
 
 const adviceTwoEngines = "The bond is safe, but checks take several times as long. Tell the market's operator."
 
+// AwaitPrepared returns once a running host has heard of an epoch and done all that it does ahead of a challenge, or ctx has ended.
+func (h *Host) AwaitPrepared(ctx context.Context) {
+	for v := h.view.Load(); v.epoch == nil; v = h.view.Load() {
+		if !awaitEvent(ctx, v.superseded) {
+			return
+		}
+	}
+	h.mu.Lock()
+	t, l := h.term.Load(), h.launch
+	h.mu.Unlock()
+	if t.engineTried != nil {
+		awaitEvent(ctx, t.engineTried)
+	}
+	if l != nil {
+		awaitEvent(ctx, l.tried)
+	}
+}
+
 // tryEngine runs the trial of the module's fastest engine. A term begins while its epoch still waits,
 // so the trial is over by the seal, and takes a core from the work only if the host starts late.
 func (t *term) tryEngine() {
+	defer close(t.engineTried)
 	p, err := t.host.loadPuzzle(t.ctx, t.params())
 	if err == nil {
 		go t.rememberMisses(p.(trust.Module))
@@ -28,24 +48,24 @@ func (t *term) rememberMisses(m trust.Module) {
 	if t.host.misses.Dir == nil {
 		return
 	}
-	if err := trust.Remember(t.ctx, m, &t.host.runner, &t.host.misses); err != nil {
+	if err := trust.Remember(t.ctx, m, &t.host.runner.Runner, &t.host.misses); err != nil {
 		t.log.Warn("cannot keep the units that an engine got wrong", "why", err, "advice", adviceDisk)
 	}
 }
 
 // voteWith has the host's votes on a module come from a session, if its runner passes the trial.
-func (t *term) voteWith(s *session, p puzzle.Puzzle) {
+func (h *Host) voteWith(s *session, p puzzle.Puzzle) {
 	m, isModule := p.(trust.Module)
-	if !isModule {
+	if !isModule || h.runner.Runs(p) {
 		return
 	}
-	err := t.host.runner.Admit(s.ctx, m, runner.EndOnFailure(s.program.Units, s.end))
+	err := h.runner.Admit(s.ctx, m, runner.EndOnFailure(s.program.Units, s.end))
 	switch {
 	case err == nil:
-		t.log.Info("votes come from the runner")
+		h.log.Info("votes come from the runner")
 	case errors.Is(err, trust.ErrSlower):
-		t.log.Info("votes do not use the runner", "why", err)
+		h.log.Info("votes do not use the runner", "why", err)
 	case s.ctx.Err() == nil:
-		t.log.Warn("votes do not use the runner", "why", err, "advice", adviceWrongRunner)
+		h.log.Warn("votes do not use the runner", "why", err, "advice", adviceWrongRunner)
 	}
 }

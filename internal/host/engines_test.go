@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// Units takes less than no time, and so beats a module in virtual time.
+// Units takes less than no time, and so beats a module in virtual time, unless it is slow.
 func (p *playedRunner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
 	p.batches.Add(1)
 	p.samples.Add(int64(len(units)))
@@ -22,7 +22,11 @@ func (p *playedRunner) Units(ctx context.Context, units []puzzle.Unit, outputs [
 	if p.wrongSample != nil {
 		engine = flipping(engine, p.wrongSample)
 	}
-	return -time.Millisecond, puzzle.Compute(ctx, engine, units, outputs)
+	took := -time.Millisecond
+	if p.slow.Load() {
+		took = time.Second
+	}
+	return took, puzzle.Compute(ctx, engine, units, outputs)
 }
 
 func TestAHostVotesOnAModuleWithItsRunnerInBatches(t *testing.T) {

@@ -23,7 +23,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
-	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // stopPatience is how long a host that is stopping waits for its disk.
@@ -50,16 +49,17 @@ type Host struct {
 	resumed atomic.Bool
 	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.
 	runnerWrongOn atomic.Value
-	// runner says whether votes may come from the runner.
-	runner trust.Runner
-	misses misses.File
+	runner        *machineRunner
+	misses        misses.File
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 
-	// mu orders changes of view and term.
+	// mu orders changes of view, term and launch.
 	mu      sync.Mutex
 	life    context.Context
 	running tasks
+	// launch is the start of the runner that the host holds, and stopped the last that it has ended. Either may be nil.
+	launch, stopped *launch
 }
 
 // New returns a host that is ready to run.
@@ -80,6 +80,7 @@ func New(config Config) *Host {
 		warning: "cannot keep a receipt", advice: "The votes count all the same. " + adviceDisk,
 	}
 	h.misses.Dir = config.Dir
+	h.runner = config.Pool.runner(config.Runner.Command)
 	h.view.Store(&view{superseded: make(chan struct{})})
 	return h
 }
@@ -108,8 +109,11 @@ func (h *Host) Run(ctx context.Context) error {
 	return nil
 }
 
-// stop waits for the host's tasks, and a short while for its disk.
+// stop waits for the host's runner and tasks, and a short while for its disk.
 func (h *Host) stop() {
+	h.mu.Lock()
+	h.releaseRunner()
+	h.mu.Unlock()
 	h.running.Stop()
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()

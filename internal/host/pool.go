@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"runtime"
+	"strings"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -21,6 +23,8 @@ type Pool struct {
 	cores, writes chan struct{}
 	// urgent has as many places as cores, for short jobs that must not queue behind the others.
 	urgent chan struct{}
+	// runners has a *machineRunner for each command.
+	runners sync.Map
 }
 
 // NewPool returns a pool of the given number of cores, or with 0 of all that
@@ -36,6 +40,12 @@ func NewPool(cores int) *Pool {
 
 // Cores returns the size of the pool.
 func (p *Pool) Cores() int { return cap(p.cores) }
+
+// runner returns the machine's runner with the given command.
+func (p *Pool) runner(command []string) *machineRunner {
+	known, _ := p.runners.LoadOrStore(strings.Join(command, "\x00"), &machineRunner{launches: map[purpose]*launch{}})
+	return known.(*machineRunner)
+}
 
 // batchUnits returns how many units of a given puzzle.Effort take some milliseconds. It is a multiple of puzzle.Lanes.
 func batchUnits(effort uint64) uint64 {

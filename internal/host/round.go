@@ -96,7 +96,7 @@ func (r *round) draw() []duty {
 	if err != nil {
 		return nil // the round has ended
 	}
-	r.checker = r.host.config.wrapChecker(vote.CheckerOf(p, r.host.config.Network, r.sealed).With(&r.host.runner))
+	r.checker = r.host.config.wrapChecker(vote.CheckerOf(p, r.host.config.Network, r.sealed).With(&r.host.runner.Runner))
 	r.puzzle = p
 	r.stepSamples = int(min(batchUnits(puzzle.Effort(p)), maxStepSamples))
 	if r.onModule() {

@@ -20,6 +20,7 @@ type playedRunner struct {
 	right                 atomic.Pointer[puzzle.Puzzle]
 	starts, closes, units atomic.Int64
 	batches, samples      atomic.Int64
+	slow                  atomic.Bool
 	wrongSample           func(job puzzle.Job, unit uint64) bool
 	startError            error
 	spoil                 func(ctx context.Context, first uint64, outputs []byte) error

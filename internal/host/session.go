@@ -39,6 +39,8 @@ type session struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	timings timings
+	// tryAgain asks for another trial, if votes do not use the runner.
+	tryAgain chan struct{}
 }
 
 // startSession starts and tests a runner. The caller closes its program.
@@ -52,9 +54,14 @@ func startSession(ctx context.Context, start runnerStarter, config runner.Config
 }
 
 func newSession(ctx context.Context, p program, copies int) *session {
-	s := &session{program: p, copies: copies, busy: make(chan struct{}, copies)}
+	s := &session{program: p, copies: copies, busy: make(chan struct{}, copies), tryAgain: make(chan struct{})}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
+}
+
+// withOwnTimings returns the same run for one claimant, whose requests are sized by its own answers alone.
+func (s *session) withOwnTimings() *session {
+	return &session{program: s.program, copies: s.copies, busy: s.busy, ctx: s.ctx, end: s.end, tryAgain: s.tryAgain}
 }
 
 // work has the runner fill outputs, given the puzzle that it stands in for. An error ends the session.

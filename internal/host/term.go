@@ -28,6 +28,8 @@ type term struct {
 	// working is for what only the work phase can use, and endWork ends it.
 	working context.Context
 	endWork context.CancelFunc
+	// engineTried is closed after the trial of a module's fastest engine. It is nil for a built-in puzzle.
+	engineTried chan struct{}
 
 	// validator and hasClaimant change only under the host's lock.
 	validator   *validator
@@ -63,14 +65,21 @@ func newTerm(h *Host, v *view, previous *term) *term {
 		t.counters = t.plan.Counters
 	}
 	if puzzle.IsModule(t.params().GetPuzzle()) {
+		t.engineTried = make(chan struct{})
 		h.running.Go(t.tryEngine)
 	}
+	t.prepareRunner(v)
 	return t
 }
 
 func (t *term) params() *pb.Params { return t.epoch.GetParams() }
 
 func (t *term) covers(v *view) bool {
+	// An order may change the puzzle of an epoch that waits. Later it would change the challenge too.
+	now := v.epoch.GetParams()
+	if len(t.epoch.GetChallenge()) == 0 && (now.GetPuzzle() != t.params().GetPuzzle() || now.GetCost() != t.params().GetCost()) {
+		return false
+	}
 	return v.epoch.GetNumber() == t.epoch.GetNumber() && bytes.Equal(v.epoch.GetChallenge(), t.epoch.GetChallenge()) &&
 		v.class == t.class && v.lacksClass == t.lacksClass
 }

@@ -29,9 +29,10 @@ type Ask func(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output)
 type Runner struct {
 	// records has a *record for each module's hash.
 	records sync.Map
-	// passed and slowIn are the last trials that it ended in each way.
-	passed, slowIn atomic.Pointer[Trial]
-	admitted       atomic.Pointer[program]
+	// passed is the last trial that it has passed.
+	passed atomic.Pointer[Trial]
+	// admitted has the running *program, if any, for each *Trial.
+	admitted sync.Map
 }
 
 // record is what a runner has got wrong of one module, and what any engine did before the process began.
@@ -50,9 +51,8 @@ func (r *Runner) recordOn(m Module) *record {
 
 // program is one start of a runner. It answers for the module and cost of a trial, until its context ends.
 type program struct {
-	ctx   context.Context
-	ask   Ask
-	trial *Trial
+	ctx context.Context
+	ask Ask
 	// module is how long samples take without the runner.
 	module laps
 
@@ -84,11 +84,8 @@ func (p *program) askInTime(ctx context.Context, units []puzzle.Unit, outputs []
 // Admit has a program run a module's samples until ctx ends, once it has passed the trial. An error says why it will not.
 func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 	t := m.Trial()
-	switch {
-	case r.Outvoted(m):
+	if r.Outvoted(m) {
 		return ErrOutvoted
-	case r.slowIn.Load() == t && m.Fastest() != nil:
-		return ErrSlower
 	}
 	for !t.complete.Load() {
 		if err := t.extend(ctx, m); err != nil {
@@ -103,7 +100,9 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 		return err
 	}
 	r.passed.Store(t)
-	r.admitted.Store(&program{ctx: ctx, ask: ask, trial: t, module: module})
+	admitted := &program{ctx: ctx, ask: ask, module: module}
+	r.admitted.Store(t, admitted)
+	context.AfterFunc(ctx, func() { r.admitted.CompareAndDelete(t, admitted) })
 	r.retry(ctx, m)
 	if r.Outvoted(m) {
 		return ErrOutvoted
@@ -131,7 +130,6 @@ func (r *Runner) try(ctx context.Context, m Module, ask Ask, module laps) error 
 		runner.add(took, len(answers))
 	}
 	if runner.isFarBehind(module) || runner.best >= module.best {
-		r.slowIn.Store(t)
 		return ErrSlower
 	}
 	return nil
@@ -192,7 +190,8 @@ func (r *Runner) programFor(p puzzle.Puzzle) *program {
 	if r == nil || !isModule {
 		return nil
 	}
-	if now := r.admitted.Load(); now != nil && now.trial == m.Trial() && now.ctx.Err() == nil && !r.Outvoted(m) {
+	admitted, _ := r.admitted.Load(m.Trial())
+	if now, found := admitted.(*program); found && now.ctx.Err() == nil && !r.Outvoted(m) {
 		return now
 	}
 	return nil

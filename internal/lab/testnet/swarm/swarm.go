@@ -62,7 +62,7 @@ type Config struct {
 	Dial dial.Func
 	// StallDir, if set, is the folder whose files stall the hosts' disks and their following of the record.
 	StallDir string
-	// Ready, if set, is called once every host has been set up.
+	// Ready, if set, is called once every host has been set up, and those with a runner or steady work on a module have had their trials.
 	Ready func()
 	Log   *slog.Logger
 }
@@ -78,6 +78,8 @@ type swarm struct {
 	// resolved maps an address to where a dial of it ended. Go's resolver has one lock for
 	// the process, behind which thousands of hosts that dial by name would wait for minutes.
 	resolved sync.Map
+	// preparing are the hosts that would lose pay to a challenge before their trials.
+	preparing []*host.Host
 }
 
 // Run plays the process's hosts until ctx ends.
@@ -116,6 +118,9 @@ func Run(ctx context.Context, c Config) (err error) {
 		cancel()
 		return errors.Join(err, group.Wait())
 	}
+	for _, h := range s.preparing {
+		h.AwaitPrepared(ctx)
+	}
 	if c.Ready != nil {
 		c.Ready()
 	}
@@ -123,6 +128,7 @@ func Run(ctx context.Context, c Config) (err error) {
 }
 
 func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members []scenario.Host) (err error) {
+	steadyOnModule := s.Scenario.SteadyWork && s.Scenario.ModuleIn(1) != nil
 	var connections *client.Client
 	for _, member := range members {
 		if connections == nil || s.Scenario.OwnConnections {
@@ -141,7 +147,7 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return plan
 			},
 		}
-		if config.Runner, err = runnerOf(member); err != nil {
+		if config.Runner, err = runnerOf(member, len(members)); err != nil {
 			return err
 		}
 		if s.Data != "" && len(members) == 1 {
@@ -150,7 +156,11 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 			}
 		}
 		config = stall.Host(ctx, s.StallDir, config)
-		group.Go(func() error { return host.New(config).Run(ctx) })
+		h := host.New(config)
+		group.Go(func() error { return h.Run(ctx) })
+		if len(config.Runner.Command) > 0 || steadyOnModule {
+			s.preparing = append(s.preparing, h)
+		}
 		if script.Beside != nil {
 			group.Go(func() error { script.Beside(ctx); return nil })
 		}
@@ -158,10 +168,10 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	return nil
 }
 
-// runnerOf returns one copy of a host's runner, if it has one.
-func runnerOf(member scenario.Host) (runner.Config, error) {
+// runnerOf returns a host's runner, if it has one. The swarm's hosts share a copy for each core, or for each host if they are fewer.
+func runnerOf(member scenario.Host, hosts int) (runner.Config, error) {
 	program, err := os.Executable()
-	return runner.Config{Command: member.RunnerCommand(program), Copies: 1}, err
+	return runner.Config{Command: member.RunnerCommand(program), Copies: hosts}, err
 }
 
 // startFakes gives fakes connections apart from the other hosts', as an attacker's would be.
