@@ -23,6 +23,8 @@ const (
 	feedCheckPause = 2 * time.Second
 	// feedLoadMs is how long a page may take before it is late, since a majority may first have to read its epoch.
 	feedLoadMs = 5000
+	// feedPagesAtOnce share a round trip within a large epoch. One of 100,000 hosts has 49 pages.
+	feedPagesAtOnce = 8
 )
 
 // Feed yields every outcome, every line of every statement and each epoch's books, in one order and once each, a page at a time.
@@ -92,19 +94,58 @@ func (f *follower) askEachKeeper(ctx context.Context) {
 
 // drain takes pages from one source for as long as they are full, and it is the first to bring them.
 func (f *follower) drain(ctx context.Context, source *Client) error {
-	for ctx.Err() == nil {
-		from := f.next.Load()
-		page, err := source.GetFeed(ctx, &pb.GetFeedRequest{From: from})
-		if err != nil || len(page) == 0 {
-			return err
-		}
-		full := isFull(page)
-		isNew := f.take(ctx, page)
-		if !isNew || !full {
-			break
+	for count := 1; ctx.Err() == nil; {
+		for page, err := range source.feedPages(ctx, f.next.Load(), count) {
+			if err != nil || len(page) == 0 {
+				return err
+			}
+			count = 1
+			if isWithinEpoch(page) {
+				count = feedPagesAtOnce
+			}
+			full := isFull(page)
+			isNew := f.take(ctx, page)
+			if !isNew || !full {
+				return nil
+			}
 		}
 	}
 	return nil
+}
+
+// feedPages asks for several pages of one epoch at once, and yields them up to the one in which the epoch ends.
+func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, count int) iter.Seq2[[]proof.Item, error] {
+	return func(yield func([]proof.Item, error) bool) {
+		var asking sync.WaitGroup
+		defer asking.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages, asked := make([][]proof.Item, count), make([]chan error, count)
+		for i := range pages {
+			source, place := c, &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex() + uint64(i)*proof.MaxFeedItems}
+			if i > 0 {
+				source = c.unobserved() // the epoch may not be that long
+			}
+			asked[i] = make(chan error, 1)
+			asking.Go(func() {
+				var err error
+				pages[i], err = source.GetFeed(ctx, &pb.GetFeedRequest{From: place})
+				asked[i] <- err
+			})
+		}
+		for i := range pages {
+			err := <-asked[i]
+			goesOn := isWithinEpoch(pages[i])
+			if !yield(pages[i], err) || !goesOn {
+				return
+			}
+		}
+	}
+}
+
+// isWithinEpoch reports whether a page is full, and its first epoch has more.
+func isWithinEpoch(page []proof.Item) bool {
+	return len(page) == proof.MaxFeedItems && page[len(page)-1].Next().GetEpoch() == page[0].Cursor.Epoch
 }
 
 func isFull(page []proof.Item) bool {

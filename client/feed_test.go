@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -64,7 +65,11 @@ func (f *mockFeed) serve(_ context.Context, r *pb.GetFeedRequest) (*pb.GetFeedRe
 
 func (f *mockFeed) page(from *pb.FeedPlace, size int) *pb.GetFeedResponse {
 	rest := f.items[min((from.GetEpoch()-1)*itemsAnEpoch+from.GetIndex(), uint64(len(f.items))):]
-	page := &pb.GetFeedResponse{Items: rest[:min(size, len(rest))]}
+	return f.sign(from, rest[:min(size, len(rest))])
+}
+
+func (f *mockFeed) sign(from *pb.FeedPlace, items []*pb.FeedItem) *pb.GetFeedResponse {
+	page := &pb.GetFeedResponse{Items: items}
 	var hashes []byte
 	for _, item := range page.GetItems() {
 		hashes = append(hashes, proof.FeedItemHash(f.network, item)...)
@@ -94,6 +99,40 @@ func followAll(t *testing.T, c *Client, after proof.Cursor, last uint64) (items 
 
 func sameItems(got []proof.Item, want []*pb.FeedItem) bool {
 	return slices.EqualFunc(got, want, func(g proof.Item, w *pb.FeedItem) bool { return proto.Equal(g.FeedItem, w) })
+}
+
+func TestThePagesOfALargeEpochShareRoundTrips(t *testing.T) {
+	const pages, roundTrip = 5, 300 * time.Millisecond
+	for _, lastPage := range []int{1, proof.MaxFeedItems} {
+		follow := func(t *testing.T) {
+			c, mocks, f := startFeed(t)
+			var large []*pb.FeedItem
+			for i := range (pages-1)*proof.MaxFeedItems + lastPage - itemsAnEpoch {
+				large = append(large, &pb.FeedItem{Kind: &pb.FeedItem_Line{Line: &pb.Line{Epoch: 1, Amount: int64(i)}}})
+			}
+			all := slices.Concat(large, f.items[:2*itemsAnEpoch])
+			for _, m := range mocks {
+				m.feed = func(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+					sleep(ctx, roundTrip)
+					from := r.GetFrom()
+					if from.GetEpoch() > 1 {
+						return f.serve(ctx, r)
+					}
+					if from.GetIndex() >= uint64(len(large)+itemsAnEpoch) {
+						return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND})
+					}
+					rest := all[from.GetIndex():]
+					return f.sign(from, rest[:min(proof.MaxFeedItems, len(rest))]), nil
+				}
+			}
+			began := time.Now()
+			items, err := followAll(t, c, proof.Cursor{}, 2)
+			if took := time.Since(began); err != nil || !sameItems(items, all) || took >= (pages-1)*roundTrip {
+				t.Errorf("it has %d of %d items after %v (%v)", len(items), len(all), took, err)
+			}
+		}
+		t.Run(fmt.Sprint(lastPage, " ", onlyConnect), func(t *testing.T) { synctest.Test(t, follow) })
+	}
 }
 
 func TestOneKeeperCanNeitherChangeTheFeedNorHoldItBack(t *testing.T) {

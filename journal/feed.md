@@ -70,6 +70,14 @@ several pages at once would remove that.
 
 Archiving that epoch took 47 s on those cores, and at first the feed waited for it. It now reads a settled epoch from memory meanwhile.
 
+## From far away
+
+An epoch of 100,000 hosts has 49 pages, so from 300 ms away the round trips alone took 14.7 s of the 10 allowed. Within one epoch the
+places of later pages are known. So after a full page that does not end its epoch, the client asks for eight at once, which makes 7 round
+trips, or 2.1 s. Pages past the epoch's end are refused and dropped, and a small network never asks for one. In virtual time, five pages
+took 1.5 s before and under 1.2 s now. It has not been timed on a real distant link. Larger pages would have done the same, but each is
+signed whole and must cross a thin link within one call's time.
+
 ## What it costs keepers
 
 A keeper loads one epoch from its disk at a time, so all readers together get one core for that. It keeps 128 MiB of them, encoded, which is
