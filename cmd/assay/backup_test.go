@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,8 +11,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -62,7 +67,7 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 }
 
 // withDataOnDisk returns a network of one keeper, and the data folder of that or a later one.
-func withDataOnDisk(t *testing.T, keeperID uint64) (*keepertest.Cluster, string) {
+func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Config)) (*keepertest.Cluster, string) {
 	t.Helper()
 	data := t.TempDir()
 	files, err := disk.OS(data)
@@ -75,6 +80,9 @@ func withDataOnDisk(t *testing.T, keeperID uint64) (*keepertest.Cluster, string)
 			noError(t, setup.Found(data, config.Network, id))
 		}
 		config.Data = files
+		for _, change := range changes {
+			change(config)
+		}
 	}}), data
 }
 
@@ -169,6 +177,39 @@ func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
 		if err != nil || len(genesis.GetOrders()) != orders || !strings.Contains(said, "did NOT wait") {
 			t.Errorf("with %v it has the orders %v, and says %q (%v)", flags, genesis.GetOrders(), said, err)
 		}
+	}
+}
+
+func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(new(buckettest.Server))
+	t.Cleanup(server.Close)
+	place, err := buckettest.Place(t.TempDir(), server.URL, "assay/epochs")
+	noError(t, err)
+	c, data := withDataOnDisk(t, 1, func(config *keeper.Config) {
+		own, err := openBucket(t.Context(), "bucket", place)
+		noError(t, err)
+		config.Bucket, config.KeepOpenings = keeper.BucketConfig{Bucket: own, Claim: backup.Claim}, 1
+	})
+	folder := filepath.Join(t.TempDir(), "backup")
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, folder)
+	for range 3 {
+		c.Play()
+	}
+	epochs, err := disk.OS(filepath.Join(data, setup.ArchiveFolder))
+	noError(t, err)
+	c.Until("epoch 1 has left the disk", func() bool {
+		return shelf.New(epochs, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+	})
+	c.Stop(1)
+	found := func(flags ...string) (string, error) {
+		return outputOf(initCommand(), append(flags, "--dir", t.TempDir(), "--force", "--from-backup", folder, "--survivor", data, "--deal", "127.0.0.1:7410")...)
+	}
+	if _, err := found(); err == nil || !strings.Contains(err.Error(), "--bucket") {
+		t.Errorf("without the bucket, init says %v", err)
+	}
+	if said, err := found("--bucket", place); err != nil || !strings.Contains(said, "in epoch 4") {
+		t.Errorf("with it, init says %q (%v)", said, err)
 	}
 }
 
