@@ -15,15 +15,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// PostOrder carries out the operator's or an owner's order. For one about funds, grants, a recovery key or the rules it returns no one keeper's word:
+// PostOrder carries out the operator's or an owner's order. It returns no one keeper's word:
 // a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
+// A change of keepers is the exception, since it changes who could confirm it.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
-	transfers := r.GetOrder().GetTransfers()
-	movesFunds := protocol.BearsOnFunds(r.GetOrder()) || r.GetOwnerOrder() != nil // guard: owners-order
-	setsKeys := len(r.GetOrder().GetGrants()) > 0 || r.GetOrder().GetRecovery() != nil
-	setsRules := r.GetOrder().GetUpgrade() != nil
-	if !movesFunds && !setsRules && !setsKeys || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) {
+	if r.GetOrder().GetRoster() != nil || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) { // guard: one-keepers-word
 		return first, firstErr
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.
@@ -32,7 +29,7 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 		gist:    func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
 		keepers: secondOpinion,
 	}
-	if slices.ContainsFunc(transfers, func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
+	if slices.ContainsFunc(r.GetOrder().GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
 		repeats.keepers = cmp.Or(c.options.DebitKeepers, protocol.DebitKeepers(len(c.Keepers()))) // guard: debit-keepers
 	}
 	agreed, err := repeats.reach(ctx, c)

@@ -74,7 +74,8 @@ func TestOneFaultyKeeperAcknowledgesNoRefusedOrder(t *testing.T) {
 		for _, m := range sound {
 			m.books.refuses = true
 		}
-		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit} {
+		settings, hold := &pb.Order{Params: new(pb.Params)}, &pb.Order{HoldEpoch: new(uint64)}
+		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit, {Order: settings}, {Order: hold}} {
 			if _, err := c.PostOrder(t.Context(), order); pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED {
 				t.Errorf("the keepers refused %v, and the client has %v", order, err)
 			}

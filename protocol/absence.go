@@ -38,6 +38,9 @@ func Excused(a *pb.Absence, open uint64) bool {
 // PaidWeight returns the weight by which a payout's share for checking is paid.
 func PaidWeight(p *pb.Payout) uint64 { return p.GetWeight() + p.GetExcusedWeight() }
 
+// KeptWeight is PaidWeight for an account: its weight, with what faded while it was excused.
+func KeptWeight(a *pb.Account) uint64 { return a.GetWeight() + a.GetAbsence().GetExcusedWeight() }
+
 // EditAbsence returns a changed copy of an absence, or nil if that says nothing.
 func EditAbsence(a *pb.Absence, edit func(*pb.Absence)) *pb.Absence {
 	changed := new(pb.Absence)

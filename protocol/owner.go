@@ -89,7 +89,7 @@ func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), Cleared(a)) }
 // Capital returns what a host stakes at most, unless it restakes: what is Stakeable without
 // its earnings, or with as much of those as it takes to claim its weight, and so to keep it. Excused weight counts too.
 func Capital(p *pb.Params, a *pb.Account) uint64 {
-	funds, weight := Stakeable(a), min(a.GetWeight()+a.GetAbsence().GetExcusedWeight(), puzzle.MaxScore)
+	funds, weight := Stakeable(a), min(KeptWeight(a), puzzle.MaxScore)
 	if weight == 0 {
 		return funds - min(a.GetEarnings(), funds)
 	}

@@ -131,7 +131,7 @@ func NewForecast(params *pb.Params, peakPace uint64, pace Pace, limits Limits, a
 	f := Forecast{
 		Pace: pace, Reach: reach, Score: score, MinScore: params.GetMinScore(), Trial: params.GetTrial(),
 		Fee: params.GetFee(), Bond: protocol.Bond(params, score),
-		Reward: offer.reward(score, score), FirstReward: offer.reward(score, account.GetWeight()+account.GetAbsence().GetExcusedWeight()),
+		Reward: offer.reward(score, score), FirstReward: offer.reward(score, protocol.KeptWeight(account)),
 		Needed: offer.fundsNeeded(account, score), Held: capital(params, account, limits.Restake) + account.GetBond(),
 		Duties: int(math.Ceil(duties)), WindowSeconds: millis(params.GetValidationMs()).Seconds(),
 	}

@@ -57,6 +57,21 @@ func TestAnExcusedHostLosesItsVotesButComesBackKnownAndAtFullPay(t *testing.T) {
 	}
 }
 
+func TestAHostWithOnlyExcusedWeightIsListed(t *testing.T) {
+	n := threeEqualHosts(t)
+	accept(t, lease(n, n.Hosts[0], 100))
+	for n.AccountOf(n.Hosts[0].Public()).GetWeight() > 0 {
+		settleScores(t, n, 0, 0, steady)
+	}
+	var excused []bool
+	for a := range n.Open().Validators(ledger.Range{}) {
+		excused = append(excused, a.GetWeight() == 0)
+	}
+	if len(excused) != 2 || excused[0] == excused[1] {
+		t.Errorf("of a leased, an absent and a working host, those listed have no weight: %v", excused)
+	}
+}
+
 func TestALeaseTakesNothingFromAHostThatGoesOnClaiming(t *testing.T) {
 	n := threeEqualHosts(t)
 	accept(t, lease(n, n.Hosts[0], 5))

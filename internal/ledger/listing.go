@@ -128,7 +128,7 @@ func (v *View) Payees(r Range) iter.Seq[*pb.Account] {
 
 func hasAddress(p *pb.Payee) bool { return p.GetAddress() != "" || p.GetNextAddress() != "" }
 
-// Validators yields the accounts of a range that hold weight, in order of key.
+// Validators yields the accounts of a range that hold weight, excused weight too, in order of key.
 func (v *View) Validators(r Range) iter.Seq[*pb.Account] {
 	return v.accountsThat(r, func(weight, _ uint64, _ *pb.Payee) bool { return weight > 0 })
 }
@@ -145,10 +145,10 @@ func (v *View) accountsThat(r Range, pass func(weight, earnings uint64, payee *p
 				a, old = v.bank.of(old[0].GetKey()), old[1:]
 			}
 			// Most are passed over with no message made. These two are read in the same order as in listed.
-			if h := a.holding.Load(); !pass(a.weight, h.earnings, h.payee) && a.earlier.Load() == nil {
+			if h := a.holding.Load(); !pass(a.weight+h.absence.GetExcusedWeight(), h.earnings, h.payee) && a.earlier.Load() == nil {
 				continue
 			}
-			if listed := v.listed(a); pass(listed.GetWeight(), listed.GetEarnings(), listed.GetPayee()) && !yield(listed) {
+			if listed := v.listed(a); pass(protocol.KeptWeight(listed), listed.GetEarnings(), listed.GetPayee()) && !yield(listed) {
 				return
 			}
 		}

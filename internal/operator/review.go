@@ -48,7 +48,7 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 	if err != nil {
 		return nil, err
 	}
-	accounts, err := o.Client.Accounts(ctx, &pb.ListAccountsRequest{All: true})
+	accounts, err := o.Client.WeightedAccounts(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 // hostsOf returns the accounts with weight in a class. A host that is leased or paused will come back, so its excused weight is put back.
 func hostsOf(class string, accounts []*pb.Account) []*pb.Account {
 	for _, a := range accounts {
-		a.Weight += a.GetAbsence().GetExcusedWeight()
+		a.Weight = protocol.KeptWeight(a)
 		a.Absence = nil
 	}
 	return slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetClass() != class || a.GetWeight() == 0 })

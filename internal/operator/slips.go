@@ -70,16 +70,25 @@ func (o Operator) refuseLargeEarnings(ctx context.Context, order *pb.Order, open
 	if err != nil {
 		return err
 	}
-	var epochPay float64
-	for _, a := range accounts {
-		p := protocol.ClassParams(open, a.GetClass())
-		epochPay += float64(max(a.GetWeight(), p.GetMinScore())) * float64(p.GetRewardPerUnit())
-	}
+	epochPay := payOfAnEpoch(open, accounts)
 	if float64(made.Load()) <= epochPay {
 		return nil
 	}
 	return fmt.Errorf("this makes %d of new earnings, which the next payout would pay, while all hosts together earn about %.0f in an epoch: %w",
 		made.Load(), epochPay, ErrNeedsForce)
+}
+
+// payOfAnEpoch estimates what hosts earn together, if each scores its weight.
+func payOfAnEpoch(open *pb.Epoch, hosts []*pb.Account) (pay float64) {
+	paces := make(map[string]uint64)
+	for _, a := range hosts {
+		paces[a.GetClass()] += max(protocol.KeptWeight(a), protocol.ClassParams(open, a.GetClass()).GetMinScore())
+	}
+	for class, pace := range paces {
+		p := protocol.ClassParams(open, class)
+		pay += float64(pace) * protocol.RateOf(p, protocol.NextPeak(p, 0, pace)).Effective()
+	}
+	return pay
 }
 
 // findLine returns a recent line of a kind that moved at least an amount, or nil.

@@ -22,7 +22,7 @@ var guards = map[string]map[string]bt.Mutation{
 	"internal/keeper/core": {"a heartbeat's wait for a plea": bt.Rewrite("wait-for-plea", "$pleaded && $earlier", "false")},
 	"client": {
 		"four keepers for a debit": bt.Drop("debit-keepers"),
-		"two for an owner's order": bt.Rewrite("owners-order", "$transfers || $owners", "$transfers"),
+		"two for an owner's order": bt.Rewrite("one-keepers-word", "$a", "$2.GetOwnerOrder() != nil || $a"),
 		"two for earnings":         bt.Never("agreed-earnings"),
 	},
 	"internal/host": {
