@@ -54,3 +54,5 @@ Nothing then relates the old units to the new. A host that scored eight times as
 | **Mark the weight `unscaled`, and let the host's own next pace take its place.** | |
 
 A host can gain by it once, if it returns with more machines: at most the one epoch's pay that a newcomer forgoes. It gains no votes, and only the operator can bring it about.
+
+A tester then brought a host back, still with some weight, in the very epoch of a new puzzle. Paces are capped there, so its weight did not return, while its excuse faded as if it had. What the cap holds back now stays excused.

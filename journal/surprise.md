@@ -59,3 +59,7 @@ With a minute of work, 60 ms is 0.1% of pay. These are in virtual time: `go test
 We expected surprise to cost more, since hosts timed their polls by the due time. They already send that poll to two servers. The worst cases are lost raises at the seal, with or without surprise.
 
 The comparison flatters surprise, since those schedules can no longer aim at the challenge. So 18 more runs of five epochs had a fault begin about 0.5 or 2 s before each first draw but epoch 1's, with a chance of 65% for a draw. With one server killed, frozen, cut off or on a hung disk they lost 0.047%, and at worst 0.15%. With a majority down for 8 s they lost 0.12 to 0.32%, nearly all by hearing the challenge late. At the settings above, a draw's chance is 1.3%.
+
+## A hold made hosts accuse sound keepers
+
+A hold clears `due_at` under surprise, and did so with no new revision. Hosts take two answers that differ at one revision for a lie. The ledger now revises. The hosts' comparison has moved to `protocol.FitOneRevision`, and the ledger's test rig holds every entry of every test to it.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -68,13 +67,13 @@ func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
 	x.clock = x.clock.set(said.GetNow(), said.madeAfter)
 	moved := x.clock.now() - expected
 	sealedEarly := e.GetPhase() > pb.Phase_PHASE_WORK && said.GetNow() < e.GetSealAt()
-	surprises := !sameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs || !sameSigner(x.news, said.WatchResponse)
+	surprises := !protocol.SameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs || !sameSigner(x.news, said.WatchResponse)
 	x.host, x.news = host, said.WatchResponse
 	earlier := x.lookedUp
 	s := statement{about: "the epoch", by: by, test: func(_ context.Context, other *second) (finding, error) {
 		return x.testNews(said, by, earlier, other), nil
 	}}
-	if !sameWork(was, e) {
+	if !protocol.SameWork(was, e) {
 		tested := make(chan struct{})
 		x.workTested, s.tried = tested, sync.OnceFunc(func() { close(tested) })
 	}
@@ -109,25 +108,6 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchRespons
 	return borneOut
 }
 
-func sameAttempt(a, b *pb.Epoch) bool {
-	return a.GetNumber() == b.GetNumber() && a.GetAttempt() == b.GetAttempt()
-}
-
-// sameWork reports whether a host computes the same outputs under both, for the same pay.
-func sameWork(a, b *pb.Epoch) bool {
-	sameClass := func(x, y *pb.ClassEpoch) bool {
-		return x.GetName() == y.GetName() && proto.Equal(x.GetParams(), y.GetParams()) && x.GetPeakPace() == y.GetPeakPace()
-	}
-	return sameAttempt(a, b) && bytes.Equal(a.GetChallenge(), b.GetChallenge()) && proto.Equal(a.GetParams(), b.GetParams()) &&
-		a.GetPeakPace() == b.GetPeakPace() && slices.EqualFunc(a.GetClasses(), b.GetClasses(), sameClass)
-}
-
-// sameTerms reports whether it also follows the same rules and timetable, up to the seal.
-func sameTerms(a, b *pb.Epoch) bool {
-	return sameWork(a, b) && a.GetRules() == b.GetRules() && a.GetVersion() == b.GetVersion() &&
-		a.GetDueAt() == b.GetDueAt() && a.GetSealAt() == b.GetSealAt()
-}
-
 func sameSigner(a, b *pb.WatchResponse) bool {
 	return bytes.Equal(a.GetStanding().GetAccount().GetSigner(), b.GetStanding().GetAccount().GetSigner())
 }
@@ -138,15 +118,13 @@ func falseEpoch(said, later *pb.Epoch) bool {
 	case said.GetRevision() > later.GetRevision() || said.GetNumber() > later.GetNumber():
 		return true
 	case said.GetRevision() == later.GetRevision():
-		// Deadlines creep forward with no new revision.
-		if !sameTerms(said, later) || (said.GetSeal() == nil) != (later.GetSeal() == nil) || said.GetInheritedVotes() != later.GetInheritedVotes() ||
-			said.GetMidpoint() > later.GetMidpoint() || said.GetDeadline() > later.GetDeadline() {
+		if !protocol.FitOneRevision(said, later) {
 			return true
 		}
-	case !sameAttempt(said, later):
+	case !protocol.SameAttempt(said, later):
 		return said.GetNumber() == later.GetNumber() && said.GetAttempt() > later.GetAttempt()
 	}
-	falseWork := len(said.GetChallenge()) > 0 && (!sameWork(said, later) || protocol.ChallengeAt(said) != protocol.ChallengeAt(later) || said.GetWorkAt() > later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
+	falseWork := len(said.GetChallenge()) > 0 && (!protocol.SameWork(said, later) || protocol.ChallengeAt(said) != protocol.ChallengeAt(later) || said.GetWorkAt() > later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
 	return falseWork || said.GetPhase() > later.GetPhase() || said.GetSeal() != nil && !proto.Equal(said.GetSeal(), later.GetSeal())
 }
 
@@ -154,7 +132,7 @@ func falseEpoch(said, later *pb.Epoch) bool {
 func falseStanding(said, later *pb.WatchResponse) bool {
 	a, b := said.GetStanding(), later.GetStanding()
 	switch {
-	case !sameAttempt(said.GetEpoch(), later.GetEpoch()):
+	case !protocol.SameAttempt(said.GetEpoch(), later.GetEpoch()):
 		return false
 	case !sameSigner(said, later):
 		return len(b.GetAccount().GetOwner()) == 0 // only an owner replaces a key, which drops the claim

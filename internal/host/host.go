@@ -240,7 +240,7 @@ func (h *Host) update(change func(old *view) *view) {
 		}
 		return
 	}
-	if old.misled && t != nil && sameWork(t.epoch, v.epoch) {
+	if old.misled && t != nil && protocol.SameWork(t.epoch, v.epoch) {
 		h.resumed.Store(false) // the saved outputs are right
 	}
 	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.

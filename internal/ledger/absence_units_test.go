@@ -30,3 +30,20 @@ func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
 	equal(t, "pay with the second, and with one that had no lease", percents(faster, faster, faster), [3]uint64{100, 100, 80})
 	equal(t, "pay once the first has doubled its pace", percents(2*faster, faster), [3]uint64{90, 100})
 }
+
+func TestAHostThatReturnsAsThePuzzleChangesKeepsItsPay(t *testing.T) {
+	n := threeEqualHosts(t)
+	const away = 7
+	accept(t, lease(n, n.Hosts[0], away-1))
+	for range away {
+		settleScores(t, n, 0, steady, steady)
+	}
+	orderChange(t, n, "puzzle", otherPuzzle)
+	for back := range 3 {
+		e := settleScores(t, n, steady, steady, steady)
+		equal(t, "paces are capped", e.Summary().GetPacesCapped(), back == 0)
+		if p := n.Hosts[0].In(e).GetPayout(); p.GetReward() < p.GetEarned()*998/1000 {
+			t.Fatalf("%d epochs after its return it has {%v}", back, p)
+		}
+	}
+}

@@ -22,13 +22,16 @@ func (s *state) held() bool { return protocol.Held(s.summary) }
 
 // hold sets the first epoch that may not begin.
 func (l *Ledger) hold(epoch uint64) {
-	wasHeld := l.held()
+	wasHeld, wasDue := l.held(), l.summary.GetDueAt()
 	l.summary.HoldEpoch = epoch
 	if l.phase() == pb.Phase_PHASE_WAITING && wasHeld && !l.held() && l.summary.GetDueAt() < l.now {
 		l.summary.DueAt = 0 // time on hold is not caught up
 	}
 	if l.params().GetSurprise() && wasHeld != l.held() {
 		l.voidDraw()
+	}
+	if l.summary.GetDueAt() != wasDue {
+		l.revise()
 	}
 	l.beginIfDue()
 }

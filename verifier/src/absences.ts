@@ -46,7 +46,13 @@ export function isAbsent(account: pb.Account, epoch: bigint): boolean {
 }
 
 /** Carries an absence into the next epoch. A key that is no member has a payout for this alone. */
-export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean, payout: pb.Payout): void {
+export function settleAbsence(
+  account: pb.Account,
+  epoch: bigint,
+  stays: boolean,
+  payout: pb.Payout,
+  capped: boolean,
+): void {
   if (!account.absence) return;
   const { leasedUntil, pausedUntil, nextPause } = account.absence;
   const { excused, excusedWeight, weight, nextWeight, pace } = payout;
@@ -54,7 +60,8 @@ export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean
   if (excused && isKnown(account, epoch) && account.weightedEpoch < next) account.weightedEpoch++;
   const standing = weight + excusedWeight;
   const wasAway = excused && pace < standing - standing / 10n;
-  const kept = greatest((excusedWeight * 4n) / 5n, wasAway ? standing - nextWeight : 0n);
+  const heldBack = capped ? least(excusedWeight, (4n * standing + least(pace, standing)) / 5n - nextWeight) : 0n;
+  const kept = greatest(greatest((excusedWeight * 4n) / 5n, heldBack), wasAway ? standing - nextWeight : 0n);
   change(account, {
     leasedUntil: stays && leasedUntil >= next ? leasedUntil : 0n,
     pausedUntil: stays && pausedUntil >= next ? pausedUntil : 0n,

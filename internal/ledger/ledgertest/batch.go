@@ -114,8 +114,10 @@ func (n *Net) LogBatch(batch *pb.Batch) ledger.Applied {
 	if n.OnEntry != nil {
 		n.OnEntry(entry)
 	}
-	applied, err := n.ApplyRead(n.ReadBy(n.Open(), entry))
+	was := n.Open()
+	applied, err := n.ApplyRead(n.ReadBy(was, entry))
 	n.must(err)
+	n.checkRevision(was)
 	if applied.Settled != nil {
 		n.Settled = applied.Settled
 	}
@@ -124,4 +126,12 @@ func (n *Net) LogBatch(batch *pb.Batch) ledger.Applied {
 		n.must(CheckLines(settled))
 	}
 	return applied
+}
+
+// checkRevision fails if the last entry has made an earlier summary look false to a host. A real log has no command in entry 1.
+func (n *Net) checkRevision(earlier *ledger.View) {
+	was, is := earlier.Summary(), n.Open().Summary()
+	if earlier.Index() > 0 && !earlier.Upgrading() && was.GetRevision() == is.GetRevision() && !protocol.FitOneRevision(was, is) {
+		n.tb.Fatalf("{%v} became {%v} with no new revision", was, is)
+	}
 }

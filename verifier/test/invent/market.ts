@@ -40,6 +40,7 @@ export function addClassInOtherUnits(start: pb.Checkpoint): void {
   start.classes = [create(pb.ClassSchema, { name: CLASSES[0], params: start.params })];
   const funded = start.accounts.filter(({ balance }) => balance >= 5000n);
   for (const account of funded.slice(-3)) Object.assign(account, { class: CLASSES[0], weight: 50n });
+  for (const account of funded.slice(-2)) account.absence = create(pb.AbsenceSchema, { excusedWeight: 200n });
 }
 
 /** Adds a class that has only excused weights, in unknown units. */
