@@ -90,6 +90,9 @@ func Payable(a *pb.Account) uint64 { return min(a.GetEarnings(), Cleared(a)) }
 // its earnings, or with as much of those as it takes to claim its weight, and so to keep it. Excused weight counts too.
 func Capital(p *pb.Params, a *pb.Account) uint64 {
 	funds, weight := Stakeable(a), min(KeptWeight(a), puzzle.MaxScore)
+	if a.GetAbsence().GetUnscaled() {
+		return funds // nothing says yet what its weight takes
+	}
 	if weight == 0 {
 		return funds - min(a.GetEarnings(), funds)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
@@ -27,6 +28,8 @@ func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
 		return paid
 	}
 	equal(t, "pay of the first to return", percents(faster), [3]uint64{100})
+	waiting := &pb.Account{Balance: 1 << 40, Earnings: 1 << 40, Absence: n.AccountOf(n.Hosts[1].Public()).GetAbsence()}
+	equal(t, "what the second would stake of its earnings", protocol.Capital(n.Open().Summary().GetParams(), waiting), 1<<40)
 	equal(t, "pay with the second, and with one that had no lease", percents(faster, faster, faster), [3]uint64{100, 100, 80})
 	equal(t, "pay once the first has doubled its pace", percents(2*faster, faster), [3]uint64{90, 100})
 }
