@@ -53,10 +53,10 @@ func (r *Runner) recordOn(m Module) *record {
 type program struct {
 	ctx context.Context
 	ask Ask
-	// module is how long samples take without the runner.
-	module laps
 
 	mu sync.Mutex
+	// module is how long samples have taken without the runner: in its trial, and whenever it was late.
+	module laps
 	// behind is how much longer its answers have lately taken than the module would have, up to slowPatience.
 	behind time.Duration
 }
@@ -64,8 +64,9 @@ type program struct {
 // askInTime waits for an answer as long as the module would take, and for what is left of slowPatience.
 // So a runner that hangs or turns slow at most doubles a sample's time, and is used in full once it is fast again.
 func (p *program) askInTime(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) error {
-	inModule, start := p.module.timeFor(len(units)), time.Now()
+	start := time.Now()
 	p.mu.Lock()
+	inModule := p.module.timeFor(len(units))
 	patience := inModule + slowPatience - p.behind
 	p.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -79,6 +80,17 @@ func (p *program) askInTime(ctx context.Context, units []puzzle.Unit, outputs []
 	defer p.mu.Unlock()
 	p.behind = min(max(p.behind+lost, 0), slowPatience)
 	return err
+}
+
+// noteModule records what a sample took in one engine in place of a program, which may be nil.
+// So on a busy machine the runner is held to what the module does there, and not on an idle one.
+func (p *program) noteModule(took time.Duration) {
+	if p == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.module.add(took, 1)
 }
 
 // Admit has a program run a module's samples until ctx ends, once it has passed the trial. An error says why it will not.

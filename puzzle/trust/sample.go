@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -34,8 +35,12 @@ func Compute(ctx context.Context, p puzzle.Puzzle, runner *Runner, samples []Sam
 		// A runner is never one of the two engines, since it may be the compiler under another name.
 		s.Confirm = s.Confirm || answers != nil
 		var err error
+		start := time.Now()
 		if outputs[i], err = computeInModule(ctx, p, s); err != nil {
 			return err
+		}
+		if !s.Confirm {
+			runner.programFor(p).noteModule(time.Since(start))
 		}
 		if answers != nil && answers[i] != outputs[i] {
 			runner.Outvote(p, s.Unit)

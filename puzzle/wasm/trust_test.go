@@ -181,6 +181,29 @@ func TestARunnerThatTurnsSlowHoldsSamplesUpOnceAndIsUsedWhenItRecovers(t *testin
 	})
 }
 
+func TestARunnerIsUsedWhenTheWholeMachineTurnsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const claims, speedUp = 20, 4
+		perUnit, answered := time.Duration(0), 0
+		m, runner := newMachine(func(puzzle.Output) bool { time.Sleep(perUnit); return false }), new(trust.Runner)
+		right := load(wasmtest.Mix()).Puzzle(1)
+		must(0, runner.Admit(t.Context(), m.at(1), func(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+			if !wake.Sleep(ctx, perUnit*time.Duration(len(units))/speedUp, nil) {
+				return 0, ctx.Err()
+			}
+			answered++
+			return -time.Millisecond, puzzle.Compute(t.Context(), right, units, outputs)
+		}))
+		perUnit, answered = 40*time.Millisecond, 0
+		for range claims {
+			m.wantRight(t, 1, runner, unbonded)
+		}
+		if answered < claims-1 {
+			t.Errorf("it answered for %d of %d claims", answered, claims)
+		}
+	})
+}
+
 func TestARunnerIsNoSecondEngine(t *testing.T) {
 	m, runner := newMachine(never), new(trust.Runner)
 	compiler := &program{right: m.at(1), hasBug: never}
