@@ -38,8 +38,8 @@ type posts struct {
 type post struct {
 	// funds is what the host had when it began, or just after it was refused for lack of them.
 	score, funds uint64
-	// early is set if all hosts post at this moment.
-	early bool
+	// early is set if all hosts post at this moment, and closing if there is no time for another.
+	early, closing bool
 
 	building, sending time.Duration
 	error             error
@@ -128,9 +128,9 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	start := time.Now()
 	c.save()
-	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
+	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early, closing: c.postPlan(v).closes(c.postedAt)}
 	tree := c.outputs.hashed().Tree(score)
-	if c.postPlan(v).closes(c.postedAt) {
+	if p.closing {
 		ctx = client.Urgently(ctx)
 	}
 	overtaken, result := c.posting, make(chan post, 1)
@@ -164,7 +164,7 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	const tries = 3
 	for try := range tries {
 		wake.Sleep(ctx, time.Duration(try)*firstPause, nil)
-		p.error = c.send(ctx, p.score, root)
+		p.error = c.send(ctx, p, root)
 		if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
 			return
 		}
@@ -176,12 +176,12 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	}
 }
 
-func (c *claimant) send(ctx context.Context, score uint64, root []byte) error {
+func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
 	claim := &pb.Claim{
-		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: score, Root: root, Class: c.class,
+		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: p.score, Root: root, Class: c.class,
 		KnowsNextRules: protocol.KnowsNextRules(c.epoch),
 	}
-	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim)}
+	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim), Closing: p.closing}
 	return c.retry(ctx, "post the claim", func() error {
 		_, err := c.host.config.API.PostClaim(ctx, request)
 		return err

@@ -125,14 +125,26 @@ func (s *Intake) confirmStale(ctx context.Context, posts []*post) error {
 
 // process queues posts for the workers and waits for them all. If it fails, workers may still write to them.
 func (s *Intake) process(ctx context.Context, posts []*post) error {
+	s.holdHeartbeats(posts)
+	return s.enqueue(ctx, posts)
+}
+
+// holdHeartbeats has later heartbeats wait until known hosts' posts have left the queue.
+func (s *Intake) holdHeartbeats(posts []*post) {
+	for _, p := range posts {
+		if p.class != admit.Newcomer {
+			p.left = s.Core.Queued()
+		}
+	}
+}
+
+// enqueue is process for posts that hold the heartbeats already.
+func (s *Intake) enqueue(ctx context.Context, posts []*post) error {
 	all, from := &group{done: make(chan struct{})}, serve.SourceOf(ctx)
 	all.left.Store(int64(len(posts)))
 	tickets := make([]*admit.Ticket[*post], 0, len(posts))
 	for _, p := range posts {
 		p.group = all
-		if p.class != admit.Newcomer {
-			p.left = s.Core.Queued()
-		}
 		ticket := s.queue.Push(p, int64(proto.Size(p.command)), p.class, from)
 		if ticket != nil {
 			tickets = append(tickets, ticket)

@@ -333,8 +333,10 @@ func (x *WatchResponse) GetCheckpointHash() []byte {
 }
 
 type PostClaimRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Claim *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	// Set if the seal is too near to post again. A relay then passes the claim to a majority of the keepers.
+	Closing       bool `protobuf:"varint,2,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *PostClaimRequest) GetClaim() *Claim {
 		return x.Claim
 	}
 	return nil
+}
+
+func (x *PostClaimRequest) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 type PostClaimResponse struct {
@@ -3579,9 +3588,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vnext_puzzle\x18( \x01(\tR\n" +
 	"nextPuzzle\x12\x14\n" +
 	"\x05hosts\x18) \x01(\rR\x05hosts\x12'\n" +
-	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"9\n" +
+	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"S\n" +
 	"\x10PostClaimRequest\x12%\n" +
-	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x13\n" +
+	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\x12\x18\n" +
+	"\aclosing\x18\x02 \x01(\bR\aclosing\"\x13\n" +
 	"\x11PostClaimResponse\"A\n" +
 	"\x12PostOpeningRequest\x12+\n" +
 	"\aopening\x18\x01 \x01(\v2\x11.assay.v1.OpeningR\aopening\"\x15\n" +

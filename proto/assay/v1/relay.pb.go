@@ -383,8 +383,11 @@ type ForwardRequest struct {
 	// The secret behind the relay's token_hash.
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The Epoch.revision that the relay has seen. The keeper waits briefly to reach it.
-	Revision      uint64      `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Questions     []*Question `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
+	Revision  uint64      `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Questions []*Question `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
+	// Set if the questions are claims that another keeper was asked to log. They get no answer.
+	// If the seal is near, this keeper holds them until it is due, and logs those that the record then lacks.
+	Spare         bool `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +441,13 @@ func (x *ForwardRequest) GetQuestions() []*Question {
 		return x.Questions
 	}
 	return nil
+}
+
+func (x *ForwardRequest) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 // The leaves of one tree, in order.
@@ -1037,11 +1047,12 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\vkeeper_gone\x18\x05 \x01(\bR\n" +
 	"keeperGone\x12(\n" +
 	"\x06roster\x18\x06 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\a \x01(\v2\x13.assay.v1.RelayListR\x06relays\"t\n" +
+	"\x06relays\x18\a \x01(\v2\x13.assay.v1.RelayListR\x06relays\"\x8a\x01\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x120\n" +
-	"\tquestions\x18\x03 \x03(\v2\x12.assay.v1.QuestionR\tquestions\"\xeb\x01\n" +
+	"\tquestions\x18\x03 \x03(\v2\x12.assay.v1.QuestionR\tquestions\x12\x14\n" +
+	"\x05spare\x18\x04 \x01(\bR\x05spare\"\xeb\x01\n" +
 	"\x0fForwardResponse\x124\n" +
 	"\x05items\x18\x01 \x03(\v2\x1e.assay.v1.ForwardResponse.ItemR\x05items\x127\n" +
 	"\vattestation\x18\x02 \x01(\v2\x15.assay.v1.AttestationR\vattestation\x1ai\n" +
