@@ -19,11 +19,17 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 // Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
+	wait := time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond // no server holds it for longer
 	if ctx.Value(urgent{}) != nil && c.only == 0 && c.named == 0 {
-		return callTwice(context.WithValue(ctx, urgent{}, nil), c, request, waitMs, send)
+		return callUrgently(context.WithValue(ctx, urgent{}, nil), c, request, wait, send)
 	}
+	return callHome(ctx, c, request, wait, send)
+}
+
+// callHome is call without standbys.
+func callHome[R proto.Message](ctx context.Context, c *Client, request proto.Message, wait time.Duration,
+	send func(context.Context, *endpoint) (R, error)) (R, error) {
 	return callBy(ctx, c, func(e *endpoint) (R, error) {
-		wait := time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond // no server holds it for longer
 		if c.asksOnly(e) {
 			return callOnce(ctx, c, e, request, wait, send)
 		}

@@ -2,12 +2,23 @@ package hedge
 
 import "time"
 
-// mostHostsAServer leaves a relay of the usual size room for two connections a host, even while half of the relays are down.
-const mostHostsAServer = 4000
+const (
+	// mostPaths is a majority of five keepers, and so more than a site has.
+	mostPaths = 3
+	// connectionsAServer leaves a relay of the usual size room, even while half of the relays are down.
+	connectionsAServer = 8000
+	// Keepers answer every copy of a poll, however many relays there are. So only up to mostHostsOnAllPaths get the last path.
+	mostHostsOnAllPaths = 10_000
+)
 
-// RoomForStandbys reports whether each host may keep a connection to a second server.
-func RoomForStandbys(hosts, servers int) bool {
-	return servers > 1 && hosts <= servers*mostHostsAServer
+// Paths returns how many servers get each host's urgent calls.
+func Paths(hosts, servers int) int {
+	wanted := mostPaths
+	if hosts > mostHostsOnAllPaths {
+		wanted--
+	}
+	room := servers * connectionsAServer / max(hosts, 1)
+	return max(min(wanted, room, servers), 1)
 }
 
 // AllDials returns the time over which hosts spread the handshakes that can wait.

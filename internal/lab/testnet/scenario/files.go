@@ -25,7 +25,7 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	serversFor := func(connections int) int { return (connections-1)/min(room, comfortable) + 1 }
 	advised, direct := serversFor(connections), connections
 	if s.OwnConnections && s.Keepers > 1 {
-		direct *= 2 // a host also calls a second keeper
+		direct *= max(hedge.Paths(connections, s.Keepers), 2) // a host always checks with a second keeper
 	}
 	fitted := *s
 	if s.Relays == 0 && s.Keepers < serversFor(direct) {
@@ -33,8 +33,8 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	}
 	if fitted.Relays == 0 {
 		connections = direct
-	} else if s.OwnConnections && hedge.RoomForStandbys(connections, fitted.Relays) {
-		connections *= 2
+	} else if s.OwnConnections {
+		connections *= hedge.Paths(connections, fitted.Relays)
 	}
 	needed := (connections + room - 1) / room
 	var remedy string
