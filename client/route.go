@@ -31,7 +31,7 @@ type route struct {
 	probing atomic.Bool
 	// stranded is set from when no server takes a dial until one speaks. Then all hosts dial at once.
 	stranded atomic.Bool
-	standbys standbys
+	paths    paths
 
 	mu sync.Mutex
 	// order is the endpoints of members, the first choice first. The route is a user of home's link.

@@ -22,29 +22,39 @@ func Urgently(ctx context.Context) context.Context { return context.WithValue(ct
 
 type urgent struct{}
 
-// standbys are the servers that get urgent calls beside the client's home. It is a user of their links.
-type standbys struct {
+// paths are the servers that get urgent calls: the client's home and its standbys. It is a user of their links.
+type paths struct {
 	mu      sync.Mutex
 	servers []*endpoint
 }
 
-// of returns the standbys of a route. Each stays until it fails or becomes the home.
-func (s *standbys) of(r *route, hosts int) (chosen []*endpoint) {
-	others := r.others(r.current())
-	wanted := hedge.Paths(hosts, 1+len(others)) - 1
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, e := range slices.Concat(s.servers, others) {
-		if len(chosen) < wanted && slices.Contains(others, e) && !slices.Contains(chosen, e) && !e.avoided() {
+// renew replaces the standbys that have failed, if there are better ones.
+func (p *paths) renew(r *route, hosts int) {
+	home := r.current()
+	others := r.others(home)
+	wanted := hedge.Paths(hosts, 1+len(others))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	sound := slices.DeleteFunc(slices.Clone(p.servers), func(e *endpoint) bool { return e.avoided() || !slices.Contains(others, e) })
+	var chosen []*endpoint
+	for _, e := range slices.Concat([]*endpoint{home}, sound, others) {
+		if wanted > 1 && len(chosen) < wanted && !slices.Contains(chosen, e) {
 			e.use()
 			chosen = append(chosen, e)
 		}
 	}
-	for _, e := range s.servers {
+	for _, e := range p.servers {
 		e.release()
 	}
-	s.servers = chosen
-	return chosen
+	p.servers = chosen
+}
+
+// standbys returns the paths that the route may still use, without its home.
+func (p *paths) standbys(r *route) []*endpoint {
+	others := r.others(r.current())
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(others, func(e *endpoint) bool { return !slices.Contains(p.servers, e) })
 }
 
 // callUrgently is call, unless a standby has a good answer first. A standby that loses goes on, so that one which hangs is found out.
@@ -56,7 +66,10 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 		by     []uint64
 	}
 	hosts, dueAt := c.signed.hosts(), time.Now().Add(wait)
-	standbys := c.route.standbys.of(c.route, hosts)
+	if wait > 0 {
+		c.route.paths.renew(c.route, hosts)
+	}
+	standbys := c.route.paths.standbys(c.route)
 	if len(standbys) == 0 {
 		return callHome(ctx, c, request, wait, send)
 	}

@@ -54,7 +54,7 @@ func (r *standbyRig) timeUrgentClaim(t *testing.T) time.Duration {
 }
 
 func TestARelayThatHangsHoldsNoUrgentCallBack(t *testing.T) {
-	for _, hosts := range []uint32{25, 2000, 12_000} {
+	for hosts, paths := range map[uint32]int32{25: 3, 2000: 3, 12_000: 2} {
 		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				r := newStandbyRig(t, hosts)
@@ -64,7 +64,7 @@ func TestARelayThatHangsHoldsNoUrgentCallBack(t *testing.T) {
 				time.AfterFunc(time.Second, func() { r.relays[0].paused.Store(true) })
 				r.poll(Urgently(t.Context()), t)
 				late, took := time.Since(newsAt), r.timeUrgentClaim(t)
-				if dials := total(r.relays, dialsOf); late != 0 || took != 0 || dials != 2 {
+				if dials := total(r.relays, dialsOf); late != 0 || took != 0 || dials != paths {
 					t.Errorf("the news came %v late, and the claim took %v, after %d dials", late, took, dials)
 				}
 			})
@@ -85,7 +85,7 @@ func TestARelayThatHoldsOnlyTheNewsDelaysItByNothing(t *testing.T) {
 				for time.Now().Before(newsAt) {
 					r.poll(Urgently(t.Context()), t)
 				}
-				if late, dials := time.Since(newsAt), total(r.relays, dialsOf); late != 0 || dials != 2 {
+				if late, dials := time.Since(newsAt), total(r.relays, dialsOf); late != 0 || dials != 3 {
 					t.Errorf("the news came %v late, after %d dials", late, dials)
 				}
 			})
@@ -97,7 +97,7 @@ func TestAStandbyThatFailsIsReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*mock){"killed": (*mock).stop, "paused": func(m *mock) { m.paused.Store(true) }} {
 		t.Run(name, func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
-				r := newStandbyRig(t, 25)
+				r := newStandbyRig(t, 12_000)
 				r.poll(Urgently(t.Context()), t)
 				fail(r.relays[1])
 				for range 5 {
@@ -111,8 +111,25 @@ func TestAStandbyThatFailsIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAHomeThatHasLostARaceStaysAStandby(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		r := newStandbyRig(t, 12_000)
+		r.poll(Urgently(t.Context()), t)
+		r.relays[0].paused.Store(true)
+		must[*pb.PostClaimResponse](t)(r.PostClaim(t.Context(), new(pb.PostClaimRequest)))
+		r.relays[0].paused.Store(false)
+		time.Sleep(time.Second)
+		r.relays[1].paused.Store(true)
+		start := time.Now()
+		must[*pb.PostClaimResponse](t)(r.PostClaim(Urgently(t.Context()), new(pb.PostClaimRequest)))
+		if took := time.Since(start); took != 0 {
+			t.Errorf("the claim took %v", took)
+		}
+	})
+}
+
 func TestOnlyAPollDialsAStandbyAndOnlyIfServersHaveRoom(t *testing.T) {
-	for hosts, want := range map[uint32]int32{12_000: 2, 12_001: 1} {
+	for hosts, want := range map[uint32]int32{8000: 3, 8001: 2, 12_000: 2, 12_001: 1} {
 		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				r := newStandbyRig(t, hosts)

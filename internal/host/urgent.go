@@ -6,7 +6,7 @@ import (
 	"kestrelgrid.example/assay/client"
 )
 
-// urgently has a poll go to two servers, so that one which hangs cannot hold the challenge back. That also keeps a connection
+// urgently has a poll go to several servers, so that one which hangs cannot hold the challenge back. That also keeps connections
 // ready for the closing post. Polls for the seed and during the votes go to one, since servers are busiest then.
 func (v *view) urgently(ctx context.Context, waitMs int64) context.Context {
 	e, endsAt := v.epoch, v.clock.now()+waitMs
