@@ -97,21 +97,46 @@ func TestFlippedBitInACheckCostsOnlyTheSlotsOverIt(t *testing.T) {
 func TestBriefsThatAreAllAlteredLeadToNoVoteAndFewRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, ballots := newRecord(t, equalWeights(8)...), new(atomic.Int32)
-		alter := count[*pb.PostBallotRequest](ballots)
-		alter.after = func(_, response proto.Message) error {
-			answer, _ := response.(*pb.GetBriefsResponse)
-			for brief := range slices.Chunk(answer.GetBriefs(), vote.BriefSize(protocol.FirstRound)) {
-				brief[len(brief)-1] ^= 1
-			}
-			return nil
-		}
-		h := r.start(0, honest, alter.install)
+		h := r.start(0, honest, alterAllBriefs(ballots).install)
 		r.startFrom(1, honest)
 		p := r.net.Hosts[0].In(r.settle()).GetPayout()
 		if p.GetBurnt() > 0 || p.GetReward() == 0 || h.Counters().Votes.Load() > 0 || ballots.Load() > 2*sweepsPerWindow {
 			t.Errorf("after %d ballots, the payout is %v", ballots.Load(), p)
 		}
 	})
+}
+
+func TestALookAtTheRecordThatBringsNoNewsHastensNoSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, ballots := newRecord(t, equalWeights(8)...), new(atomic.Int32)
+		h := r.start(0, honest, alterAllBriefs(ballots).install)
+		r.startFrom(1, honest)
+		r.until(func(e *pb.Epoch) bool { return e.GetSeal() != nil })
+		time.Sleep(10 * time.Second)
+		before := ballots.Load()
+		for range 5 {
+			if err := h.watch(t.Context(), 0, 0); err != nil {
+				t.Error(err)
+			}
+			synctest.Wait()
+		}
+		if more := ballots.Load() - before; before == 0 || more > 0 {
+			t.Errorf("after %d ballots, five looks led to %d more", before, more)
+		}
+	})
+}
+
+// alterAllBriefs damages every brief, and counts the ballots.
+func alterAllBriefs(ballots *atomic.Int32) *tap {
+	alter := count[*pb.PostBallotRequest](ballots)
+	alter.after = func(_, response proto.Message) error {
+		answer, _ := response.(*pb.GetBriefsResponse)
+		for brief := range slices.Chunk(answer.GetBriefs(), vote.BriefSize(protocol.FirstRound)) {
+			brief[len(brief)-1] ^= 1
+		}
+		return nil
+	}
+	return alter
 }
 
 func TestHostCastsNoVoteOnAFindingThatItsOwnRunRefutes(t *testing.T) {

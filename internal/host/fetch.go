@@ -54,20 +54,26 @@ func (r *round) keepFetching() bool {
 func (r *round) awaitNextSweep(began time.Time, before *view) {
 	longest := min(millis(r.params().GetValidationMs()/sweepsPerWindow), millis(longestPollMs))
 	latest := time.After(longest)
-	growth := began.Sub(r.began) / 2
-	if r.damageIsWide.Load() {
-		growth *= 2 // each sweep then makes only a ballot that is refused
-	}
-	gap := min(max(growth, firstPause), longest)
-	select {
-	case <-time.After(gap - time.Since(began)):
-	case <-before.superseded:
-	case <-r.ctx.Done():
-	}
+	gap := min(max(began.Sub(r.began)/2, firstPause), longest)
+	r.awaitNews(before, gap-time.Since(began))
 	for r.hasUnchecked() {
 		select {
 		case <-r.drained:
 		case <-latest:
+			return
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitNews waits up to limit for another revision than a view has. A new view alone is no news: a refused ballot makes one.
+func (r *round) awaitNews(known *view, limit time.Duration) {
+	timeout := time.After(limit)
+	for v := known; v.epoch.GetRevision() == known.epoch.GetRevision(); v = r.host.view.Load() {
+		select {
+		case <-v.superseded:
+		case <-timeout:
 			return
 		case <-r.ctx.Done():
 			return
