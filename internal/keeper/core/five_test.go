@@ -20,8 +20,8 @@ type five struct {
 	log   []replica.Entry
 }
 
-// newFive returns keepers whose work phase of two minutes has just begun.
-func newFive(t *testing.T) *five {
+// newFive returns keepers whose work phase of two minutes has just begun, with some of them cut off from the start.
+func newFive(t *testing.T, cutOff ...int) *five {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) { p.WorkMs = 120_000 }})
 	f := new(five)
 	for i := range f.keepers {
@@ -30,6 +30,9 @@ func newFive(t *testing.T) *five {
 			ID: uint64(i + 1), Network: n.Network, Genesis: n.Genesis, Combine: ledgertest.Combine,
 			Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
 		}, memdisk.New())
+	}
+	for _, i := range cutOff {
+		f.moments[i].Leader = 0
 	}
 	for f.epoch().GetPhase() != pb.Phase_PHASE_WORK {
 		f.run(core.MaxPause)
@@ -73,6 +76,18 @@ func TestTwoKeepersThatReturnMakeUpNoOutage(t *testing.T) {
 	f.run(90 * time.Second)
 	if e := f.epoch(); e.GetOutageMs() > 0 || e.GetSealedAt() == 0 {
 		t.Errorf("the epoch is {%v}", e)
+	}
+}
+
+func TestTwoKeepersThatMissedTheChallengeMakeUpNoOutage(t *testing.T) {
+	for _, away := range []time.Duration{2 * time.Second, 7 * time.Second} {
+		f := newFive(t, 3, 4)
+		f.run(away)
+		f.moments[3].Leader, f.moments[4].Leader = 1, 1
+		f.run(125 * time.Second)
+		if e := f.epoch(); e.GetOutageMs() > 0 || e.GetAttempt() > 0 || e.GetSealedAt() == 0 {
+			t.Errorf("after %v away, the epoch is {%v}", away, e)
+		}
 	}
 }
 

@@ -166,7 +166,10 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		return MaxPause
 	}
 	untilDue := millis(min(p.nextReport(view, reported)-now.Record, MaxPause.Milliseconds()))
-	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !justTold {
+	// Word of the challenge goes at once, unless a majority has served since, and a gap in this keeper's service would get ahead of theirs.
+	served := view.Summary().GetServedUntil()
+	hurries := justTold && (served <= p.telling.stamp || !p.hasGap(reported, served))
+	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !hurries {
 		return wait
 	}
 	b := &beat{until: until}
@@ -190,10 +193,19 @@ func (p *pulse) nextReport(view *ledger.View, reported int64) int64 {
 	if !p.serving {
 		return max(nextBeat(view, reported), afterOthers)
 	}
-	if since := p.spans[len(p.spans)-1].since; since >= reported && since > served {
+	if p.hasGap(reported, served) {
 		return afterOthers
 	}
 	return nextBeat(view, reported)
+}
+
+// hasGap reports whether the keeper's service has a break that it has not reported, and that the record has not judged.
+func (p *pulse) hasGap(reported, served int64) bool {
+	if !p.serving {
+		return true
+	}
+	since := p.spans[len(p.spans)-1].since
+	return since >= reported && since > served
 }
 
 // nextBeat returns the record time of the heartbeat that follows one. One falls on each deadline.

@@ -235,3 +235,20 @@ func TestAChallengeJustAfterAnOutageIsNotTakenForTold(t *testing.T) {
 		t.Errorf("hosts may not have been back, and the epoch is {%v}", e)
 	}
 }
+
+func TestAChallengeWaitsForHostsToComeBackFromAnOutage(t *testing.T) {
+	const calm = 100 * time.Millisecond
+	for outage, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second, time.Minute: 3 * time.Second} {
+		r := newRig(time.Minute)
+		r.runUntil(pb.Phase_PHASE_WAITING, time.Hour)
+		r.work(time.Duration(r.View().Summary().GetDueAt()-r.now.Record)*time.Millisecond - rigStep)
+		r.now.Leader = 0
+		r.work(outage)
+		r.now.Leader = 1
+		backAt := r.now.Now
+		r.runUntil(pb.Phase_PHASE_WORK, time.Minute)
+		if took := r.now.Now - backAt; took < want || took > want+calm {
+			t.Errorf("after an outage of %v, the challenge took %v", outage, took)
+		}
+	}
+}

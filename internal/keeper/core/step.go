@@ -79,8 +79,14 @@ func (c *Core) queueShare(now Moment) error {
 	if wanted == nil || now.Now < s.notBefore && proto.Equal(wanted, s.tried) {
 		return nil
 	}
-	if wanted.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE && !c.hasTimedLog(now.Now) {
-		return nil
+	if wanted.GetPurpose() == pb.Purpose_PURPOSE_CHALLENGE {
+		if !c.hasTimedLog(now.Now) {
+			return nil
+		}
+		if wait := c.pulse.untilHostsListen(now, view); wait > 0 && !proto.Equal(wanted, s.tried) {
+			s.tried, s.notBefore = wanted, now.Now+wait
+			return nil
+		}
 	}
 	s.tried, s.notBefore = wanted, now.Now+shareGap
 	partial, err := c.config.Sign(view.Roster(), protocol.BeaconMessage(c.network, wanted))

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -27,6 +28,24 @@ type telling struct {
 // noteBreak takes in how long ago the keeper last served.
 func (t *telling) noteBreak(now, length time.Duration) {
 	t.hostsBackAt = max(t.hostsBackAt, now+min(length, longestReturn))
+}
+
+// untilHostsListen returns how long the keeper holds its share of a challenge back. After each break in its service,
+// hosts get as long again to come back, up to the time in which a challenge must be told. A network's first epoch waits for the operator instead.
+func (p *pulse) untilHostsListen(now Moment, view *ledger.View) (wait time.Duration) {
+	if view.Number() == 1 {
+		return 0
+	}
+	spans := p.spans
+	if !p.serving || now.Now-p.lookedAt > hitch(view) {
+		spans = append(slices.Clip(spans), span{now.Record, now.Record})
+	}
+	var brokeAt int64
+	for _, s := range spans {
+		backAt := s.since + min(s.since-brokeAt, ledger.TellingMs(view.Summary().GetParams()))
+		wait, brokeAt = max(wait, millis(backAt-max(now.Record, s.since))), s.until
+	}
+	return wait
 }
 
 // note takes in one look at the keeper, given the time of the last. It reports whether the challenge has just got out.
