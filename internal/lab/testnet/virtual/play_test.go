@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 	"kestrelgrid.example/assay/internal/lab/testnet/virtual"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 var (
@@ -71,27 +70,25 @@ func withFault(t *testing.T, relays int, hostDelay time.Duration, fault string) 
 	return s
 }
 
-// losePay is play for a known issue: every promise must hold, but honest hosts are expected to lose pay.
-func losePay(t *testing.T, s *scenario.Scenario, cause string) {
-	r := playOut(t, s)
-	if len(r.Violations) > 0 {
-		t.Errorf("promises were broken: %v", r.Violations)
-	}
-	failure := soak.Judge(s, r, nil)
-	knownbug.Want(t, failure == "", "with %s, %s", cause, failure)
-}
-
 func TestASlowCommitOfTheChallengeCostsNoPay(t *testing.T) {
 	t.Parallel()
 	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
 	play(t, s)
 }
 
-func TestKnownIssueBothPathsLost(t *testing.T) {
+func TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay(t *testing.T) {
 	t.Parallel()
 	// The scenario's seed gives each of the two faults another relay.
 	const freeze = `{epoch = 1, action = "pause", target = "relay", at = "seal-700ms", for = "5s"},`
-	losePay(t, withFault(t, 3, 100*time.Millisecond, freeze+freeze), "two of three relays frozen just before the closing post")
+	play(t, withFault(t, 3, 100*time.Millisecond, freeze+freeze))
+}
+
+func TestASiteThatFreezesUnderTheClosingPostCostsNoPay(t *testing.T) {
+	t.Parallel()
+	const freeze = `{epoch = 1, action = "pause", target = "follower", at = "seal-420ms", for = "5s"},
+		{epoch = 1, action = "pause", target = "leader", at = "seal-410ms", for = "5s"},
+		{epoch = 1, action = "pause", target = "relay", at = "seal-400ms", for = "5s"}`
+	play(t, withFault(t, 2, 10*time.Millisecond, freeze))
 }
 
 func TestHonestHostsLoseNoPay(t *testing.T) {
