@@ -211,3 +211,24 @@ func TestAClientWithNoHedgeLeftStillLeavesAServerThatHangs(t *testing.T) {
 		must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
 	})
 }
+
+// The machine of a frozen relay accepts the dial, and the handshake hangs. Before that, answers were slow for the keepers' queue.
+func TestACrowdGetsPastSeveralFrozenRelays(t *testing.T) {
+	for frozen, within := range map[int]time.Duration{2: 10 * time.Second, 4: 18 * time.Second, 6: 36 * time.Second} {
+		t.Run(fmt.Sprint(frozen), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, 15)
+				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
+				must[any](t)(nil, claim(t, c))
+				c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 100_000)
+				c.route.pace = hedge.Pace{}
+				c.route.noteAnswerTime(1500*time.Millisecond, true)
+				for _, m := range preferred[:frozen] {
+					m.stuck.Store(1)
+					m.handshake = 10 * time.Minute
+				}
+				must[any](t)(nil, claimWithin(t, c, within))
+			})
+		})
+	}
+}

@@ -170,6 +170,10 @@ func (t Terms) lateAt(one Try, earlier []Try) time.Time {
 			allowed = min(growth*allowed, max(allowed, Limit))
 		}
 	}
+	// The delay and its growth stand for the log's queue, in which no handshake waits. A server says so if its own holds one up.
+	if one.Stage != Sent && t.Cold == 0 {
+		allowed = min(allowed, 2*LongestQuiet)
+	}
 	// A server that has shown life for some time may be silent for twice as long, so the gaps between probes double.
 	alive := max(one.HeardAt.Sub(one.OwedFrom()), 0)
 	silentAt := one.OwedFrom().Add(SlowFactor*alive + allowed)
