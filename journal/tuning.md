@@ -117,11 +117,11 @@ The *delay* is three times the client's quickest answer, and at least 250 ms. It
 | at the latest | the *patience*, and the delay for each KiB of the request. A call that moves under 1 KiB has at most 2 ms a host. |
 | behind others that are stuck at the same step | three times as long for each, or nine if they have been sent |
 
-- A new client's first dial gets 2 s more. Once every server's port was closed, a dial gets 2 ms a host more, up to 15 s.
+- A silent dial or handshake has at most 4 s, but a new client's first gets 2 s more than the table says. Once every server's port was closed, a dial gets 2 ms a host more, up to 15 s.
 - The patience is an eighth of the open phase, from 2 s to 30 s, or 5 s until the client has seen an epoch. For an opening or a ballot it is at least 0.2 ms a host, up to a quarter of the window or 150 s.
 - A hedge first times a round trip, and sends the call only once the other tries are late by three times that, or nine for an upload on a full link. So a full uplink, or servers that are all short of CPU, get no second copy.
 - A client may lose three hedges at once, and one more every 10 s. One that wins costs nothing, nor does one from a server that answers no ping.
-- A host that calls keepers directly keeps a second connection, [to check the first](../docs/security.md#one-faulty-keeper). With up to 4,000 hosts for each server, its poll for the challenge and its closing post go to two servers at once. With more, a server that hangs then costs its hosts seconds of work.
+- A host that calls keepers directly keeps a second connection, [to check the first](../docs/security.md#one-faulty-keeper). Its poll for the challenge and its closing post go to [up to three servers](spare-copies.md) at once.
 - Streams and parts of a module are not sent twice. After a quiet second, a call for the status is hedged in their place.
 - An order that was sent twice is carried out once, and may be answered as `repeated`.
 
