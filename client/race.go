@@ -267,10 +267,20 @@ func (r *race) take(n *entrant) (outcome *entrant) {
 	spoke := n == r.first || n.Stage == hedge.Sent && pb.ReasonOf(n.err) == pb.Reason_REASON_UNAVAILABLE
 	if len(r.open) == 0 || spoke && !slices.ContainsFunc(r.open, (*entrant).hasConnection) {
 		r.client.route.move(r.first.endpoint, n.endpoint)
+		r.avoidHungDials()
 		r.withdrawOthers()
 		return r.first
 	}
 	return nil
+}
+
+// avoidHungDials keeps the call's next race from trying the same servers again.
+func (r *race) avoidHungDials() {
+	for _, n := range r.open {
+		if min(time.Since(n.start), n.endpoint.quietFor()) > hedge.LongestQuiet {
+			n.endpoint.avoid()
+		}
+	}
 }
 
 // noteFailure gives an endpoint a rest. If it was the client's home and cannot be reached, an entrant that is still open takes that place.
