@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/socket"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/frames"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -104,7 +105,7 @@ func (s *Server) Run(ctx context.Context, plain net.Listener) error {
 	s.chargeHTTP2(server)
 	connections := listen.Limit(s.part(connectionsPart) / connectionBytes)
 	s.metrics.showFullness("connections", connections.Used)
-	if err := listen.Serve(ctx, server, listener{plain, s.memory}, connections); err != nil {
+	if err := listen.Serve(ctx, server, listener{socket.Listener(plain), s.memory}, connections); err != nil {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return nil

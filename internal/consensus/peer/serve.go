@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/socket"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -39,7 +40,7 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 		t.takeIntroductions(server)
 	}
 	// Only strangers count against the limit: a member is exempt once its handshake is done.
-	return listen.Serve(ctx, server, listener, listen.Limit(listen.Few))
+	return listen.Serve(ctx, server, socket.Listener(listener), listen.Limit(listen.Few))
 }
 
 func (t *Transport) keyOfMember(id uint64) ed25519.PublicKey {

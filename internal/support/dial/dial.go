@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/socket"
 )
 
 // RedialEvery is how often a dial that gets no reply is tried afresh.
@@ -76,5 +77,6 @@ func Promptly(ctx context.Context, dial Func, slowdown time.Duration, network, a
 func Patiently(ctx context.Context, dial Func, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, Limit)
 	defer cancel()
-	return Promptly(ctx, dial, 1, "tcp", address)
+	conn, err := Promptly(ctx, dial, 1, "tcp", address)
+	return socket.Quiet(conn), err
 }

@@ -2,6 +2,7 @@ package dial
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ const (
 // RepeatSoon has TCP repeat a lost packet soon, and at first at an even pace. Both ends must ask for it, or one
 // takes the other's delayed acknowledgements for losses. It is not for hosts, whose thin links repeats would fill.
 func RepeatSoon(conn net.Conn) {
-	socket, ok := conn.(*net.TCPConn)
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return
 	}
