@@ -88,7 +88,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
 		Node: nodeService{k.intake, poller}, Record: record, Proof: proofs, Admin: operator, Operator: operator,
-		OpenEpoch: k.latest.OpenEpoch, Health: k.health.Check, Guard: k.health.Guard,
+		OpenEpoch: k.latest.OpenEpoch, Health: k.health.Check, Guard: k.health.Guard, NeverWaits: polls.NeverWaits,
 		Metrics: k.metrics.Prefixed, Gatherer: k.metrics.Registry, Logger: k.log,
 	})
 	k.uplink.Register(k.server)

@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/stack"
 	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -56,7 +57,7 @@ func withFrames(config *tls.Config) *tls.Config {
 	return config
 }
 
-// framedConnection is a connection that speaks frames. One goroutine reads it, and each call has one that writes its answer.
+// framedConnection is a connection that speaks frames. One goroutine reads it, and each call that may wait has one that writes its answer.
 type framedConnection struct {
 	*connection
 	server  *Server
@@ -155,10 +156,7 @@ func (f *framedConnection) readCall(h frames.Header) error {
 	}
 	request := method.NewRequest()
 	malformed := binaryCodec{}.Unmarshal(body.Bytes, request)
-	ctx, cancel := context.WithTimeout(context.WithValue(f.open, callKey{}, c), cmp.Or(c.limits.Timeout, answerTimeout))
-	f.track(h.Call, cancel)
-	go func() {
-		defer f.finish(c, h.Call)
+	respond := func(ctx context.Context) {
 		var response proto.Message
 		err := f.server.run(h.Path, func() (err error) {
 			if malformed != nil {
@@ -171,6 +169,20 @@ func (f *framedConnection) readCall(h frames.Header) error {
 			return c.holdAnswer(response)
 		})
 		f.answer(c, h.Call, response, err)
+		c.hold.Release()
+		f.countBusy(-1)
+	}
+	ctx := context.WithValue(f.open, callKey{}, c)
+	if f.server.config.NeverWaits(request) {
+		respond(ctx)
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, cmp.Or(c.limits.Timeout, answerTimeout))
+	f.track(h.Call, cancel)
+	go func() {
+		stack.Grow()
+		respond(limited)
+		f.forget(h.Call)
 	}()
 	return nil
 }
@@ -240,10 +252,8 @@ func (f *framedConnection) track(number uint32, cancel context.CancelFunc) {
 	f.calls[number] = cancel
 }
 
-// finish gives back all that an answered call has held.
-func (f *framedConnection) finish(c *call, number uint32) {
-	c.hold.Release()
-	f.countBusy(-1)
+// forget ends the context of a call that is answered.
+func (f *framedConnection) forget(number uint32) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.calls[number]()

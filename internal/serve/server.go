@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/headroom"
@@ -57,6 +58,8 @@ type Config struct {
 	Health func() error
 	// Guard, if set, runs each call of a service. It may refuse the call, or replace its error.
 	Guard func(procedure string, call func() error) error
+	// NeverWaits, if set, picks out requests that are answered from memory. In frames, those need no goroutine of their own.
+	NeverWaits func(request proto.Message) bool
 
 	// Metrics takes the server's own metrics, and Gatherer gives all that /metrics shows.
 	Metrics  prometheus.Registerer
@@ -82,6 +85,9 @@ func New(config Config) *Server {
 	}
 	if config.Guard == nil {
 		config.Guard = func(_ string, call func() error) error { return call() }
+	}
+	if config.NeverWaits == nil {
+		config.NeverWaits = func(proto.Message) bool { return false }
 	}
 	s := &Server{config: config, mux: http.NewServeMux(), methods: frames.Methods{}, limits: limitsByPath(), memory: admit.NewMemory(0)}
 	s.checkpoints.Weighted = semaphore.NewWeighted(s.part(checkpointsPart))

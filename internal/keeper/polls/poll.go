@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -60,6 +62,17 @@ func CheckHostSuits(view *ledger.View, r *pb.WatchRequest) error {
 			"this network's %s needs a host of rules %d: upgrade assay, and start it again on the same folder", need, rules)
 	}
 	return nil
+}
+
+// NeverWaits reports whether a keeper answers a request at once, from memory.
+func NeverWaits(request proto.Message) bool {
+	switch r := request.(type) {
+	case *pb.GetStatusRequest:
+		return true
+	case *pb.WatchRequest:
+		return r.GetAfterRevision() == 0
+	}
+	return false
 }
 
 func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
