@@ -10,6 +10,7 @@ package columns
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"sort"
 )
@@ -61,7 +62,12 @@ func (k Keys) Find(key []byte) (place int, found bool) {
 	if len(key) != KeySize {
 		return 0, false
 	}
-	return sort.Find(k.Len(), func(place int) int { return bytes.Compare(key, k.At(place)) })
+	start := binary.BigEndian.Uint64(key)
+	place = sort.Search(k.Len(), func(place int) bool {
+		other := binary.BigEndian.Uint64(k[place*KeySize:])
+		return other > start || other == start && bytes.Compare(k.At(place), key) >= 0
+	})
+	return place, place < k.Len() && bytes.Equal(k.At(place), key)
 }
 
 // A form says how some bytes are stored.

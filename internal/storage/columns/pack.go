@@ -2,10 +2,10 @@ package columns
 
 import (
 	"bytes"
-	"compress/flate"
 	"encoding/binary"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -13,7 +13,7 @@ import (
 const ownCodeBytes = 512
 
 var compressors = sync.Pool{New: func() any {
-	const level = 4
+	const level = 5
 	w, _ := flate.NewWriter(nil, level) // it fails only for an unknown level
 	return w
 }}

@@ -3,13 +3,13 @@ package columns
 import (
 	"bytes"
 	"cmp"
-	"compress/flate"
 	"encoding/binary"
 	"io"
 	"iter"
 	"slices"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
