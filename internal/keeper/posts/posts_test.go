@@ -4,11 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // instantCore applies each command as it is submitted.
@@ -101,5 +104,22 @@ func TestHeartbeatsWaitForAPostUntilItIsSubmittedOrTurnedAway(t *testing.T) {
 	}
 	if !slices.Equal(submittedOnLeaving, []int{0, 1}) {
 		t.Errorf("junk and a claim left the queue with %v submitted", submittedOnLeaving)
+	}
+}
+
+func TestOfRepeatsOnlyALoggedBallotNeedsNoQuorumRead(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})
+	h := n.Hosts[0]
+	h.Claim(256, 256)
+	claim := &post{command: h.ClaimCommand(h.Work(256, 256))}
+	claim.preview(n.View())
+	n.Seal()
+	h.Open()
+	cast := h.BallotOf(protocol.FirstRound, h.Votes(protocol.FirstRound, n.Honest)[0])
+	first := h.Cast(cast).Receipt
+	ballot := &post{command: &pb.Command{Kind: &pb.Command_Ballot{Ballot: cast}}}
+	ballot.preview(n.View())
+	if !claim.stale || ballot.stale || first == nil || !proto.Equal(ballot.result.Receipt, first) {
+		t.Errorf("the claim's repeat is %+v, and the ballot's %+v", claim, ballot)
 	}
 }
