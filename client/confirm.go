@@ -30,6 +30,8 @@ type confirmation struct {
 	// done is closed when calls need no longer wait.
 	done   chan struct{}
 	nextAt atomic.Pointer[time.Time]
+	// forHost is set once a host has watched the record.
+	forHost atomic.Bool
 }
 
 // confirmRoster returns once the other keepers have had their chance to show a later roster.
@@ -41,7 +43,10 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 	checks.first.Do(func() {
 		checks.done = make(chan struct{})
 		checks.nextAt.Store(new(time.Now().Add(retry.Jitter(reconfirmEvery))))
-		c.route.current() // so that the connection to its home stays open
+		// The connection to its home stays open, and so does a host's to its next choice, which it will ask for second opinions.
+		if others := c.route.others(c.route.current()); len(others) > 0 && checks.forHost.Load() {
+			others[0].kept.Do(others[0].use)
+		}
 		go askAll(now.direct, checks.done)
 	})
 	if due := checks.nextAt.Load(); time.Now().After(*due) && checks.nextAt.CompareAndSwap(due, new(time.Now().Add(retry.Jitter(reconfirmEvery)))) {

@@ -109,3 +109,19 @@ func TestAskingAllKeepersCostsOneDialEachAndLittleTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostAsksASecondKeeperWithNoSecondDial(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		request := &pb.WatchRequest{Host: make([]byte, 32)}
+		must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
+		time.Sleep(2 * time.Second)
+		must[*pb.WatchResponse](t)(c.Via(c.Preferred()[1]).Watch(t.Context(), request))
+		for i, m := range preferred {
+			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i < 2) {
+				t.Errorf("choice %d was dialled %d times, and has %d connections open", i, dials, open)
+			}
+		}
+	})
+}

@@ -56,7 +56,8 @@ func (t target) secure(network []byte) *tls.Config {
 		config.VerifyConnection = nil
 	}
 	// All that a client sends is public or sealed already, so a post-quantum exchange would protect nothing.
-	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	// Every server of TLS 1.3 has P-256, and Go makes such a key in a quarter of the time of one for X25519.
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	// Otherwise an opening would be cut into small records, with a system call and a packet for each.
 	config.DynamicRecordSizingDisabled = true
 	return config

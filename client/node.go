@@ -19,6 +19,9 @@ import (
 // Watch waits for the open epoch to change. The client follows any roster or list of relays in the answer.
 func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	c.cluster.watchedAt.Store(new(time.Now()))
+	if len(r.GetHost()) > 0 {
+		c.cluster.confirmation.forHost.Store(true)
+	}
 	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
 		request := proto.CloneOf(r)
 		request.WaitMs = attemptOf(ctx).wait.Milliseconds()
