@@ -207,3 +207,28 @@ func TestWhenRoomIsShortFramedClientsThatStallAreEvictedAndASlowOneIsNot(t *test
 		t.Errorf("the slow upload got a frame of kind %d first, and of kind %d last", first.Kind, last.Kind)
 	}
 }
+
+func TestCallsThatNeverWaitAreAnsweredInOrderBesideOneThatDoes(t *testing.T) {
+	t.Parallel()
+	const calls = 200
+	f := newFixture(t)
+	f.config.NeverWaits = func(request proto.Message) bool {
+		_, isClaim := request.(*pb.PostClaimRequest)
+		return isClaim
+	}
+	conn, sent := f.dialFrames(), header(frames.Call, calls, api.NodeServiceWatchProcedure, 0)
+	for call := range uint32(calls) {
+		sent = append(sent, header(frames.Call, call, api.NodeServicePostClaimProcedure, 0)...)
+	}
+	get(conn.Write(sent))
+	in := frames.Reader{From: conn}
+	for next := uint32(0); next < calls; {
+		switch h := get(in.Next()); {
+		case h.Kind == frames.Answer && h.Call == next:
+			next++
+		case h.Kind != frames.Alive:
+			t.Fatalf("%+v came in place of answer %d", h, next)
+		}
+	}
+	f.until("only the poll counts", func() bool { return f.memory.Used() == callBytes })
+}
