@@ -38,41 +38,60 @@ func (s *Store) storedFigures(number uint64) (stored, *pb.Figures, error) {
 }
 
 // Figures returns those of a stored epoch.
-func (s *Store) Figures(number uint64) (*pb.Figures, error) {
-	if figures, known := s.oldFigures.Load(number); known {
+func (s *Store) Figures(number uint64) (*pb.Figures, error) { return s.Digests().Figures(number) }
+
+// Digests reads digests for one goroutine.
+type Digests struct {
+	store *Store
+	// Decoded counts the accounts and commands that were read for epochs with no digest.
+	Decoded int
+}
+
+// Digests returns a reader that has counted nothing yet.
+func (s *Store) Digests() *Digests { return &Digests{store: s} }
+
+// Figures returns those of a stored epoch.
+func (d *Digests) Figures(number uint64) (*pb.Figures, error) {
+	if figures, known := d.store.oldFigures.Load(number); known {
 		return figures.(*pb.Figures), nil
 	}
-	e, figures, err := s.storedFigures(number)
+	e, figures, err := d.store.storedFigures(number)
 	if !errors.Is(err, errNoDigest) {
 		return figures, err
 	}
-	_, after, err := s.Checkpoints(number)
+	_, after, err := d.checkpoints(number)
 	if err != nil {
 		return nil, err
 	}
 	figures = ledger.SettledFigures(e.summary, after)
-	s.oldFigures.Store(number, figures)
+	d.store.oldFigures.Store(number, figures)
 	return figures, nil
 }
 
 // Orders returns the orders of a stored epoch, as they were carried out.
-func (s *Store) Orders(number uint64) ([]*pb.OrderSummary, error) {
-	e, _, err := s.storedFigures(number)
+func (d *Digests) Orders(number uint64) ([]*pb.OrderSummary, error) {
+	e, _, err := d.store.storedFigures(number)
 	if err == nil {
 		return page[pb.OrderSummary](e, numberKey(sectionDigest, 1), math.MaxInt)
 	} else if !errors.Is(err, errNoDigest) {
 		return nil, err
 	}
-	before, after, err := s.Checkpoints(number)
+	before, after, err := d.checkpoints(number)
 	if err != nil {
 		return nil, err
 	}
 	recalled := func(o *pb.PastOrder) bool { return o.GetEpoch() != number }
-	return e.summarize(slices.DeleteFunc(ordersAdded(before, after), recalled))
+	return d.summarize(e, slices.DeleteFunc(ordersAdded(before, after), recalled))
+}
+
+func (d *Digests) checkpoints(number uint64) (before, after *pb.Checkpoint, err error) {
+	before, after, err = d.store.Checkpoints(number)
+	d.Decoded += len(before.GetAccounts()) + len(after.GetAccounts())
+	return before, after, err
 }
 
 // summarize finds some orders in the log. That does not say which try of an order counted, so one with several gets no time.
-func (e stored) summarize(orders []*pb.PastOrder) ([]*pb.OrderSummary, error) {
+func (d *Digests) summarize(e stored, orders []*pb.PastOrder) ([]*pb.OrderSummary, error) {
 	if len(orders) == 0 {
 		return nil, nil
 	}
@@ -85,6 +104,7 @@ func (e stored) summarize(orders []*pb.PastOrder) ([]*pb.OrderSummary, error) {
 			return nil, err
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
+			d.Decoded++
 			o := command.GetOrder()
 			i, sought := places[o.GetId()]
 			if !sought || !bytes.Equal(protocol.OrderContentHash(o), orders[i].GetContentHash()) {

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -18,15 +19,27 @@ const (
 	longestSearch = 200 * time.Millisecond
 	// ordersPageBytes ends a page of orders early.
 	ordersPageBytes = 512 << 10
+	// decodedWork is what a client is charged for each account or command of such an older epoch.
+	decodedWork = 3 * time.Microsecond
 )
 
 // digests reads one part of epochs' digests for one call.
 type digests[T any] struct {
 	*Service
 	open   func(*ledger.View) T
-	stored func(number uint64) (T, error)
-	// took is the time spent on reading, which the client is charged.
+	stored func(*epochs.Digests, uint64) (T, error)
+	reader *epochs.Digests
+	files  int
+	// took includes waits for the disk or a bucket, so it ends a page but is not charged.
 	took time.Duration
+}
+
+func newDigests[T any](s *Service, open func(*ledger.View) T, stored func(*epochs.Digests, uint64) (T, error)) *digests[T] {
+	return &digests[T]{Service: s, open: open, stored: stored, reader: s.Core.Store().Digests()}
+}
+
+func (d *digests[T]) work() time.Duration {
+	return time.Duration(d.files)*fileWork + time.Duration(d.reader.Decoded)*decodedWork
 }
 
 // of needs a quorum unless the epoch is settled. Number 0 is the open one.
@@ -54,9 +67,10 @@ func (d *digests[T]) of(ctx context.Context, number uint64) (none T, _ error) {
 			return timed{}, err
 		}
 		start := time.Now()
-		digest, err := d.stored(number)
+		digest, err := d.stored(d.reader, number)
 		return timed{digest, time.Since(start)}, err
 	})
+	d.files++
 	d.took += read.took
 	return read.digest, err
 }
@@ -66,7 +80,7 @@ func (s *Service) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*p
 	if n := len(r.GetEpochs()); n == 0 || n > protocol.MaxFigures {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for 1 to %d epochs, not %d", protocol.MaxFigures, n)
 	}
-	answer, read := new(pb.ListFiguresResponse), digests[*pb.Figures]{Service: s, open: (*ledger.View).Figures, stored: s.Core.Store().Figures}
+	answer, read := new(pb.ListFiguresResponse), newDigests(s, (*ledger.View).Figures, (*epochs.Digests).Figures)
 	for _, number := range r.GetEpochs() {
 		figures, err := read.of(ctx, number)
 		if err != nil {
@@ -77,7 +91,7 @@ func (s *Service) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*p
 			break
 		}
 	}
-	return answer, serve.Spend(ctx, read.took)
+	return answer, serve.Spend(ctx, read.work())
 }
 
 // ListOrders uses the next order's epoch, and its place in that, as the page token.
@@ -93,7 +107,7 @@ func (s *Service) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	read := digests[[]*pb.OrderSummary]{Service: s, open: (*ledger.View).Orders, stored: s.Core.Store().Orders}
+	read := newDigests(s, (*ledger.View).Orders, (*epochs.Digests).Orders)
 	answer, bytes := new(pb.ListOrdersResponse), 0
 	hasRoom := func() bool { return len(answer.Orders) < pageSize(r.GetPageSize()) && bytes < ordersPageBytes }
 	for at.Epoch <= last && hasRoom() && read.took <= longestSearch {
@@ -112,5 +126,5 @@ func (s *Service) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.
 	if at.Epoch <= last {
 		answer.NextPageToken = fmt.Sprintf(placeToken, at.Epoch, at.Index)
 	}
-	return answer, serve.Spend(ctx, read.took)
+	return answer, serve.Spend(ctx, read.work())
 }
