@@ -43,10 +43,7 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 	checks.first.Do(func() {
 		checks.done = make(chan struct{})
 		checks.nextAt.Store(new(time.Now().Add(retry.Jitter(reconfirmEvery))))
-		// The connection to its home stays open, and so does a host's to its next choice, which it will ask for second opinions.
-		if others := c.route.others(c.route.current()); len(others) > 0 && checks.forHost.Load() {
-			others[0].kept.Do(others[0].use)
-		}
+		c.keepConnections()
 		go askAll(now.direct, checks.done)
 	})
 	if due := checks.nextAt.Load(); time.Now().After(*due) && checks.nextAt.CompareAndSwap(due, new(time.Now().Add(retry.Jitter(reconfirmEvery)))) {
@@ -64,6 +61,19 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// keepConnections has the connection to the client's home outlast askAll. For a while, so do those that a host would dial again at once.
+func (c *Client) keepConnections() {
+	others := c.route.others(c.route.current())
+	if !c.cluster.confirmation.forHost.Load() {
+		return
+	}
+	standbys := hedge.Paths(1, 1+len(others)) - 1
+	for _, e := range others[:standbys] {
+		e.use()
+		time.AfterFunc(silenceLimit, e.release)
 	}
 }
 

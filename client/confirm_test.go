@@ -118,6 +118,7 @@ func TestAHostAsksASecondKeeperWithNoSecondDial(t *testing.T) {
 		must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
 		time.Sleep(2 * time.Second)
 		must[*pb.WatchResponse](t)(c.Via(c.Preferred()[1]).Watch(t.Context(), request))
+		time.Sleep(2 * silenceLimit)
 		for i, m := range preferred {
 			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i < 2) {
 				t.Errorf("choice %d was dialled %d times, and has %d connections open", i, dials, open)
