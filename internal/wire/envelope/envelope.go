@@ -115,7 +115,7 @@ func Check(network []byte, keepers []*pb.Keeper, q *pb.Question, reply *pb.AskRe
 	}
 	root := climb(Leaf(q, reply.GetAnswer()), reply.GetPosition(), path)
 	key := protocol.FindKeeper(keepers, a.GetKeeper()).GetKey()
-	if protocol.CheckKeeperSignature(key, attestationHash(network, a, root), a.GetSignature()) != nil {
+	if !isSigned(key, attestationHash(network, a, root), a.GetSignature()) {
 		return errors.New("no keeper has signed its answer")
 	}
 	return nil
