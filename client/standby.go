@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/stack"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	"kestrelgrid.example/assay/internal/wire/speakers"
@@ -77,6 +78,7 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 	atHome, homeDone := context.WithCancel(context.Background())
 	aside, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
+		stack.Grow()
 		defer homeDone()
 		ctx, heard := speakers.With(ctx)
 		answer, err := callHome(ctx, c, request, wait, send)
@@ -87,6 +89,7 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 	}()
 	for _, e := range standbys {
 		go func() {
+			stack.Grow()
 			// Only a poll dials, at a moment of its own.
 			if !e.connected() && (wait == 0 || !wake.Sleep(atHome, rand.N(1+min(hedge.AllDials(hosts), wait)), nil)) {
 				return

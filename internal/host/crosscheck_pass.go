@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/stack"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -133,6 +134,7 @@ func (x *crossChecked) testWithin(delay time.Duration) {
 
 // testPending tests all statements so far. Those that no keeper could be asked about wait for the next to be noted.
 func (x *crossChecked) testPending() {
+	stack.Grow()
 	x.testing <- struct{}{}
 	defer func() { <-x.testing }()
 	x.mu.Lock()

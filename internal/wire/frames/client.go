@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/stack"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -148,6 +149,7 @@ func (c *Client) send(frame *Buffer) {
 }
 
 func (c *Client) write() {
+	stack.Grow()
 	for next := c.takeUnsent(); next != nil; next = c.takeUnsent() {
 		if _, err := c.conn.Write(next.Bytes); err != nil {
 			c.end(err)
