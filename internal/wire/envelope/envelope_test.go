@@ -41,6 +41,7 @@ func TestEveryPartOfAReplyAndItsQuestionIsSigned(t *testing.T) {
 		"keeper":       func(_ *pb.Question, r *pb.AskResponse) { r.Attestation.Keeper = 2 },
 		"time":         func(_ *pb.Question, r *pb.AskResponse) { r.Attestation.Now++ },
 		"epoch":        func(_ *pb.Question, r *pb.AskResponse) { r.Attestation.Epoch = nil },
+		"signature":    func(_ *pb.Question, r *pb.AskResponse) { r.Attestation.Signature[0]++ },
 		"longer path":  func(_ *pb.Question, r *pb.AskResponse) { r.Path = append(r.Path, make([]byte, 32)...) },
 		"broken path":  func(_ *pb.Question, r *pb.AskResponse) { r.Path = append(r.Path, 0) },
 		"all":          func(_ *pb.Question, r *pb.AskResponse) { r.Reset() },
@@ -57,6 +58,9 @@ func TestEveryPartOfAReplyAndItsQuestionIsSigned(t *testing.T) {
 		}
 		if Check([]byte("other"), keepers, questions[i], reply) == nil {
 			t.Error("it holds in another network")
+		}
+		if Check(signer.Network, nil, questions[i], reply) == nil {
+			t.Error("it holds once its keeper is gone")
 		}
 		for name, change := range changes {
 			question, changed := proto.CloneOf(questions[i]), proto.CloneOf(reply)
