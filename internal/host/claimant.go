@@ -124,8 +124,13 @@ func (c *claimant) goal(v *view) uint64 {
 	if c.outputs.failures.hopeless() {
 		limit = min(limit, c.outputs.failures.Claimable)
 	}
+	account := v.standing.GetAccount()
+	affordable := protocol.Affordable(c.params(), capital(c.params(), account, c.host.config.Restake))
+	if affordable < c.least && account.GetPayee().GetWithdrawal() > 0 {
+		return 0 // the keepers would take the stake from what it has asked for
+	}
 	// Without funds it still tries the least: the refusal tells the operator what is missing.
-	return min(limit, max(protocol.Affordable(c.params(), capital(c.params(), v.standing.GetAccount(), c.host.config.Restake)), c.least))
+	return min(limit, max(affordable, c.least))
 }
 
 // advance takes the work phase one step on: it posts, works or waits. Work goes

@@ -51,3 +51,18 @@ func TestAHostDoesNotStakeWhatItWithdraws(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostThatWithdrawsAllMakesNoClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(2)...)
+		all := r.account(1).GetBalance()
+		r.until(working)
+		r.instruct(1, &pb.Instruction{Withdrawal: &all})
+		r.start(0, honest)
+		r.start(1, honest)
+		r.until(sealed)
+		if a := r.account(1); a.GetStaked() > 0 {
+			t.Errorf("it has asked for all its funds, and its account is %v", a)
+		}
+	})
+}
