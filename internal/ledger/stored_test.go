@@ -33,9 +33,10 @@ type releasedLog struct {
 	entries []*pb.Entry
 }
 
-func eachReleasedLog(t *testing.T, test func(*testing.T, releasedLog)) {
+// eachReleasedLog runs a test on the logs of rules 1 and 2, and on those in the folders that match a pattern.
+func eachReleasedLog(t *testing.T, folders string, test func(*testing.T, releasedLog)) {
 	paths, err := filepath.Glob(filepath.Join(*logs, "*.gz"))
-	later, _ := filepath.Glob(filepath.Join(*logs, "rules4", "*.gz"))
+	later, _ := filepath.Glob(filepath.Join(*logs, folders, "*.gz"))
 	paths = append(paths, later...)
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("no logs: %v", err)
@@ -79,7 +80,7 @@ func readLog(t *testing.T, path string) (log releasedLog) {
 }
 
 func TestOldLogsReplayAsTheReleaseDid(t *testing.T) {
-	eachReleasedLog(t, func(t *testing.T, log releasedLog) {
+	eachReleasedLog(t, "rules*", func(t *testing.T, log releasedLog) {
 		l, err := ledger.New(log.network, log.genesis, ledgertest.Combine)
 		must(t, err)
 		expect := func(got proto.Message) {

@@ -74,7 +74,7 @@ func TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies(t *testing.T) {
 			t.Errorf("some case never came up: %v", counts)
 		}
 	})
-	eachReleasedLog(t, func(t *testing.T, log releasedLog) {
+	eachReleasedLog(t, "rules4", func(t *testing.T, log releasedLog) {
 		rng := rand.New(rand.NewPCG(uint64(len(log.items)), 0))
 		var busy []int
 		for i, entry := range log.entries {

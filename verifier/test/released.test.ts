@@ -7,7 +7,7 @@ import { PHASES } from "./invent/reach.js";
 import { go, scratch, unpackReleased, verifier } from "./project.js";
 
 const folder = scratch();
-/** The stopped networks of each released format. */
+/** The stopped networks of each format that an upgrade ends. */
 const FIXTURES = new Map<number, readonly string[]>([
   [1, PHASES],
   [2, [...PHASES, "voting", "undecided"]],
@@ -27,7 +27,7 @@ const cases: [exports: string, audit: string, network: string, ...flags: string[
   ["cheats/exports", "cheats/audit.json", "cheats/network.json"],
 ];
 
-for (const format of FIXTURES.keys()) {
+for (const format of [...FIXTURES.keys(), 5]) {
   const stored = join(folder, `format-${format}`);
   for (const archive of ["answers.zip", "cheats.zip", "backup.zip"]) unpackReleased(format, archive, stored);
   for (const [exports, audit, network, ...flags] of cases) {

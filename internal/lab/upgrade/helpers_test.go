@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -50,8 +51,15 @@ func epochName(number uint64) string { return fmt.Sprint("epoch-", number) }
 
 // eachFormat runs a test for every released format.
 func eachFormat(t *testing.T, test func(t *testing.T, format uint32)) {
+	eachFormatBefore(t, math.MaxUint32, test)
+}
+
+func eachFormatBefore(t *testing.T, end uint32, test func(t *testing.T, format uint32)) {
 	t.Parallel()
 	for _, format := range upgrade.Formats {
+		if format >= end {
+			return
+		}
 		t.Run(fmt.Sprint("format-", format), func(t *testing.T) {
 			t.Parallel()
 			test(t, format)

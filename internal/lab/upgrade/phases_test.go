@@ -44,7 +44,7 @@ func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*te
 }
 
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
-	eachFormat(t, func(t *testing.T, format uint32) {
+	eachFormatBefore(t, protocol.Version, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for fixture := range phases {
@@ -181,14 +181,20 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
-		for _, fixture := range []string{"sealed", "validation", "escalation"} {
+		fixtures := []string{"sealed", "validation", "escalation"}
+		if format == protocol.Version {
+			fixtures = append(fixtures, "challenge", "voting", "undecided") // no other test opens these yet
+		}
+		for _, fixture := range fixtures {
 			runBeside(t, &networks, fixture, func(t *testing.T) {
 				n, number := settleAlone(t, format, fixture)
 				n.expectFundsKept(format)
 				for h, err := range n.client.Hosts(n.ctx, number) {
 					check(t, err)
 					opened, p := h.GetClaim().GetOpenedAt() != 0, h.GetPayout()
-					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != opened || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 || opened && h.GetName() == "erin" {
+					// From version 5 on, an open epoch just goes on, so an unopened claim pays its fee.
+					paysFee := opened || format >= protocol.Version5 && h.GetClaim() != nil
+					if isAccepted(h.GetClaim()) != opened || (p.GetFee() > 0) != paysFee || (p.GetReward() > 0) != opened || p.GetBurnt() > 0 || opened && h.GetName() == "erin" {
 						t.Errorf("the epoch ends with %v", h)
 					}
 				}
@@ -225,10 +231,10 @@ func finishWithCheats(t *testing.T, format uint32) {
 	}
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(t, err)
-		// Of the four false claims, host-15's is inflated and fake-3's is never opened.
+		// Of the four false claims, host-15's is inflated and fake-3's is never opened. In format 5, host-1 has backed one.
 		name := h.GetName()
 		honest := !strings.HasPrefix(name, "fake-") && name != "host-15"
-		punished := !honest && name != "fake-3"
+		punished := !honest && name != "fake-3" || format == protocol.Version5 && name == "host-1"
 		if isAccepted(h.GetClaim()) != honest || (h.GetPayout().GetBurnt() > 0) != punished {
 			t.Errorf("the epoch ends with %v", h)
 		}

@@ -115,6 +115,7 @@ claim work
 freeze work
 
 claim sealed
+sleep 2 # or keepers that stop before they have logged that they told the challenge would restart the work
 hide_shares 1 2 3
 await '.phase == "PHASE_SEALED"'
 freeze sealed
@@ -152,6 +153,27 @@ if ((format >= 3)); then
 	"$assay" owner sign draft.json >net/unsent.json
 	await '.counts.passed == 4'
 	freeze market validation
+fi
+
+# Epoch 3 settles with the options that a market has had since version 5.
+if ((format >= 5)); then
+	begin options
+	"$assay" keys grant "$("$assay" keys new net/clerk.key)" --may deposit,lease --limit 9000 >/dev/null
+	"$assay" keys recovery "$("$assay" keys new net/recovery.key)" --delay 72h >/dev/null
+	"$assay" payouts delay 72h >/dev/null
+	"$assay" credit --operator-key net/clerk.key --id invoice-3 bob 4000 >/dev/null
+	"$assay" lease --operator-key net/clerk.key --id job-1 erin --epochs 9 >/dev/null
+	"$assay" host address --dir net/hosts/alice alice@bank >/dev/null
+	"$assay" owner token net/token 5 70000 >/dev/null
+	"$assay" params --reward-pool 20000 --at-once --force >/dev/null
+	"$assay" class add gpu --cost 16 --min-score 200 --force >/dev/null
+	stop erin
+	"$assay" release >/dev/null
+	"$assay" hold --epoch 4 >/dev/null
+	await '.number == "4"'
+	mkdir seen
+	"$assay" export --epoch 3 --out seen/epoch-3 >/dev/null
+	freeze options waiting
 fi
 
 cd "$work"
