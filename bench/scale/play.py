@@ -6,7 +6,6 @@
 import argparse
 import json
 import os
-import resource
 import shutil
 import signal
 import subprocess
@@ -14,11 +13,8 @@ import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
-from typing import Any
 
 from parts import PORTS_A_SERVER, Machine
-
-FILES_WITH_A_RUNNER = 8  # its pipes and its process, and the host's connections while it changes servers
 
 
 def machines(text: str) -> list[str]:
@@ -31,19 +27,11 @@ def machines(text: str) -> list[str]:
     return names
 
 
-def check_open_files(scenario: dict[str, Any]) -> None:
-    hosts, limit = scenario["hosts"], resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    files = hosts.get("count", 0) * FILES_WITH_A_RUNNER
-    if "runner" in hosts and 0 < scenario.get("swarms", 0) * limit < files:
-        sys.exit(f"hosts and their runners need {files} files, and a process may open {limit} here: set swarms = {files // limit + 1}")
-
-
 def prepare(args: argparse.Namespace) -> None:
     scenario = tomllib.loads(args.scenario.read_text())
     relays = scenario.get("relays", 0)
     if bool(relays) != bool(args.relays):
         sys.exit("give --relays if, and only if, the scenario has relays")
-    check_open_files(scenario)
     servers = args.keepers + [args.relays[i % len(args.relays)] for i in range(relays)]
     addresses = [f"{name}:{args.port + PORTS_A_SERVER * (i + 1)}" for i, name in enumerate(servers)]
     keeper_addresses, relay_addresses = addresses[:len(args.keepers)], addresses[len(args.keepers):]
@@ -109,7 +97,7 @@ def main() -> None:
     r.set_defaults(command=run)
     r.add_argument("dir", type=Path, help="the prepared folder, which stays as it is")
     r.add_argument("--me", required=True, help="this machine's name, as it was given to prepare")
-    r.add_argument("--work", type=Path, required=True, help="a new folder for data, which is removed after the run")
+    r.add_argument("--work", type=Path, required=True, help="a new folder for data, with the same name on all machines; it is removed after the run")
     r.add_argument("--out", type=Path, required=True, help="a folder for logs, samples, profiles and the report")
     r.add_argument("--keep", action="store_true", help="keep the data")
     r.add_argument("--profile", type=float, nargs="*", metavar="S", help="take CPU profiles at the seal, or so many seconds after the challenge")

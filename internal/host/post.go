@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -38,11 +39,12 @@ type posts struct {
 type post struct {
 	// funds is what the host had when it began, or just after it was refused for lack of them.
 	score, funds uint64
-	// early is set if all hosts post at this moment, and closing if there is no time for another.
-	early, closing bool
+	// early is set if all hosts post at this moment, and spared if relays should give spare copies to further keepers.
+	early, spared bool
 
-	building, sending time.Duration
-	error             error
+	// reaching is the part of sending until a keeper had it.
+	building, sending, reaching time.Duration
+	error                       error
 }
 
 func (c *claimant) postPlan(v *view) postPlan {
@@ -128,9 +130,13 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	start := time.Now()
 	c.save()
-	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early, closing: c.postPlan(v).closes(c.postedAt)}
+	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
+	urgent := false
+	if plan := c.postPlan(v); plan.closes(c.postedAt) {
+		urgent, p.spared = plan.roomForCopies()
+	}
 	tree := c.outputs.hashed().Tree(score)
-	if p.closing {
+	if urgent {
 		ctx = client.Urgently(ctx)
 	}
 	overtaken, result := c.posting, make(chan post, 1)
@@ -181,9 +187,12 @@ func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
 		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: p.score, Root: root, Class: c.class,
 		KnowsNextRules: protocol.KnowsNextRules(c.epoch),
 	}
-	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim), Closing: p.closing}
+	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim), Closing: p.spared}
+	clock := c.host.view.Load().clock
+	sentAt := clock.now()
 	return c.retry(ctx, "post the claim", func() error {
-		_, err := c.host.config.API.PostClaim(ctx, request)
+		response, err := c.host.config.API.PostClaim(ctx, request)
+		p.reaching = millis(cmp.Or(response.GetReceivedAt(), clock.now()) - sentAt)
 		return err
 	})
 }
@@ -192,7 +201,7 @@ func (c *claimant) finish(p post) {
 	c.posting, c.last = nil, p
 	switch reason := pb.ReasonOf(p.error); {
 	case p.error == nil:
-		c.times.note(p.sending, p.early)
+		c.times.note(p.reaching, p.sending, p.early)
 		// The post may have waited out an outage, and is paced by when it was logged.
 		c.acceptedPace = paceNow(c.host.view.Load(), p.score)
 		c.score.Store(max(c.score.Load(), p.score))

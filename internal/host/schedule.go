@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -18,6 +20,8 @@ const (
 	queueFactor = 3
 	// slowestPostMs is the most that one post adds to a queue.
 	slowestPostMs = 1
+	// Keepers may get six copies of a closing post. They log those of mostClaimsCopied hosts within the passage that the rules allow.
+	mostClaimsCopied = 25_000
 	// quarters divide the work phase.
 	quarters = 4
 	// The early posts come after these percentages of the work phase. A host that a flood then shuts
@@ -25,25 +29,33 @@ const (
 	firstPostPercent, secondPostPercent = 30, 75
 )
 
-// postTimes is what a host has measured of its posts in one work phase. Each is the least
-// of its kind, since a slow post may have waited out an outage. It is 0 until there is one.
+// postTimes is what a host has measured of its posts in one work phase.
 type postTimes struct {
-	// crowded is from the early posts, which all hosts make at the same moment, and quickest from any.
-	crowded, quickest time.Duration
-	earlyPosts        int
+	// toKeeper is until a keeper had the post, and toAnswer until the host heard that it was logged.
+	toKeeper, toAnswer leastTimes
+	earlyPosts         int
 }
 
 // note takes in how long a post took.
-func (t *postTimes) note(took time.Duration, early bool) {
-	least := func(old time.Duration) time.Duration {
-		if old == 0 {
-			return max(took, 1)
-		}
-		return min(old, max(took, 1))
-	}
-	t.quickest = least(t.quickest)
+func (t *postTimes) note(toKeeper, toAnswer time.Duration, early bool) {
+	t.toKeeper.note(toKeeper, early)
+	t.toAnswer.note(toAnswer, early)
 	if early {
-		t.crowded, t.earlyPosts = least(t.crowded), t.earlyPosts+1
+		t.earlyPosts++
+	}
+}
+
+// leastTimes keeps only the least, since a slow post may have waited out an outage. Each is 0 until there is one.
+type leastTimes struct {
+	// crowded is from the early posts, which all hosts make at the same moment, and quickest from any.
+	crowded, quickest time.Duration
+}
+
+func (t *leastTimes) note(took time.Duration, early bool) {
+	took = max(took, 1)
+	t.quickest = min(cmp.Or(t.quickest, took), took)
+	if early {
+		t.crowded = min(cmp.Or(t.crowded, took), took)
 	}
 }
 
@@ -68,21 +80,41 @@ type postPlan struct {
 func (p postPlan) margins() (safeMs, closingMs int64) {
 	length := p.epoch.GetParams().GetWorkMs()
 	spareMs := max(length/safeParts, leastSpareMs)
-	aloneMs := (p.building + p.quickest).Milliseconds()
-	queuedMs := max(p.crowded-p.quickest, 0).Milliseconds()
-	if claims := int64(p.epoch.GetCounts().GetClaims()); claims > 0 {
-		queuedMs = min(queuedMs, claims*slowestPostMs) // the rest is the log's, whose commits vary
-	}
-	if p.inDoubt() {
-		queuedMs = 0
-	}
+	aloneMs, queuedMs := p.aloneMs(), p.queuedMs(p.toAnswer)
 	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
-	// A post is in time once a keeper has it, so only a long queue, which may be a relay's, widens the margin.
-	closingMs = max(ClosingMargin(millis(aloneMs)).Milliseconds(), closingSlackMs+queueFactor*queuedMs)
-	if queueFactor*queuedMs >= spareMs || closingMs+aloneMs >= safeMs {
+	// A post is in time once a keeper has it, so a short queue from there on needs no margin.
+	harmfulMs := max(min(p.queuedMs(p.toKeeper), queuedMs), queuedMs-p.harmlessMs())
+	closingMs = max(ClosingMargin(millis(aloneMs)).Milliseconds(), closingSlackMs+queueFactor*harmfulMs)
+	// All closing posts must follow all the safe ones, or in a short phase the reserve posts.
+	if queueFactor*harmfulMs >= max(spareMs, changeKeeperMs) || closingMs+aloneMs >= safeMs {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
+}
+
+// aloneMs returns how long a post takes that meets no queue.
+func (p postPlan) aloneMs() int64 { return (p.building + p.toAnswer.quickest).Milliseconds() }
+
+// queuedMs returns how much of some times the host spent behind others, when all posted at once.
+func (p postPlan) queuedMs(times leastTimes) int64 {
+	if p.inDoubt() {
+		return 0
+	}
+	queuedMs := max(times.crowded-times.quickest, 0).Milliseconds()
+	if claims := int64(p.epoch.GetCounts().GetClaims()); claims > 0 {
+		return min(queuedMs, claims*slowestPostMs) // the rest is the log's, whose commits vary
+	}
+	return queuedMs
+}
+
+// harmlessMs is half of the wait at a keeper that the rules allow for, since the queue can be twice the lesser of a host's two waits.
+func (p postPlan) harmlessMs() int64 { return ledger.PassageMs(p.epoch.GetParams()) / 2 }
+
+// roomForCopies reports whether the closing post may go to several servers, and whether those may pass
+// it to several keepers. In a long queue the copies would make other hosts' posts late.
+func (p postPlan) roomForCopies() (toServers, toKeepers bool) {
+	few := p.epoch.GetCounts().GetClaims() <= mostClaimsCopied
+	return few || 2*p.queuedMs(p.toAnswer) <= p.harmlessMs(), few
 }
 
 // ClosingMargin returns how long before the seal a host makes its closing post, if posts take so long and meet no queue.
@@ -92,7 +124,7 @@ func ClosingMargin(post time.Duration) time.Duration { return millis(closingSlac
 // further post because an earlier safe one would cost work whenever the closing one is lost.
 func (p postPlan) reserveMs() int64 {
 	safeMs, _ := p.margins()
-	neededMs := changeKeeperMs + queueFactor*(p.building+p.quickest).Milliseconds()
+	neededMs := changeKeeperMs + queueFactor*p.aloneMs()
 	reserveMs := safeMs + changeKeeperMs - leastSpareMs
 	if safeMs >= neededMs || reserveMs >= p.epoch.GetParams().GetWorkMs()/quarters || p.skipEarly {
 		return safeMs

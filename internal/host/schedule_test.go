@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -35,10 +36,21 @@ func (p *posters) Pop() any {
 	return last
 }
 
-// playPosts plays a production work phase against keepers that take posts in turn at a fixed rate, over links of
-// 10 to 60 ms each way. It returns the number of posts, of those that missed the seal, and the shares of the phase that were claimed.
-func playPosts(hosts int, perSecond float64) (posts, late int, meanShare, leastShare float64) {
-	e := &pb.Epoch{Params: protocol.DefaultParams(), SealAt: protocol.DefaultParams().GetWorkMs()}
+// crowd is hosts whose posts are taken in turn at a fixed rate.
+type crowd struct {
+	hosts     int
+	perSecond float64
+	workMs    int64
+	// atKeepers is set if posts wait at the keepers, and not on their way there.
+	atKeepers bool
+}
+
+// playPosts plays a work phase over links of 10 to 60 ms each way.
+// It returns the number of posts, of those that missed the seal, and the shares of the phase that were claimed.
+func playPosts(c crowd) (posts, late int, meanShare, leastShare float64) {
+	e := &pb.Epoch{Params: protocol.DefaultParams(), SealAt: c.workMs}
+	e.Params.WorkMs = c.workMs
+	hosts, perSecond := c.hosts, c.perSecond
 	random := rand.New(rand.NewPCG(1, 2))
 	link := func() float64 { return 10 + 50*random.Float64() }
 	var waiting posters
@@ -56,13 +68,17 @@ func playPosts(hosts int, perSecond float64) (posts, late int, meanShare, leastS
 	for busyUntil := 0.0; waiting.Len() > 0; posts++ {
 		p := heap.Pop(&waiting).(*poster)
 		busyUntil = max(busyUntil, p.arrives) + 1000/perSecond
-		if busyUntil > float64(e.GetSealAt()) {
+		reached := busyUntil
+		if c.atKeepers {
+			reached = p.arrives
+		}
+		if max(reached, busyUntil-float64(ledger.PassageMs(e.GetParams()))) > float64(e.GetSealAt()) {
 			late++
 			continue
 		}
 		answered := busyUntil + link()
 		p.landed = p.due
-		p.note(time.Duration(answered-float64(p.due))*time.Millisecond, p.early)
+		p.note(millis(int64(reached)-p.due), millis(int64(answered)-p.due), p.early)
 		plan(p, answered)
 	}
 	leastShare = 1
@@ -78,22 +94,55 @@ func TestLastPostsFitBeforeTheSealAtAnyRateOfTheKeepers(t *testing.T) {
 		hosts     int
 		perSecond float64
 	}{{4_000, 5_000}, {4_000, 50_000}, {100_000, 5_000}, {100_000, 50_000}, {100_000, 10_000}, {40_000, 1_000}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			posts, late, mean, least := playPosts(c.hosts, c.perSecond)
-			t.Logf("%.2f posts a host, %d late; shares of the phase: mean %.4f, least %.4f", float64(posts)/float64(c.hosts), late, mean, least)
-			burst := float64(c.hosts) / c.perSecond / 600
-			if posts > postsAnEpoch*c.hosts || late > c.hosts/100 || least < 0.98-queueFactor*burst || mean < 0.995-2*burst {
-				t.Error("hosts posted too often, too late or too early")
-			}
-		})
+		for _, atKeepers := range []bool{false, true} {
+			t.Run(fmt.Sprint(c, atKeepers), func(t *testing.T) {
+				posts, late, mean, least := playPosts(crowd{c.hosts, c.perSecond, protocol.DefaultParams().GetWorkMs(), atKeepers})
+				t.Logf("%.2f posts a host, %d late; shares of the phase: mean %.4f, least %.4f", float64(posts)/float64(c.hosts), late, mean, least)
+				burst := float64(c.hosts) / c.perSecond / 600
+				most := postsAnEpoch * c.hosts
+				if atKeepers {
+					most += c.hosts / 1000 // a host whose closing post was its first quick one has time for another
+				}
+				if posts > most || late > c.hosts/100 || least < 0.98-queueFactor*burst || mean < 0.995-2*burst {
+					t.Error("hosts posted too often, too late or too early")
+				}
+			})
+		}
+	}
+}
+
+func TestManyHostsWorkNearlyAllOfAShortPhase(t *testing.T) {
+	for atKeepers, leastMean := range map[bool]float64{false: 0.97, true: 0.99} {
+		c := crowd{hosts: 100_000, perSecond: 75_000, workMs: 60_000, atKeepers: atKeepers}
+		_, late, mean, _ := playPosts(c)
+		t.Logf("%+v: %d late posts, and a mean share of %.4f", c, late, mean)
+		if late > c.hosts/100 || mean < leastMean {
+			t.Error("hosts posted too late or too early")
+		}
+	}
+}
+
+func TestClosingPostsAreCopiedOnlyWhereThereIsRoom(t *testing.T) {
+	for _, c := range []struct {
+		claims               uint32
+		queue                time.Duration
+		toServers, toKeepers bool
+	}{{4_000, time.Second, true, true}, {100_000, 300 * time.Millisecond, true, false}, {100_000, time.Second, false, false}} {
+		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: c.claims}}
+		times := postTimes{toAnswer: leastTimes{crowded: time.Second + c.queue, quickest: time.Second}, earlyPosts: 2}
+		toServers, toKeepers := postPlan{epoch: e, postTimes: times}.roomForCopies()
+		if toServers != c.toServers || toKeepers != c.toKeepers {
+			t.Errorf("got %v and %v for %+v", toServers, toKeepers, c)
+		}
 	}
 }
 
 func TestAFewHostsTakeNoSlowCommitForAQueue(t *testing.T) {
 	const quickest = 100 * time.Millisecond
+	times := leastTimes{crowded: 3 * quickest, quickest: quickest}
 	for claims, want := range map[uint32]int64{25: ClosingMargin(quickest).Milliseconds(), 2000: closingSlackMs + queueFactor*200} {
 		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: claims}}
-		_, closingMs := postPlan{epoch: e, postTimes: postTimes{crowded: 3 * quickest, quickest: quickest, earlyPosts: 2}}.margins()
+		_, closingMs := postPlan{epoch: e, postTimes: postTimes{toKeeper: times, toAnswer: times, earlyPosts: 2}}.margins()
 		if closingMs != want {
 			t.Errorf("one of %d hosts leaves %d ms, not %d", claims, closingMs, want)
 		}

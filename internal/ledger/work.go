@@ -7,8 +7,11 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A claim's way from a keeper's door to its stamp is taken to last this long at most.
-const passageTicks, longestPassageMs = 5, 2000
+// PassageMs returns the longest that a claim's way from a keeper's door to its stamp is taken to last.
+func PassageMs(p *pb.Params) int64 {
+	const passageTicks, longestPassageMs = 5, 2000
+	return min(passageTicks*TickMs(p), longestPassageMs)
+}
 
 func (l *Ledger) beginWork(challenge []byte) {
 	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
@@ -88,8 +91,7 @@ func (s *state) quarter() int32 {
 // claimTime returns the time at which a claim in this entry counts. The way through a keeper's queue and the log
 // is not its host's, so one that is stamped after seal_at counts as that much earlier.
 func (s *state) claimTime() int64 {
-	passageMs := min(passageTicks*TickMs(s.params()), longestPassageMs)
-	return max(min(s.now, s.summary.GetSealAt()), s.now-passageMs)
+	return max(min(s.now, s.summary.GetSealAt()), s.now-PassageMs(s.params()))
 }
 
 // claimBond returns the bond of a claim. Like its reward, that follows the pace, so funds bind a host no more in overtime.

@@ -42,6 +42,7 @@ var batcherLimits = [...]struct {
 	envelope.Poll:        {window: 4096, gap: 10 * time.Millisecond},
 	envelope.Post:        {window: 2048, gap: 10 * time.Millisecond},
 	envelope.Opening:     {window: 512, gap: 20 * time.Millisecond},
+	envelope.Claim:       {window: 8192, gap: 10 * time.Millisecond},
 	envelope.Order:       {window: 1},
 	envelope.Instruction: {window: 512, gap: 10 * time.Millisecond},
 	envelope.LookUp:      {window: 64, gap: time.Millisecond},
@@ -137,6 +138,9 @@ func (b *batcher) add(t queued) {
 func (b *batcher) gap(calm bool) time.Duration {
 	if calm {
 		return calmGap
+	}
+	if b.kind == envelope.Claim { // it is in time while it waits at a keeper, but not while it waits here
+		return batcherLimits[b.kind].gap
 	}
 	return max(batcherLimits[b.kind].gap, min(time.Duration(b.took.Load())/gapParts, longestGap))
 }

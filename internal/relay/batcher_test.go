@@ -33,6 +33,16 @@ func TestCalmQuestionsWaitLongerUnlessAnotherComes(t *testing.T) {
 	}
 }
 
+func TestSlowKeepersKeepNoClaimWaitingInARelay(t *testing.T) {
+	for kind, want := range map[envelope.Kind]time.Duration{envelope.Post: longestGap, envelope.Claim: batcherLimits[envelope.Claim].gap} {
+		b := &batcher{kind: kind}
+		b.took.Store(int64(time.Second))
+		if gap := b.gap(false); gap != want {
+			t.Errorf("%v wait %v for the next batch, want %v", kind, gap, want)
+		}
+	}
+}
+
 func TestOnlyAPollThatHasWaitedInVainHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := new(Relay)

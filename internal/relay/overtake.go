@@ -33,7 +33,7 @@ type timing struct {
 
 // compared reports whether a batcher's batches show how fast a keeper is. Keepers may hold strangers' posts back on purpose.
 func (b *batcher) compared() bool {
-	return b.known && (b.kind == envelope.Post || b.kind == envelope.Opening)
+	return b.known && (b.kind == envelope.Post || b.kind == envelope.Opening || b.kind == envelope.Claim)
 }
 
 // compare returns the context for a batch, which ends if its keeper is found slow. The caller must call answered at each answer, and end at last.

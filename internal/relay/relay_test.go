@@ -224,6 +224,19 @@ func TestAnOpeningCanBeSealedWithoutARelay(t *testing.T) {
 	}
 }
 
+func TestAClaimsAnswerSaysWhenAKeeperHadIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Hosts: 2}, 1)
+	e := n.RunTo(1, pb.Phase_PHASE_WORK)
+	direct := get(n.Client.PostClaim(t.Context(), n.Hosts[0].Claim(e)))
+	relayed := get(n.connect(n.file(), n.address(1), false).PostClaim(t.Context(), n.Hosts[1].Claim(e)))
+	for _, at := range []int64{direct.GetReceivedAt(), relayed.GetReceivedAt()} {
+		if at < e.GetWorkAt() || at > e.GetSealAt() {
+			t.Errorf("a claim was received at %d, in a work phase from %d to %d", at, e.GetWorkAt(), e.GetSealAt())
+		}
+	}
+}
+
 func TestAnOrderPassesThroughARelayOnce(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{}, 1)

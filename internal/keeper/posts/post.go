@@ -15,8 +15,9 @@ import (
 )
 
 func (s *Intake) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) { // guard: post-claim
+	response := &pb.PostClaimResponse{ReceivedAt: s.Now()}
 	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
-	return new(pb.PostClaimResponse), result.Err
+	return response, result.Err
 }
 
 func (s *Intake) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) { // guard: post-opening

@@ -229,6 +229,7 @@ func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost
 	for i, p := range posts {
 		commands[i] = p.command
 	}
+	receivedAt := b.Now()
 	results, err := b.Posts.PostAll(ctx, commands)
 	if err != nil {
 		return err
@@ -239,16 +240,18 @@ func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost
 		if result.Changes && class != admit.Newcomer {
 			knownKey = posts[i].signer[:]
 		}
-		answers.add(posts[i].question, b.responseTo(commands[i], result), result.Err, knownKey)
+		answers.add(posts[i].question, b.responseTo(commands[i], result, receivedAt), result.Err, knownKey)
 	}
 	return b.finish(ctx, &answers)
 }
 
 // responseTo returns the response to a post, or nil if it is empty.
-func (b *batch) responseTo(command *pb.Command, result ledger.Result) proto.Message {
+func (b *batch) responseTo(command *pb.Command, result ledger.Result, receivedAt int64) proto.Message {
 	switch {
 	case result.Err != nil:
 		return nil
+	case command.GetClaim() != nil:
+		return &pb.PostClaimResponse{ReceivedAt: receivedAt}
 	case command.GetBallot() != nil:
 		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt)}
 	case command.GetOrder() != nil, command.GetOwnerOrder() != nil:

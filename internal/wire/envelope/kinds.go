@@ -35,6 +35,8 @@ const (
 	// Post waits for the log, and an Opening for the proof store too.
 	Post
 	Opening
+	// Claim is a small post that must reach a keeper by the seal.
+	Claim
 	// Order is a post that may be large, and far larger once decoded.
 	Order
 	// Instruction is a small post that also waits for the backups.
@@ -44,7 +46,7 @@ const (
 )
 
 func (k Kind) String() string {
-	return [...]string{"polls", "posts", "openings", "orders", "instructions", "look-ups"}[k]
+	return [...]string{"polls", "posts", "openings", "claims", "orders", "instructions", "look-ups"}[k]
 }
 
 // rule is a procedure's kind, and its largest request.
@@ -58,7 +60,7 @@ var lookUp = rule{LookUp, 4 * kib}
 var rules = map[string]rule{
 	api.NodeServiceWatchProcedure:            {Poll, kib},
 	api.NodeServiceGetBriefsProcedure:        {Poll, 24 * kib},
-	api.NodeServicePostClaimProcedure:        {Post, kib},
+	api.NodeServicePostClaimProcedure:        {Claim, kib},
 	api.NodeServicePostGoodbyeProcedure:      {Post, kib},
 	api.NodeServicePostBallotProcedure:       {Post, 64 * kib},
 	api.NodeServicePostOrderProcedure:        {Order, MaxRequest},

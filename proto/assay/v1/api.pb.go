@@ -386,7 +386,9 @@ func (x *PostClaimRequest) GetClosing() bool {
 }
 
 type PostClaimResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The record time at which the keeper had the claim. It shows how long before seal_at the last one must be sent.
+	ReceivedAt    int64 `protobuf:"varint,1,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *PostClaimResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PostClaimResponse.ProtoReflect.Descriptor instead.
 func (*PostClaimResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PostClaimResponse) GetReceivedAt() int64 {
+	if x != nil {
+		return x.ReceivedAt
+	}
+	return 0
 }
 
 type PostOpeningRequest struct {
@@ -3591,8 +3600,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"S\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\x12\x18\n" +
-	"\aclosing\x18\x02 \x01(\bR\aclosing\"\x13\n" +
-	"\x11PostClaimResponse\"A\n" +
+	"\aclosing\x18\x02 \x01(\bR\aclosing\"4\n" +
+	"\x11PostClaimResponse\x12\x1f\n" +
+	"\vreceived_at\x18\x01 \x01(\x03R\n" +
+	"receivedAt\"A\n" +
 	"\x12PostOpeningRequest\x12+\n" +
 	"\aopening\x18\x01 \x01(\v2\x11.assay.v1.OpeningR\aopening\"\x15\n" +
 	"\x13PostOpeningResponse\"=\n" +
