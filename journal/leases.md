@@ -55,4 +55,6 @@ Nothing then relates the old units to the new. A host that scored eight times as
 
 A host can gain by it once, if it returns with more machines: at most the one epoch's pay that a newcomer forgoes. It gains no votes, and only the operator can bring it about.
 
-A tester then brought a host back, still with some weight, in the very epoch of a new puzzle. Paces are capped there, so its weight did not return, while its excuse faded as if it had. What the cap holds back now stays excused.
+A tester then brought a host back, still with some weight, in the very epoch of a new puzzle. Paces are capped there, so its weight did not return, while its excuse faded as if it had. We excused what the cap holds back. The tester then found the same after a table had only stood, which drops the last of the old weight, at a cost of 0.9%. So the rule now names no cause: whatever the next weight lacks of the usual blend stays excused.
+
+By reading, an excuse still fades in an epoch after the lease in which a failing module spoils the host's claim.

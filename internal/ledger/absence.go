@@ -103,7 +103,7 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 	next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) {
 		a.ExcusedWeight = 0
 		if stays(p) && protocol.Known(next.GetWeightedEpoch(), now+1) {
-			a.ExcusedWeight = nextExcusedWeight(class.summary, p)
+			a.ExcusedWeight = nextExcusedWeight(p)
 		}
 		a.Unscaled = (a.GetUnscaled() || class.unscaled) && a.GetExcusedWeight() > 0 && p.GetPace() == 0
 		if !stays(p) || a.GetLeasedUntil() <= now {
@@ -120,13 +120,12 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 
 // nextExcusedWeight takes up all the weight that an excused epoch costs, and gives it back as fast as the weight returns.
 // A pace near the usual one needs no excuse, or a lease would pay a host by its best epochs.
-func nextExcusedWeight(e *pb.Epoch, p *pb.Payout) uint64 {
-	fading, paid := protocol.NextWeight(p.GetExcusedWeight(), 0), protocol.PaidWeight(p)
-	if e.GetPacesCapped() {
-		// The cap keeps weight from returning, so as much stays excused.
-		uncapped := protocol.NextWeight(paid, min(p.GetPace(), paid))
-		fading = max(fading, min(p.GetExcusedWeight(), uncapped-min(uncapped, p.GetNextWeight())))
-	}
+func nextExcusedWeight(p *pb.Payout) uint64 {
+	excused, paid := p.GetExcusedWeight(), protocol.PaidWeight(p)
+	// Less than the usual weight returns where paces are capped, or the table has only stood.
+	usual := protocol.NextWeight(p.GetWeight(), min(p.GetPace(), paid))
+	heldBack := usual - min(usual, p.GetNextWeight())
+	fading := min(excused, protocol.NextWeight(excused, 0)+heldBack)
 	if !p.GetExcused() || p.GetPace() >= paid-paid/usualPaceDivisor {
 		return fading
 	}

@@ -50,3 +50,19 @@ func TestAHostThatReturnsAsThePuzzleChangesKeepsItsPay(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsComeBackAtFullPayToATableThatOnlyStood(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{steady}, Tune: func(p *pb.Params) { p.MinScore = steady }})
+	const away = 20
+	accept(t, lease(n, n.Hosts[0], away))
+	settleScores(t, n, steady)
+	for range away {
+		n.Settle()
+	}
+	equal(t, "the table stands", n.Open().Summary().GetCarriedEpochs() > 0, true)
+	for back := range 3 {
+		if p := n.Hosts[0].In(settleScores(t, n, steady)).GetPayout(); p.GetReward() < p.GetEarned()*998/1000 {
+			t.Fatalf("%d epochs after its return it has {%v}", back, p)
+		}
+	}
+}

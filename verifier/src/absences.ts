@@ -46,13 +46,7 @@ export function isAbsent(account: pb.Account, epoch: bigint): boolean {
 }
 
 /** Carries an absence into the next epoch. A key that is no member has a payout for this alone. */
-export function settleAbsence(
-  account: pb.Account,
-  epoch: bigint,
-  stays: boolean,
-  payout: pb.Payout,
-  capped: boolean,
-): void {
+export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean, payout: pb.Payout): void {
   if (!account.absence) return;
   const { leasedUntil, pausedUntil, nextPause } = account.absence;
   const { excused, excusedWeight, weight, nextWeight, pace } = payout;
@@ -60,8 +54,11 @@ export function settleAbsence(
   if (excused && isKnown(account, epoch) && account.weightedEpoch < next) account.weightedEpoch++;
   const standing = weight + excusedWeight;
   const wasAway = excused && pace < standing - standing / 10n;
-  const heldBack = capped ? least(excusedWeight, (4n * standing + least(pace, standing)) / 5n - nextWeight) : 0n;
-  const kept = greatest(greatest((excusedWeight * 4n) / 5n, heldBack), wasAway ? standing - nextWeight : 0n);
+  const heldBack = greatest((4n * weight + least(pace, standing)) / 5n - nextWeight, 0n);
+  const kept = greatest(
+    least((excusedWeight * 4n) / 5n + heldBack, excusedWeight),
+    wasAway ? standing - nextWeight : 0n,
+  );
   change(account, {
     leasedUntil: stays && leasedUntil >= next ? leasedUntil : 0n,
     pausedUntil: stays && pausedUntil >= next ? pausedUntil : 0n,

@@ -138,7 +138,7 @@ function carryOver(books: Books, account: Account, table: Weighed, party?: Party
     excused: stays && isAbsent(account, books.epoch),
     excusedWeight: table.converted(absenceOf(account).excusedWeight),
   };
-  settleAbsence(account, books.epoch, stays, party?.payout ?? create(PayoutSchema, idle), table.summary.pacesCapped);
+  settleAbsence(account, books.epoch, stays, party?.payout ?? create(PayoutSchema, idle));
   if (account.class === MAIN || books.nextClasses.some(({ name }) => name === account.class)) return;
   account.class = MAIN;
   forgetExcusedWeight(account);

@@ -65,7 +65,7 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 		if was == nil {
 			continue
 		}
-		most := dueExcusedWeight(was, before.summary.GetPacesCapped())
+		most := dueExcusedWeight(was)
 		// It all lapses once a host is no longer known, which a pace rules out.
 		if is != most && (is != 0 || was.GetPace() > 0) {
 			result.broken(rec.Number, "%s has an excused weight of %d, and is due %d", r.label(h.GetKey()), is, most)
@@ -73,13 +73,13 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 	}
 }
 
-func dueExcusedWeight(was *pb.Payout, capped bool) uint64 {
+func dueExcusedWeight(was *pb.Payout) uint64 {
 	if !stays(was) {
 		return 0
 	}
 	due, paidBy := 4*was.GetExcusedWeight()/5, was.GetWeight()+was.GetExcusedWeight()
-	if kept := (4*paidBy + min(was.GetPace(), paidBy)) / 5; capped && was.GetNextWeight()+due < kept {
-		due = min(kept-was.GetNextWeight(), was.GetExcusedWeight())
+	if usual := (4*was.GetWeight() + min(was.GetPace(), paidBy)) / 5; was.GetNextWeight() < usual {
+		due = min(due+usual-was.GetNextWeight(), was.GetExcusedWeight())
 	}
 	if was.GetExcused() && was.GetPace()+paidBy/10 < paidBy && was.GetNextWeight()+due < paidBy {
 		return paidBy - was.GetNextWeight()
