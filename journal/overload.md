@@ -71,3 +71,27 @@ outgoing ports usually begin. On those machines they begin at 16,384, and keeper
 | the same, in turns with it | `ad5cdd3` | 2,518, 1,631 | 19, 37 |
 
 The backlog is bounded, and **the share is missed in every run**. No idle Zen 5 was at hand, and the runs were not profiled, so we cannot say how much of the miss is the machine.
+
+## Later: version 5's soak on four busy cores
+
+Over a dozen schedules had lost honest claims there. We had blamed the lack of processor time, and not shown it. These runs are of 5dc889c4, on four cores, with `--parallel 2 --load 2`. Each seed was played once a side.
+
+| hosts' priority | seeds 1 to 9 that passed | broken promises |
+| --- | --- | --- |
+| nice 10 | 3 | 0 |
+| `--equal-priority` | 9 | 0 |
+
+For the six failures we held each host's posts in the history against the seal, and read each process's `schedstat` every second.
+
+- **No sealed claim was lost, and nobody was punished.** Every loss was a host that was not in the seal.
+- **They go by process.** In each of the nine epochs with losses, all were in one or two of the four swarms. Through the work phase such a swarm, of over 100 hosts, ran on 2 to 12% of one core. Its threads waited for a core 20 to 70 times as long as they ran.
+- **The claims left too late.** In the five epochs whose work did not start again, 376 of those hosts first sent a claim after the seal, and 359 never did. Only 18 had sent one in time. Those calls had no answer by the seal. We did not trace them further, but they were in the same starved swarms.
+- In the other four epochs an outage made the work start again. Of their 526 hosts, 11 sent a claim for the new challenge before its seal, and none had an answer.
+- One of those four had a second cause. After an isolation of 14.5 s, hosts were idle for the first 10 s of the new work, and starved in the last 5. That fits the silence which the proxy keeps up after dropped packets, as TCP would. With enough processor time, all 493 came back within the grace, with a second to spare, and lost 0.55% of their pay.
+
+So the keepers served, and the hosts' machine was in effect down. That costs pay and no bond, as documented.
+
+**Seed 5 had not ended at 360 s** in `assay soak --runs 8 --market --customers --grants --bucket`. We had guessed that its epochs' random starts were the reason, which was wrong.
+Played twice more, it took 202 and 211 s with no stall: seven epochs of 18 s, 35 s for outages, and 30 to 45 s of draws.
+The eight schedules [reserve](bug-new-the-soak-ran-out-of-files.md) more open files than the 20,000 that there are. In a replay of the start, five began within 14 s, and the other three had not begun after 75 s.
+Those must wait for a whole schedule to end, and chance picks them, so eight take about 400 s. The first run noted no starting times, so that seed 5 was among them is an inference. A process for each seed avoids the wait, and plays the same schedules.

@@ -83,4 +83,4 @@ In one rerun a tester's frozen keepers vanished with no log line. It suspected i
 
 After the fixes, on 32 idle cores, `assay soak --runs 8` passed. With `--market --customers --grants --bucket`, a first try was stopped at 170 s with three schedules passed, and a second at 360 s with seven.
 Seed 5 then passed alone in about 220 s. Its seven epochs begin at random times, but we did not show that this, and no stall, is why it took longer before.
-On four busy cores, over a dozen schedules lost honest claims, with and without the new features. Those that were played again alone passed.
+On four busy cores, over a dozen schedules lost honest claims, with and without the new features. Those that were played again alone passed. [A later look](overload.md#later-version-5s-soak-on-four-busy-cores) found starved hosts, and a wait for open files.
