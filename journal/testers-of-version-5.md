@@ -84,3 +84,25 @@ In one rerun a tester's frozen keepers vanished with no log line. It suspected i
 After the fixes, on 32 idle cores, `assay soak --runs 8` passed. With `--market --customers --grants --bucket`, a first try was stopped at 170 s with three schedules passed, and a second at 360 s with seven.
 Seed 5 then passed alone in about 220 s. Its seven epochs begin at random times, but we did not show that this, and no stall, is why it took longer before.
 On four busy cores, over a dozen schedules lost honest claims, with and without the new features. Those that were played again alone passed. [A later look](overload.md#later-version-5s-soak-on-four-busy-cores) found starved hosts, and a wait for open files.
+
+## The whole set of cases at 5dc889c4
+
+Six at a time, on 32 cores at a load of 40 to 175: **162 of 167 passed on the first run**, and 26 of 26 older reproductions. `overload_collapse` was not played.
+Two of the five are `false_brief` and `forged_keys`, which are [replaced](replaced-cases.md).
+
+**`slow_follower_stalls_the_log` and `deaf_follower_pins_the_log` now fail every time.** To choose who takes an order, each gives `assay credit` a network file in which only one keeper has its true address.
+Since 0903ef08 a credit takes two keepers' word. So the command looks for a second one for 10 s, and exits with 3. The first case times that wait, and the second stops at the exit code.
+We played both scripts unchanged, with today's keepers and hosts, and another program for `credit` alone. Each passed on its first run:
+
+| `credit` from | a small order at the leader, at most (the limit is 0.75 s as a rule) | the leader's log, and the sound follower's (the limit is 64 MiB more) |
+| --- | --- | --- |
+| 5dc889c4, with `secondOpinion` set to 1 | 0.1 s | 38 and 37 MiB |
+| 6be6c20 | 0.1 s | 36 and 35 MiB |
+
+`TestAFollowersSlowCopiesDoNotHoldUpTheLog` counts in place of the first. It has the same delay of 1.5 s, and allows no order over 0.5 s.
+`TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` counts in place of the second, and lets the leader keep no entry for that follower. Both run in virtual time, with no real files or links.
+
+**What `k20_half_silent` would take.** Three keepers share one core with twelve busy loops, and must run about 2,900 samples in 10 s. At 10.4 ns a hash in full AVX-512 lanes, those take 2.0 s.
+Three shares in fifteen are also 2.0 s, so the case sits at the floor. Since keepers have several threads they got a third of the core, or 3.3 s, and they used 5.3 s.
+Before the seal, with no samples to run, they used 0.14 of a core, which comes to 2.3 s of that. Such short phases have a heartbeat every 50 ms near a deadline, and the case starts `assay status` several times a second. We did not profile those, or the last 1.0 s.
+So all work but the hashes must fall from 3.3 s to 1.3 s, or the keepers need about twice the processor time. It was late by 13.4, 6.2 and 11.2 s at different loads, and 6be6c20 by 2.9 s in one run on a quieter machine.
