@@ -207,7 +207,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Holding a tuned ledger to its rules](ledger-tests.md) | A naive twin, the release's own logs, upgrades at random entries, and 30 planted bugs. |
 | [The test network](test-network.md) | How the runner keeps from distorting what it measures. |
 | [A challenge that commits late](late-challenge.md) | The work phase counts from when keepers had the challenge, and slow early posts cost nothing. |
-| [Thin links between keepers](thin-links.md) | Repeats that fill a slow link, what was tried against them, and why it is not mended. |
+| [Thin links between keepers](thin-links.md) | A congestion collapse, byte by byte. Timeouts failed; openings now wait their turn, and nothing that is only slow is sent again. |
 | [A fault at the edge of the work phase](two-paths.md) | The challenge and the last raise go by two servers, and a claim is in time once a keeper has it. The real programs in virtual time. |
 | [A closing post that outlives a site](spare-copies.md) | Spare copies at a majority of keepers, a third path, and a challenge that waits for hosts after an outage. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |

@@ -509,3 +509,8 @@ The limit stays. A host whose briefs are all damaged now backs off faster, and s
 ## A limited key's orders
 
 `TestKnownIssueUnboundedOrders` wanted fewer than 2,000 of a key's orders stored. [The quota](quota.md) must let a large market give 100,000, so that number could not stay. `TestAKeyCannotSwellTheRecord` first uses up most of the quota with large orders. It then wants the exact number of entries, for a grant and for the payments key, in that epoch and the next.
+
+## Second committees in the simulation
+
+`TestSchedules` wanted a second committee among its 180 schedules, and had exactly one. Any change of timing could lose it, and [fewer repeats](thin-links.md#the-cure) did; 700 schedules still had 26.
+Those 180 are played and judged as before. The demand has moved to `TestSlowKeepersCallSecondCommitteesBesideFaults`, which adds 48 schedules whose keepers are slow at first. Six of them have one.

@@ -1,6 +1,9 @@
 # Thin links between keepers
 
-A tester limited what each keeper sends to the others to 2 Mbit/s, with a queue of 30 packets and 100 hosts. The epoch needs 8 MB, but the links were full in every run, and the leader changed again and again. **It is not mended.**
+**Decision.** A keeper is passed over only if another would be quicker. Over thin links, openings wait before their proofs are sent, and one that is logged meanwhile is never sent.
+The log repeats nothing that is only slow, and gets fuller entries when it is behind. [The cure](#the-cure) is last on this page, after two tries that failed.
+
+A tester limited what each keeper sends to the others to 2 Mbit/s, with a queue of 30 packets and 100 hosts. The epoch needs 8 MB, but the links were full in every run, and the leader changed again and again.
 
 | build | openings in 40 s, or 30 where marked |
 | --- | --- |
@@ -16,7 +19,7 @@ A tester limited what each keeper sends to the others to 2 Mbit/s, with a queue 
 | that, and appends wait 10 s for their copies | 0 |
 | that, and a lane may miss pulses for 12 s, not 3 | 100 |
 
-The first two guesses were wrong: that larger batches were the cause, and that extra copies of proofs were. There are such copies, which `TestKnownIssueThinKeeperLinks` shows.
+The first two guesses were wrong: that larger batches were the cause, and that extra copies of proofs were. There are such copies.
 But counting bytes by lane showed that **most are the log's**. The leader queued 5, 10 and then 13 MB in successive spans of 2 s, for a link that carries 0.5.
 Each keeper repeats every batch once a second while nothing commits, and the leader logs the repeats and sends them to four followers. Lanes whose pulses are lost in the full queue are dialled again, which loses what they held.
 
@@ -41,6 +44,56 @@ It now sends a large proposal again only then, and a leader does not log its own
 
 Sparing small proposals too let a leader that feigns a slow link stay in office, so it was dropped. The first three runs of it looked like a cure, and were luck.
 
-**It is still not mended.** The log's lanes now get 10 to 17 MB, and those of proofs 18 to 25, where 3 are needed. Extra copies are not the cause, as it is the same with no suspects.
+That did not mend it. The log's lanes now get 10 to 17 MB, and those of proofs 18 to 25, where 3 are needed. Extra copies are not the cause, as it is the same with no suspects.
 Our guess is that each host takes its opening to one keeper after another, and each of those sends the proof to two more. No timer that we tried matters beside that.
 The next thing to try is that a keeper whose links are busy asks who has a digest before it sends the proof.
+
+## The cure
+
+We counted every message by its kind, and listed each batch of proofs with its time. Runs were three or four at a time on four cores, with BBR. Times count from 1.5 s before the seal.
+In 40 s, with small proposals already spared, keepers sent 17.4 MB of proofs where 3.1 are needed, and the leader 7.2 MB of appends for a log of about 0.5 MB. There were five causes, and each fed the others:
+
+1. **Hosts' hedges.** With 100 hosts, a call is late after 0.25 s. So every opening reached two or three keepers, and each saved and logged it.
+2. **Spare copies.** Every keeper was suspect after 0.3 s, though all were equally slow.
+3. **Small entries.** Each costs the leader about 3 KB of signed messages, and one under 4 KB also goes through the leader four times. The leader's link was the last to drain in every run.
+4. **Raft's repeats.** Until it knows where a follower's log ends, it sends all outstanding entries at each heartbeat. Later it sends an empty append for each, and every quorum read makes a heartbeat.
+5. **Lanes dialled again.** The queue drops 40% of packets in the first seconds, and one connection then stalls for over 3 s while its neighbours flow.
+
+Steps are cumulative.
+
+| step | openings in 40 s | all 100 after, s | proofs, MB |
+| --- | --- | --- | --- |
+| before | 42, 27; 14 with CUBIC | | |
+| `6be6c20` | 100 | 17 | |
+| a follower repeats a small proposal only when it is lost | 59 | | 17.4 |
+| limits stretch with the quickest other keeper's delay; proofs wait in a window of what the last second saved | 4, 3 | | 18.0, 22.2 |
+| a receiver says that a message is arriving slowly, and then only 5 s of silence make a suspect; the window goes by each batch's time | 100, 100, 78 | 27, 30 | 9.9, 11.0, 12.4 |
+| no entries in Raft's repeats | 89, 100 | 26 | 10.0, 10.8 |
+| the next openings wait until the last are **in the log** | 100, 94 | 34 | 15.8, 12.4 |
+| they go on waiting so until none is left; fewer empty appends; appends wait 5 s for their copies | 100 | 15 | 4.6 |
+| that wait is five of the leader's round trips; the gap between batches is half the oldest one's age | 100, 100, 100 | 13, 14, 13 | 4.5 |
+| the gap counts only the age beyond 0.25 s, so distance alone adds none | 100, 100, 100 | 16, 10, 11 | |
+| **a silent lane is kept for 12 s on a full link, if its neighbours have a pulse** | 100 in all four | 10, 12, 26, 11 | |
+
+The last step shows with 300 hosts: 3 opened in 60 s without it, and all in 38 s with it. `6be6c20` opened 27 in 70 s. In the run of 26 s the leader changed twice.
+
+The floor is about 6.5 s: the 1.5 s, and 5.2 MB of proofs and log at the 210 KB/s that beats, probes and headers leave of each link.
+
+**Wrong guesses.** That a proof should cross each link once: it never crossed one twice, but came again from another keeper. That bytes saved in the last second measure a link: large batches that share it all end at one moment.
+That a window on proofs would do: the hedged copies then kept the links full, so the log never committed the openings that would have made them needless.
+
+**Built or tried, and dropped.**
+
+| design | all 100 after, s | why not |
+| --- | --- | --- |
+| Copies for proposals over 1 KB, in place of the longer gap | 12, 12, 21; with the gap 12, 13, 15 | No better, and a leader has more excuses for holding back a copied proposal. |
+| That, with the old wait of 0.4 s for copies | 16, 15, 13 | The leader sent a fifth more. |
+| Rounds of 64 KB from the first proof on, so that the queue never overflows | 14, 15, against 13, 15 | No better, and distant keepers would pay round trips for it. |
+| A leader logs no small proposal of its own twice | | Dropped after the table above. Three tests rely on it logging each, and they are few. |
+
+Asking who has a digest was not built. The log already says so, needs no message, and cannot be faked by one keeper.
+
+**What it costs.** While links are thin, a paused keeper delays proofs by 5 s, not 0.3. That state needs every other keeper to take over 0.15 s, a message that takes over 0.25 s, and a pace under 2 MB/s.
+
+**What is left.** At 600 kbit/s, 17 and 23 of 40 hosts opened in a minute, against 2 before and 27 for `6be6c20`. Beats and probes take over half of such a link.
+A leader whose oldest entry is 5 s overdue still resigns, though it commits others, and every batch is then proposed again.

@@ -104,7 +104,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	k.mender.Register(mux)
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
-		DeliverProofs: k.proofs.Deliver, Handler: mux, Dial: k.config.Connect, Logger: k.log,
+		DeliverProofs: k.proofs.Deliver, ProofsArriving: k.proofs.Arriving, Handler: mux, Dial: k.config.Connect, Logger: k.log,
 		KeyOf:      func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
 		Introduced: func(i peer.Introduction) { k.members.Introduced(i) },
 	})

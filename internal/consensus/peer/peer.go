@@ -39,6 +39,9 @@ const (
 	// own retries come up to two minutes apart.
 	pulse   = 250 * time.Millisecond
 	silence = 3 * time.Second
+	// On a full link TCP can stall one connection for longer, and to dial again would lose all that it holds.
+	// So a lane waits for up to fullSilence while messages arrive slowly, if that member's other lanes have a pulse.
+	fullSilence = 4 * silence
 )
 
 // laneKind is a lane's ALPN name, which carries the version, and its limits.
@@ -48,6 +51,8 @@ type laneKind struct {
 	queuedBytes int
 	proofs      bool
 }
+
+func (k laneKind) urgent() bool { return k.maxMessage == MaxUrgentBytes }
 
 var (
 	urgentLane      = laneKind{protocol: "assay/1/urgent", maxMessage: MaxUrgentBytes, queuedBytes: 4 << 20}
@@ -64,10 +69,12 @@ type Config struct {
 	// Deliver receives each message and owns it. Lanes call it concurrently,
 	// and while it blocks only that sender's lane waits.
 	Deliver func(from uint64, message []byte)
-	// Arriving, if set, is told now and then that bytes have come on a bulk lane, whose messages can take long.
+	// Arriving, if set, is told now and then that more has come of a bulk message that is taking long.
 	Arriving func(from uint64)
 	// DeliverProofs is Deliver for what SendProofs sends. If it is nil, there are no lanes for proofs.
 	DeliverProofs func(from uint64, message []byte)
+	// ProofsArriving is Arriving for what SendProofs sends.
+	ProofsArriving func(from uint64)
 	// Introduced, if set, receives what Introduce sends, from members and strangers alike.
 	Introduced func(Introduction)
 	// Handler serves the requests of members' Clients. It may be nil.
@@ -86,6 +93,8 @@ type Transport struct {
 	// introducing is held during a call of Introduced.
 	introducing sync.Mutex
 	connections atomic.Uint64
+	// slowArrival is when part of any member's message last came slowly.
+	slowArrival lastTime
 
 	mu      sync.RWMutex
 	members map[uint64]*member
@@ -100,10 +109,12 @@ type member struct {
 	foundAt atomic.Pointer[string]
 	// connection numbers that of the urgent lane, and is zero while there is none.
 	connection atomic.Uint64
-	ctx        context.Context
-	cancel     context.CancelFunc
-	lanes      map[laneKind]*queue
-	inbound    sync.Map // laneKind to the *reception that holds it
+	// pulsed is when any lane last heard a pulse.
+	pulsed  lastTime
+	ctx     context.Context
+	cancel  context.CancelFunc
+	lanes   map[laneKind]*queue
+	inbound sync.Map // laneKind to the *reception that holds it
 }
 
 // New returns a Transport with no members. It must be closed, by Close or by

@@ -4,7 +4,11 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
@@ -46,7 +50,7 @@ func (t *Transport) hold(m *member, conn *tls.Conn, q *queue) error {
 		m.connection.Store(t.connections.Add(1))
 		defer m.connection.Store(0)
 	}
-	return stream(m.ctx, conn, q)
+	return t.stream(m, conn, q)
 }
 
 // Connection returns a number for the connection on which a member admits this keeper, or zero if there is none.
@@ -74,16 +78,10 @@ func (t *Transport) connect(m *member, kind laneKind) (*tls.Conn, error) {
 }
 
 // stream writes the queue to conn until either fails, and closes conn.
-func stream(ctx context.Context, conn *tls.Conn, q *queue) error {
-	ctx, fail := context.WithCancelCause(ctx)
+func (t *Transport) stream(m *member, conn *tls.Conn, q *queue) error {
+	ctx, fail := context.WithCancelCause(m.ctx)
 	context.AfterFunc(ctx, func() { abort(conn) })
-	go func() {
-		for ctx.Err() == nil {
-			if err := awaitPulse(conn); err != nil {
-				fail(err)
-			}
-		}
-	}()
+	go func() { fail(t.hearPulses(m, conn)) }()
 	out := bufio.NewWriterSize(conn, bufferBytes)
 	for {
 		select {
@@ -106,7 +104,33 @@ func drain(q *queue, out *bufio.Writer) error {
 	return out.Flush()
 }
 
-func awaitPulse(conn *tls.Conn) error {
+// hearPulses returns once a lane's connection has failed, or has been silent for too long.
+func (t *Transport) hearPulses(m *member, conn net.Conn) error {
+	for heardAt := time.Now(); ; {
+		err := awaitPulse(conn)
+		if err == nil {
+			heardAt = time.Now()
+			m.pulsed.note()
+			continue
+		}
+		onlyFull := errors.Is(err, os.ErrDeadlineExceeded) && t.slowArrival.within(fullSilence) && m.pulsed.within(silence/2)
+		if !onlyFull || time.Since(heardAt) >= fullSilence {
+			return err
+		}
+	}
+}
+
+// lastTime is when something last happened. It is safe for concurrent use.
+type lastTime struct{ at atomic.Pointer[time.Time] }
+
+func (l *lastTime) note() { l.at.Store(new(time.Now())) }
+
+func (l *lastTime) within(span time.Duration) bool {
+	at := l.at.Load()
+	return at != nil && time.Since(*at) < span
+}
+
+func awaitPulse(conn net.Conn) error {
 	if err := conn.SetReadDeadline(time.Now().Add(silence)); err != nil {
 		return err
 	}

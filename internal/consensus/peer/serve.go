@@ -90,16 +90,19 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 		old.(*reception).cancel()
 		<-old.(*reception).done
 	}
-	deliver := t.config.Deliver
+	deliver, arriving := t.config.Deliver, t.config.Arriving
 	if kind.proofs {
-		deliver = t.config.DeliverProofs
+		deliver, arriving = t.config.DeliverProofs, t.config.ProofsArriving
 	}
-	var source io.Reader = conn
-	if kind == bulkLane && t.config.Arriving != nil {
-		source = &watchedReader{Reader: conn, arriving: func() { t.config.Arriving(m.id) }}
+	in := &watchedReader{Reader: bufio.NewReaderSize(conn, bufferBytes)}
+	in.arriving = func() {
+		t.slowArrival.note()
+		if arriving != nil && !kind.urgent() {
+			arriving(m.id)
+		}
 	}
-	in := bufio.NewReaderSize(source, bufferBytes)
 	for {
+		in.startMessage()
 		message, err := readFrame(in, kind.maxMessage)
 		if err != nil || ctx.Err() != nil {
 			t.config.Logger.Debug("peer's lane closed", "peer", m.id, "lane", kind.protocol, "error", err)
@@ -109,17 +112,23 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	}
 }
 
-// watchedReader tells that bytes arrive, at most once a pulse.
+// watchedReader tells that a message is still arriving, at most once a pulse from its first byte on.
 type watchedReader struct {
 	io.Reader
 	arriving func()
-	toldAt   time.Time
+	// since is when it last told, or else when the first byte came.
+	since time.Time
 }
+
+func (r *watchedReader) startMessage() { r.since = time.Time{} }
 
 func (r *watchedReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
-	if n > 0 && time.Since(r.toldAt) >= pulse {
-		r.toldAt = time.Now()
+	switch {
+	case r.since.IsZero():
+		r.since = time.Now()
+	case n > 0 && time.Since(r.since) >= pulse:
+		r.since = time.Now()
 		r.arriving()
 	}
 	return n, err

@@ -25,7 +25,9 @@ const (
 	maxCopiedBytes = 256 << 20
 	keepCopyTicks  = 30 * ticksASecond
 	// An append waits up to waitTicks for its copies. It holds up all later ones.
+	// Asking for them whole would fill a slow leader's link further, so it also waits for waitTrips to the leader and back.
 	waitTicks = 8
+	waitTrips = 5
 	// wholeTicks is how long a follower that lacked a copy asks for that proposer's entries whole.
 	wholeTicks = 2 * ticksASecond
 	// A keeper that comes back has no copies from while it was away, nor from the backTicks that the others need to find it.
@@ -205,7 +207,7 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 		}
 		proposer := n.link(name.keeper)
 		c := proposer.findCopy(name)
-		if c == nil && n.ticks-m.tick < waitTicks && n.isComing(proposer, name) {
+		if c == nil && n.ticks-m.tick < n.copyWaitTicks(m.From) && n.isComing(proposer, name) {
 			return i, false
 		}
 		if c == nil || c.hash != name.hash { // guard: same-copy
@@ -221,6 +223,10 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 		setStamp(e, stamp) // guard: stamp-copy
 	}
 	return len(m.raft.GetEntries()), true
+}
+
+func (n *Node) copyWaitTicks(leader uint64) int64 {
+	return max(waitTicks, waitTrips*n.link(leader).path.tripMs/TickInterval.Milliseconds())
 }
 
 func (l *link) findCopy(name copyName) *proposalCopy {

@@ -45,6 +45,7 @@ type link struct {
 	snapshotTick int64  // when the last snapshot was sent
 	resendTick   int64  // no snapshot is given up before this tick
 	offerTick    int64  // after an offer of the lead to it, no other is made before this tick
+	lastAppend   sentAppend
 }
 
 func (n *Node) link(id uint64) *link {
@@ -109,10 +110,14 @@ func (n *Node) sendRaft(m *pb.Message) { // guard: send-raft
 	if m.GetType() == pb.MsgHeartbeat {
 		n.tenure.reads = max(n.tenure.reads, readsIn(m))
 	}
-	if m.GetType() == pb.MsgApp {
-		m.Entries = n.nameCopies(m.GetEntries(), to)
-	}
-	if to.incarnation != 0 {
+	switch {
+	case to.incarnation == 0:
+	case m.GetType() == pb.MsgApp:
+		for _, a := range n.withoutRepeats(m, to) {
+			a.Entries = n.nameCopies(a.GetEntries(), to)
+			n.send(to.id, n.withProof(a))
+		}
+	default:
 		n.send(to.id, n.withProof(m))
 	}
 }

@@ -75,7 +75,7 @@ func (n *Node) offer(proposals []*pb.Entry) {
 }
 
 // noteOffer reports whether a proposal must be sent. Callers repeat what is slow, and each repeat would slow it further.
-// So a large one is sent again only if it is not logged though a probe behind it has come back. See journal/thin-links.md.
+// So one is sent again only if it is not logged though a probe behind it has come back. See journal/thin-links.md.
 func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 	all := &n.following.conduct.offers
 	o := all.byHash[hash]
@@ -86,7 +86,7 @@ func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 		all.byHash[hash] = o
 	}
 	isLost := o.index == 0 && n.link(n.leader).path.returnedTick > o.sentTick
-	send = o.tries == 0 || !o.large || isLost
+	send = o.tries == 0 || isLost
 	if send {
 		o.sentTick = n.ticks
 	}

@@ -32,6 +32,8 @@ const (
 type path struct {
 	// When a beat last came, one whose round trip was short enough to read a clock by, and anything on the bulk lane.
 	beatTick, promptTick, bulkTick int64
+	// tripMs is the round trip of the last prompt beat.
+	tripMs int64
 	// receivesOurs is what that keeper last said of this one's messages.
 	receivesOurs bool
 	// probeTick is that of its latest probe, by its own count. passedTick is that of the latest of this keeper's
@@ -48,7 +50,9 @@ func newPath(tick int64) path {
 
 func (p *path) take(b beat, tick, monoMs int64) {
 	p.beatTick, p.receivesOurs, p.passedTick = tick, b.receives, max(p.passedTick, b.probeTick)
-	if _, prompt := b.age(monoMs); prompt {
+	tripMs, prompt := b.age(monoMs)
+	if prompt {
+		p.tripMs = tripMs
 		p.promptTick = tick
 	}
 }

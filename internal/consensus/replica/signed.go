@@ -94,8 +94,14 @@ func (n *Node) withProof(m *pb.Message) Message {
 		at, _ := n.chain.at(end)
 		out.signed = n.sign(topicHead, leadership{m.GetTerm(), n.cfg.ID}, end, at.hash)
 		out.votes, out.acks = n.proofsFor(n.link(m.GetTo()))
-	case pb.MsgHeartbeat, pb.MsgSnap:
+	case pb.MsgSnap:
 		out.votes, out.acks = n.proofsFor(n.link(m.GetTo()))
+	case pb.MsgHeartbeat:
+		to := n.link(m.GetTo())
+		out.votes, out.acks = n.proofsFor(to)
+		if m.GetCommit() <= to.report.commit.index {
+			out.acks = nil // it claims nothing that needs them
+		}
 	}
 	return out
 }

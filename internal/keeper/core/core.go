@@ -85,10 +85,11 @@ type Core struct {
 	publishing sync.Mutex
 	broken     atomic.Bool
 
-	outbox  outbox
-	planner *checks.Planner
-	ticker  ticker
-	sharing sharing
+	openings openings
+	outbox   outbox
+	planner  *checks.Planner
+	ticker   ticker
+	sharing  sharing
 	// These are set while this keeper's Join, and its Readiness, are under way.
 	joining, sayingReadiness atomic.Bool
 
@@ -249,7 +250,7 @@ func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
 	}
 	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
-		c.submitOpening(command, done)
+		c.openings.add(opening{command, done})
 		return
 	}
 	c.outbox.add(command.Command(), done)

@@ -21,6 +21,9 @@ const (
 	// flightGap is the time between two rounds of batches for each batch in flight, up to leastRoundGap.
 	// So a lone command goes at once, and a log that falls behind gets fewer and fuller entries.
 	flightGap = time.Millisecond
+	// A batch that takes longer than promptFlight shows that the log, or a link to it, is full. The gap is then half
+	// of the excess, up to patience, since each small entry costs the leader's link several kilobytes. See journal/thin-links.md.
+	promptFlight = 250 * time.Millisecond
 	// A batch is proposed again if neither it nor one ahead of it is applied for this long.
 	patience = time.Second
 	// submitLife is how long a client's command is proposed before it is given up.
@@ -54,9 +57,10 @@ type flight struct {
 	data    []byte
 	done    []func(ledger.Result)
 	expires time.Duration
-	// sent is false until the replica accepts the batch, under sentTo.
+	// sent is false until the replica accepts the batch, under sentTo, which first happened at sentAt.
 	sent   bool
 	sentTo leadership
+	sentAt time.Duration
 	// advanced is set when a batch ahead of it is applied. Its patience then runs from waitsSince anew.
 	advanced   atomic.Bool
 	waitsSince time.Duration
@@ -137,7 +141,7 @@ func (o *outbox) encode(batch *pb.Batch) ([]byte, error) {
 // again by the next call. A round of several commands is followed by roundGap,
 // unless a pressing one waits. Only one call may run at a time.
 func (o *outbox) flush(now Moment, roundGap time.Duration, propose func([]byte) error) (pause time.Duration, err error) {
-	items, pause := o.take(now.Now, roundGap)
+	items, pause := o.take(now, roundGap)
 	if err := o.pack(items, now.Now); err != nil {
 		return pause, err
 	}
@@ -147,14 +151,17 @@ func (o *outbox) flush(now Moment, roundGap time.Duration, propose func([]byte) 
 		}
 		refusal := propose(f.data)
 		f.sent, f.overdueAt = refusal == nil, 0
-		f.waitsSince, f.sentTo = now.Now, leadership{now.Leader, now.Term}
+		f.waitsSince = now.Now
+		if to := (leadership{now.Leader, now.Term}); f.sentTo != to {
+			f.sentTo, f.sentAt = to, now.Now
+		}
 		err = cmp.Or(err, refusal)
 	}
 	return pause, err
 }
 
 // take returns the waiting commands if it is time for a round, and otherwise how long that is off.
-func (o *outbox) take(now, roundGap time.Duration) (items []item, pause time.Duration) {
+func (o *outbox) take(now Moment, roundGap time.Duration) (items []item, pause time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.waiting) == 0 {
@@ -164,12 +171,23 @@ func (o *outbox) take(now, roundGap time.Duration) (items []item, pause time.Dur
 	if o.crowded && !o.pressed {
 		gap = roundGap
 	}
-	if nextRound := o.lastRound + gap; now < nextRound {
-		return nil, nextRound - now
+	if !o.pressed {
+		gap = max(gap, o.backlogGap(now))
+	}
+	if nextRound := o.lastRound + gap; now.Now < nextRound {
+		return nil, nextRound - now.Now
 	}
 	items, o.waiting, o.pressed = o.waiting, nil, false
-	o.lastRound, o.crowded = now, len(items) > 1
+	o.lastRound, o.crowded = now.Now, len(items) > 1
 	return items, MaxPause
+}
+
+// backlogGap returns the gap that the oldest flight calls for. A new leader starts with none. The caller holds the lock.
+func (o *outbox) backlogGap(now Moment) time.Duration {
+	if len(o.flights) == 0 || !o.flights[0].sent || o.flights[0].sentTo != (leadership{now.Leader, now.Term}) {
+		return 0
+	}
+	return min((now.Now-o.flights[0].sentAt-promptFlight)/2, patience)
 }
 
 // pack encodes items as flights.

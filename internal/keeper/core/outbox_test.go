@@ -167,3 +167,14 @@ func TestBatchThatIsNeverAppliedIsGivenUp(t *testing.T) {
 		t.Errorf("got %v", s.results)
 	}
 }
+
+func TestASlowLogGetsFewerBatchesButANewLeaderGetsThemAtOnce(t *testing.T) {
+	s := newSender(t)
+	s.submit(aBallot)
+	s.expect(1, 0, 1)
+	s.submit(aBallot)
+	s.expect(1, 3*promptFlight, 1)
+	s.submit(aBallot)
+	s.expect(0, 3*promptFlight+2*longestRoundGap, 1)
+	s.expect(3, 3*promptFlight+2*longestRoundGap, 2)
+}

@@ -12,30 +12,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// submitOpening proposes an opening only once its proof is durable on a majority, and another keeper has signed for it.
-// If the keepers change before it is logged, their handover may miss it, so it is saved again before it is acknowledged.
-func (c *Core) submitOpening(command ledger.Verified, done func(ledger.Result)) {
-	logged := command.Command()
-	opening, generation := logged.GetOpening(), c.View().Roster().GetGeneration()
-	save := func(then func(*pb.Witness)) {
-		c.config.Proofs.SaveOpening(opening, command.Proof(), func(witness *pb.Witness, err error) {
-			if err != nil {
-				done(ledger.Result{Err: err})
-				return
-			}
-			then(witness)
-		})
-	}
-	landed := func(result ledger.Result) {
-		if result.Err != nil || c.View().Roster().GetGeneration() == generation {
-			done(result)
-			return
-		}
-		save(func(*pb.Witness) { done(result) })
-	}
-	save(func(witness *pb.Witness) { c.outbox.addWitnessed(logged, witness, landed) })
-}
-
 // stepProofs tells the proof store who the keepers are, and when to refill the open epoch.
 func (c *Core) stepProofs(now Moment, view *ledger.View, roundGap time.Duration) (pause time.Duration) {
 	keepers := proofs.Keepers{Listings: view.Roster().GetKeepers()}
@@ -49,6 +25,7 @@ func (c *Core) stepProofs(now Moment, view *ledger.View, roundGap time.Duration)
 	if now.Ready() && !c.refill.done.Load() {
 		c.refillAfterStart(now, view)
 	}
+	c.admitOpenings(c.config.Proofs.Room(now.Now))
 	return c.config.Proofs.Step(now.Now, keepers, roundGap)
 }
 

@@ -17,24 +17,61 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
-	net := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
+// sealedClaim returns a network with one sealed claim, and a keeper. CatchUp has it apply the new entries, and returns the last.
+func sealedClaim(t *testing.T) (net *ledgertest.Net, k keeper, catchUp func() *pb.Entry) {
+	net = ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	var entries []*pb.Entry
 	net.OnEntry = func(e *pb.Entry) { entries = append(entries, e) }
 	r := &record{net: net, start: net.Settle().After()}
-	k := r.newCore(memdisk.New())
-	catchUp := func() {
+	k = r.newCore(memdisk.New())
+	catchUp = func() *pb.Entry {
 		for _, e := range entries {
 			if e.GetIndex() > r.start.GetIndex() {
 				get(0, k.Apply(replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))}))
 			}
 		}
+		last := entries[len(entries)-1]
 		entries = nil
+		return last
 	}
 	net.Hosts[0].Claim(256, 256)
 	net.Seal()
 	catchUp()
+	return net, k, catchUp
+}
 
+func TestAnOpeningThatIsLoggedWhileItWaitsForThinLinksIsNeverSent(t *testing.T) {
+	net, k, catchUp := sealedClaim(t)
+	step := func(now time.Duration) {
+		get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: now}, func([]byte) error { return nil }))
+	}
+	// No keeper answers its probe, and one says that a message is arriving slowly.
+	for now := time.Second; now < 2*time.Second; now += core.MaxPause {
+		step(now)
+	}
+	other := k.otherStore(2)
+	other.Arriving(1)
+	get(0, other.Write())
+	step(2 * time.Second)
+
+	opening := get(ledger.NewVerifier(net.Network).Verify(net.Hosts[0].OpeningCommand()))
+	var results []ledger.Result
+	k.Submit(opening, func(result ledger.Result) { results = append(results, result) })
+	net.Hosts[0].Open()
+	catchUp()
+	step(2 * time.Second)
+	if len(results) != 1 || results[0].Err != nil {
+		t.Errorf("it was answered with %v", results)
+	}
+	for id, message := range k.sent {
+		if bytes.Contains(message, opening.Proof()) {
+			t.Errorf("keeper %d was sent the proof", id)
+		}
+	}
+}
+
+func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
+	net, k, catchUp := sealedClaim(t)
 	opening := get(ledger.NewVerifier(net.Network).Verify(net.Hosts[0].OpeningCommand()))
 	var proposal []byte
 	var results []ledger.Result
@@ -56,8 +93,7 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 
 	fewer := len(k.View().Roster().GetKeepers()) - 1
 	get(0, net.Order(&pb.Order{Id: "fewer", Roster: ledgertest.Roster(2, fewer)}).Err)
-	change := entries[len(entries)-1]
-	catchUp()
+	change := catchUp()
 	get(0, k.Apply(replica.Entry{Index: change.GetIndex() + 1, Stamp: change.GetStamp(), Data: proposal}))
 	if len(results) > 0 {
 		t.Fatalf("it was answered before the new keepers had its proof: %v", results)
@@ -77,13 +113,18 @@ func (k keeper) acknowledgeProofs() {
 }
 
 func (k keeper) acknowledge(id uint64, message []byte) {
-	other := get(proofs.Open(proofs.Config{
+	other := k.otherStore(id)
+	other.Deliver(1, message)
+	get(0, other.Write())
+}
+
+// otherStore returns an empty store of another keeper, whose messages reach this one.
+func (k keeper) otherStore(id uint64) *proofs.Store {
+	return get(proofs.Open(proofs.Config{
 		ID: id, Dir: memdisk.New(), Signer: ledgertest.Keeper(protocol.NetworkID(k.network), id), VerifyOpenings: ledger.NewVerifier(k.network).VerifyOpenings,
 		Send: func(_ uint64, answer []byte, _ bool) bool {
 			k.proofs.Deliver(id, answer)
 			return true
 		},
 	}))
-	other.Deliver(1, message)
-	get(0, other.Write())
 }

@@ -59,6 +59,27 @@ func keep(result Result) string {
 	return "to judge its history again: assay check " + dir
 }
 
+// Only one in a hundred of the usual schedules has a second committee, and one in eight of these.
+func TestSlowKeepersCallSecondCommitteesBesideFaults(t *testing.T) {
+	const seeds, jobTime = 48, 1500 * time.Millisecond
+	called := 0
+	for seed := range uint64(seeds) {
+		result, err := run(seed, nil, phase, func(w *world) {
+			usual := w.jobTime
+			w.jobTime = jobTime
+			w.after(2*phase, func() { w.jobTime = usual }) // the limits on progress go by the usual one
+			w.planFaults()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+		}
+		called += result.Counts["second committee"]
+	}
+	if called == 0 {
+		t.Error("no schedule had any second committee")
+	}
+}
+
 // TestSchedules runs a quick set. For a long run:
 //
 //	go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000
@@ -97,7 +118,7 @@ func TestSchedules(t *testing.T) {
 	// A simulation in which these never happen would pass for the wrong reason.
 	kinds := []string{
 		"rollback", "wipe", "halt", "skew", "all clocks ahead", "burst", "snapshot transfer", "keepers changed", "await newcomers", "undo the change", "quorum read",
-		"vote acknowledged", "proof exported", "second committee", "proofs handed over",
+		"vote acknowledged", "proof exported", "proofs handed over",
 		"forgery skipped", "crippled", "flipped message taken", "slow link", "jammed link", "hung disk", "all stop applying", "all stop storing proofs",
 		"stall", "slow syncs", "FATE_LATE", "OUTCOME_PASSED", "OUTCOME_FAILED", "OUTCOME_UNDECIDED",
 	}

@@ -36,7 +36,7 @@ func (s *Store) Deliver(from uint64, data []byte) {
 			m.splitOpenings()
 			s.writes.push(delivery{from: from, message: m}, len(data))
 		}
-	case kindDone:
+	case kindDone, kindBusy:
 		s.tellStep(answer{from: from, kind: m.kind, nonce: m.nonce, signature: m.body})
 	case kindFetch, kindSeek:
 		if m.kind == kindSeek {
@@ -51,6 +51,11 @@ func (s *Store) Deliver(from uint64, data []byte) {
 			s.sendDone(from, m, nil)
 		}
 	}
+}
+
+// Arriving is told that more has come of a keeper's message that is taking long. It never blocks.
+func (s *Store) Arriving(from uint64) {
+	s.writes.push(delivery{from: from, message: message{kind: kindBusy}}, messageHeadBytes)
 }
 
 // send is Config.Send, for this keeper too.
@@ -81,6 +86,10 @@ func (s *Store) Write() error {
 	for _, d := range deliveries {
 		if d.kind == kindFound {
 			s.tellStep(answer{from: d.from, kind: d.kind, nonce: d.nonce})
+			continue
+		}
+		if d.kind == kindBusy {
+			s.send(d.from, newMessage(kindBusy, 0, 0, 0), true)
 			continue
 		}
 		if d.rejected && len(d.openings) == 0 {

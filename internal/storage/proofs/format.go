@@ -43,6 +43,8 @@ const (
 	kindFound
 	// kindSeek is a kindFetch for proofs that may be on a keeper which the sender cannot reach. The receiver fetches what it lacks too.
 	kindSeek
+	// kindBusy says that a message of its receiver is arriving slowly. It has no nonce, and waits for the disk like the answer to a probe.
+	kindBusy
 )
 
 type message struct {

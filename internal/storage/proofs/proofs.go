@@ -86,7 +86,7 @@ func Open(config Config) (*Store, error) {
 		reads:    queue[func() error]{ready: make(chan struct{}, 1)},
 		archived: archivedProofs{archive: config.Archive},
 	}
-	s.links = links{send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
+	s.links = links{self: config.ID, send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
 	s.saver.self, s.saver.network, s.saver.links = config.ID, config.Signer.Network, &s.links
 	s.fetcher.self, s.fetcher.links, s.fetcher.files = config.ID, &s.links, s.files
 	s.reads.push(func() error { return s.files.load(names) }, 0)
@@ -104,12 +104,19 @@ func (s *Store) Close() {
 // A round of several proofs is followed by roundGap, in which the next ones gather.
 func (s *Store) Step(now time.Duration, keepers Keepers, roundGap time.Duration) (pause time.Duration) {
 	for _, a := range s.answers.take() {
-		if a.kind == kindFound {
+		switch a.kind {
+		case kindFound:
 			s.fetcher.answered(a.from, a.nonce)
-			continue
+		case kindBusy:
+			s.links.heardBusy(a.from, now)
+			s.saver.heardBusy(a.from, now)
+		default:
+			s.links.answered(a.from, a.nonce, now)
+			s.saver.answered(a, keepers.Listings)
 		}
-		s.links.answered(a.from, a.nonce, now)
-		s.saver.answered(a, keepers.Listings)
+	}
+	if s.Room(now).Ample {
+		s.links.thinUntil = 0 // a message was slow for another reason, such as a lost packet
 	}
 	s.links.watch(now, keepers)
 	s.links.probeIdle(now, keepers.Roster)

@@ -2,6 +2,7 @@ package proofs
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -17,13 +18,20 @@ const (
 func (s *Store) Stalled() bool { return s.stalled.Load() }
 
 // probeIdle probes the keepers of which there is no recent news. Those that are suspect get probes in any case.
+// While any answer is slow in coming, those that owe none are probed at once, to learn whether they would be quicker.
 func (ls *links) probeIdle(now time.Duration, roster []uint64) {
+	anySlow := slices.ContainsFunc(roster, func(keeper uint64) bool { return ls.to(keeper).waited(now) >= probeGap })
 	for _, keeper := range roster {
 		l := ls.to(keeper)
 		l.namedAt = cmp.Or(l.namedAt, now)
-		if !l.suspect() && now >= max(l.namedAt, l.storedAt, l.idleProbedAt)+idleProbeGap {
+		gap := idleProbeGap
+		if anySlow && len(l.open) == 0 {
+			gap = probeGap
+		}
+		if !l.suspect() && now >= max(l.namedAt, l.storedAt, l.idleProbedAt)+gap {
 			l.idleProbedAt = now
-			ls.send(keeper, newMessage(kindKeep, ls.newNonce(), 0, 0), false)
+			nonce := ls.newNonce()
+			ls.ask(keeper, nonce, newMessage(kindKeep, nonce, 0, 0), now)
 		}
 	}
 }

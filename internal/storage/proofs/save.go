@@ -97,9 +97,11 @@ type batch struct {
 	nonce   uint64
 	message []byte
 	// size is what its proofs count against maxUnsavedBytes.
-	size    int
-	done    []func(*pb.Witness, error)
-	expires time.Duration
+	size            int
+	done            []func(*pb.Witness, error)
+	madeAt, expires time.Duration
+	// aheadBytes is the size of all that were under way once it was made.
+	aheadBytes int
 	// holders are the keepers that have acknowledged it.
 	holders []uint64
 
@@ -120,6 +122,7 @@ type saver struct {
 
 	// The rest belongs to Step.
 	batches []*batch
+	pace    pace
 	// crowded is set if the round at lastRound had several proofs.
 	lastRound time.Duration
 	crowded   bool
@@ -133,6 +136,15 @@ func (s *saver) answered(a answer, listings []*pb.Keeper) {
 			b.holders = append(b.holders, a.from)
 		default:
 			b.refusers = append(b.refusers, a.from)
+		}
+	}
+}
+
+// heardBusy takes a keeper's word that a message is still arriving. What it owes is on its way, and is not given up.
+func (s *saver) heardBusy(keeper uint64, now time.Duration) {
+	for _, b := range s.batches {
+		if s.owes(keeper, b) {
+			b.expires = now + saveLife
 		}
 	}
 }
@@ -164,7 +176,7 @@ func (s *saver) step(now time.Duration, roster []uint64, roundGap time.Duration)
 
 // newBatch takes as many of the first proofs as fit, and are of one epoch, and alike in their need of a witness.
 func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
-	b := &batch{nonce: s.links.newNonce(), expires: now + saveLife}
+	b := &batch{nonce: s.links.newNonce(), madeAt: now, expires: now + saveLife}
 	epoch, witnessed := proofs[0].epoch, proofs[0].opening != nil
 	for _, u := range proofs {
 		if u.epoch != epoch || (u.opening != nil) != witnessed || b.size >= batchBytes {
@@ -176,6 +188,8 @@ func (s *saver) newBatch(proofs []unsaved, now time.Duration) *batch {
 		b.done = append(b.done, u.done)
 		b.size += u.recordBytes()
 	}
+	s.pace.underWayBytes += b.size
+	b.aheadBytes = s.pace.underWayBytes
 	b.message = encode(kindKeep, b.nonce, epoch, proofs[:len(b.done)])
 	if witnessed {
 		b.witnessMessage = appendOpenings(b.message, proofs[:len(b.done)])
@@ -195,6 +209,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 	}
 	switch {
 	case copies >= copiesNeeded(roster) && !s.lacksWitness(b, roster):
+		s.pace.noteSaved(b, now)
 		s.end(b, nil)
 	case now >= b.expires:
 		s.end(b, errGivenUp)
@@ -207,6 +222,7 @@ func (s *saver) advance(b *batch, now time.Duration, roster []uint64) (ended boo
 
 func (s *saver) end(b *batch, err error) {
 	s.unsavedBytes.Add(-int64(b.size))
+	s.pace.underWayBytes -= b.size
 	for _, done := range b.done {
 		done(b.witness, err)
 	}
