@@ -103,13 +103,12 @@ func (a *attempt) whileQuiet(check func() error) *time.Timer {
 	})
 }
 
-// requireLife fails if a probe brings no byte. A call to one keeper may be for one that is not ready.
+// requireLife fails if a ping brings no byte. A call to one keeper may be for one that is not ready.
 func (a *attempt) requireLife() error {
 	start := time.Now()
-	ctx, cancel := context.WithTimeout(a.ctx, silenceLimit)
-	defer cancel()
-	_ = a.lane().probe(ctx) // a failed dial fails the call by itself
-	if a.ctx.Err() == nil && ctx.Err() != nil && !a.lane().heardAt().After(start) {
+	a.lane().ping(a.ctx)
+	sleep(a.ctx, silenceLimit)
+	if a.ctx.Err() == nil && a.lane().heardAt().Before(start) {
 		return errSilent
 	}
 	return nil

@@ -36,8 +36,10 @@ type failures struct {
 	// closedPorts counts the tries in a row that found no server, and did not wait for one.
 	closedPorts int
 	// paid is set if it has spent a hedge on leaving the last server that had no room.
-	paid     bool
-	overload overloadStay
+	paid bool
+	// triedWarm is set once it has cut a stay short, for a server that needs no handshake.
+	triedWarm bool
+	overload  overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
@@ -181,6 +183,9 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 		mayLeave := c.route.noteRefusal(e)
 		if mayLeave {
 			c.route.leave(e)
+		} else if warm := c.route.warm(e); len(warm) > 0 && !failed.triedWarm {
+			failed.triedWarm = true
+			c.route.move(e, warm[0])
 		}
 	case wasConnected && !e.avoided():
 		// A broken connection says little of its keeper, and a dial will show at once if that is down.

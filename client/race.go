@@ -240,8 +240,22 @@ func (r *race) dispatch(n *entrant) {
 	n.DueAt = n.start.Add(n.wait)
 	go func() {
 		r.exchange(n)
+		for n.mayRepeat() && Pause(n.ctx, firstPause, n.err) == nil {
+			n.report(nil, n.err)
+			r.exchange(n)
+		}
 		r.events <- n
 	}()
+}
+
+// mayRepeat reports whether a copy has been asked to come again in a moment, as while an election holds its key's other posts.
+// Every server would say the same, and each would cost a token.
+func (n *entrant) mayRepeat() bool {
+	if pb.ReasonOf(n.err) != pb.Reason_REASON_OVERLOADED || time.Since(n.start) > moveEvery {
+		return false
+	}
+	askedMs := refusalOf(n.err).GetRetryAfterMs()
+	return askedMs > 0 && askedMs < hedge.LeastDelay.Milliseconds()
 }
 
 // take handles an entrant's event, and returns the race's outcome if it has one.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -231,4 +232,43 @@ func TestACrowdGetsPastSeveralFrozenRelays(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A leader that is cut off holds the call and answers probes. During the election, the others have no room for the key.
+func TestACopyThatFindsNoRoomDuringAnElectionIsSoonRepeated(t *testing.T) {
+	for _, busy := range []int{1, 4} {
+		t.Run(fmt.Sprint(busy), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 5)
+				c, preferred := newClient(t, network, mocks, Options{})
+				settle(t, c)
+				electedAt := time.Now().Add(550 * time.Millisecond)
+				preferred[0].onClaim = func(ctx context.Context) error {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				for _, m := range preferred[1 : 1+busy] {
+					m.onClaim = func(context.Context) error {
+						if time.Now().After(electedAt) {
+							return nil
+						}
+						return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 100})
+					}
+				}
+				must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+			})
+		})
+	}
+}
+
+func TestAClientThatHasJustMovedLeavesARefusalForAnOpenConnection(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		must[*pb.GetStatusResponse](t)(c.At(preferred[3].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		preferred[0].cutOff.Store(true)
+		preferred[1].cutOff.Store(true)
+		must[any](t)(nil, claimWithin(t, c, hedge.LeastDelay))
+	})
 }
