@@ -46,7 +46,8 @@ func WithoutProof(o *pb.Opening) *pb.Opening {
 
 // WholeOpeningHash names an opening with all that its host's signature leaves out.
 func WholeOpeningHash(network []byte, o *pb.Opening) []byte {
-	return canon.New("whole-opening").Bytes(OpeningHash(network, o)).Bytes(o.GetSigner()).Bytes(o.GetSignature()).
+	const room = 1024 // on the stack
+	return append(make(canon.Frame, 0, room), canon.New("whole-opening")...).Bytes(OpeningHash(network, o)).Bytes(o.GetSigner()).Bytes(o.GetSignature()).
 		Bytes(o.GetOutputs()).Bytes(o.GetProofDigest()).Sum()
 }
 

@@ -190,7 +190,10 @@ func (v Verifier) verifyContent(cmd *pb.Command) error {
 	if o := cmd.GetOwnerOrder(); o != nil {
 		return v.verifyOwnerOrder(o)
 	}
-	return v.verifyOrder(cmd.GetOrder())
+	if o := cmd.GetOrder(); o != nil {
+		return v.verifyOrder(o)
+	}
+	return nil
 }
 
 // verifyOrder refuses a credit that no signature could ever use, and a roster that clients would not follow.
