@@ -102,7 +102,7 @@ The limits are shared, so one client that asks for many different pages can make
     go test ./internal/record/explorer -run '^$' -bench Scale -benchtime 1x -hosts 100000    # about 4 min
 
 This plays one epoch of 100,000 honest hosts of equal weight on one real keeper with a simulated disk. The figures are from one run with
-`GOMAXPROCS=8` on the [busy machine](../docs/performance.md#method), at a load average of 70 to 100.
+`GOMAXPROCS=8` on the [busy machine](figures-of-versions-3-and-4.md#method), at a load average of 70 to 100.
 
 | page, median of 5 | open / archived epoch | size |
 | --- | --- | --- |

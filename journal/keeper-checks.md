@@ -18,7 +18,7 @@ A keeper that starts too early does the validators' work, and a calm run must le
 | **and at once if 8 samples or fewer are left** | With the first two that is under a tenth. What a claim does not use goes to the others. |
 | **and after a sixteenth of the window with no vote, or a fifth in any case** | The first version had one limit, an eighth. In a 40 s window at 100,000 hosts it fired while votes still flowed, and keepers ran 34% of the samples. With the two limits they ran 5.9%. |
 
-[Performance](../docs/performance.md#silence) has the curve from 0 to 100% silent. Its worst point is at 90%, where the few votes keep restarting the quiet time.
+[The page of figures](figures-of-versions-3-and-4.md#silence) has the curve from 0 to 100% silent. Its worst point is at 90%, where the few votes keep restarting the quiet time.
 
 ## Each change by itself
 

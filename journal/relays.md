@@ -32,7 +32,7 @@ So relays add about 0.085 ms a host to the 0.45 ms that keepers need, nearly all
 | watchers are told of the seal | 7,758 | 381 | 3.2 | 1.32 | 1.5 |
 | second rounds wait at the relay | 7,843 | 423 | 3.7 | 1.66 | 1.6 |
 
-**Only the counts mean much.** The last two columns follow the machine's load: the first row and the last two did the same work at the keepers, and differ by a factor of two. This does not show that relays save keepers' CPU at this size. [Performance](../docs/performance.md) has the runs on separate machines.
+**Only the counts mean much.** The last two columns follow the machine's load: the first row and the last two did the same work at the keepers, and differ by a factor of two. This does not show that relays save keepers' CPU at this size. [The page of figures](figures-of-versions-3-and-4.md) has the runs on separate machines.
 
 - **Batches** cut the keepers' calls 10 to 28 times, and more as the load rises.
 - **Briefs from the relay's copy** save one question a host, and all the bytes of briefs: 5.6 KB a host.

@@ -1,6 +1,6 @@
 # Rules 3 on separate machines
 
-**Result.** At production cost, 256 hosts have their verdicts 5.7 times sooner. 100,000 hosts take about 4 s on undisturbed machines, where 90,000 took 20. A million settle in 68 to 82 s. One Raft log was enough, so claims were not split over several. [Performance](../docs/performance.md) has today's figures; this page has the way there.
+**Result.** At production cost, 256 hosts have their verdicts 5.7 times sooner. 100,000 hosts take about 4 s on undisturbed machines, where 90,000 took 20. A million settle in 68 to 82 s. One Raft log was enough, so claims were not split over several. [The page of figures](figures-of-versions-3-and-4.md) has the results; this page has the way there.
 
 The machines were virtual, with 8 AMD EPYC threads each, and joined by software tunnels that use those threads. Unless a cell lists more, each figure is one run.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-The example takes 1.06 ms a unit as a module, 0.30 ms natively with the same 128-bit vectors, and 0.13 ms with AVX-512 (the least of 30 runs of `BenchmarkExample` on one core; [today's figures](../docs/benchmarks.md#speed) are from another processor). Hosts will not leave a factor of 8 unused. Without a supported way they would change the host program, and lose the checks that keep their bonds safe.
+The example takes 1.06 ms a unit as a module, 0.30 ms natively with the same 128-bit vectors, and 0.13 ms with AVX-512 (the least of 30 runs of `BenchmarkExample` on one core; [today's figures](../docs/performance.md#one-core) are from another processor). Hosts will not leave a factor of 8 unused. Without a supported way they would change the host program, and lose the checks that keep their bonds safe.
 
 ## What a runner is trusted with
 

@@ -126,7 +126,7 @@ on one quiet machine, after a warm-up, and kept all promises.
 | CometBFT, at `c1288be` | 2.205, 2.142, 2.154 | 912, 869, 885 | 175, 175, 176 | 450, 461, 457 |
 
 That is 3.1 times faster than the baseline, and 2.8 to 2.9 times faster than CometBFT.
-[docs/performance.md](../docs/performance.md) has the other workloads. Four results corrected what busier machines had shown:
+[The page of figures](figures-of-versions-3-and-4.md) has the other workloads. Four results corrected what busier machines had shown:
 
 - **Requests for proofs do slow voting,** by 6% in the first epoch and 11% in the second, between medians of three pairs.
   The target is 5%. In [proofs.md](proofs.md) noise hid it. The 40 clients share the cores, and we did not separate their cost.

@@ -87,11 +87,12 @@ func (m *market) operatorCommands() {
 	m.writeCSV("amounts.csv", "name,amount", func(h *host) string { return h.name + ",5" })
 	before := balance()
 	m.times("`credit`, one host", 5, func(i int) { m.says("1 credited now", "credit", "--id", fmt.Sprint("one-", i), m.heaviest.name, "1") })
-	for _, verb := range []string{"credit", "debit"} {
-		m.once("`"+verb+" --csv`, every host", func() {
-			m.says(fmt.Sprint(len(m.hosts), " ", verb, "ed now"), verb, "--id", verb, "--csv", m.path("amounts.csv"))
-		})
-	}
+	m.once("`credit --csv`, every host", func() {
+		m.says(fmt.Sprint(len(m.hosts), " credited now"), "credit", "--id", "credit", "--csv", m.path("amounts.csv"))
+	})
+	m.once("`debit --csv`, every host", func() {
+		m.says(fmt.Sprint(len(m.hosts), " debited now"), "debit", "--deposit", "--id", "debit", "--csv", m.path("amounts.csv"))
+	})
 	expect(balance() == before+5, "another balance")
 	m.once("`params`, a change", func() { m.says("12m0s", "params", "--work", "12m") })
 	m.timeCommand("`params`", "12m0s", "params")

@@ -1,4 +1,4 @@
-// Command plot draws the odds for docs/security.md, and the measured times in silence.csv for docs/performance.md.
+// Command plot draws the odds for docs/security.md, and the measured times in silence.csv for the journal.
 // It is a module of its own, which keeps the plotting library out of the product. Run it in its folder:
 //
 //	go run .
@@ -35,7 +35,7 @@ func main() {
 	must(save("../odds.svg", byPadding(), byWeight(), bySilence()))
 	runs, err := readRuns("silence.csv")
 	must(err)
-	must(save("../silence.svg", timesPanel("4,000 hosts", runs, "none"), timesPanel("One slow host holds 30% of the weight", runs, "slow")))
+	must(save("../../journal/silence.svg", timesPanel("4,000 hosts", runs, "none"), timesPanel("One slow host holds 30% of the weight", runs, "slow")))
 }
 
 func must(err error) {
