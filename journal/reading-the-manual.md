@@ -41,4 +41,4 @@ Those were checked by reading, and none was played. One limit was in no page of 
 
 Those of earlier versions [moved here](figures-of-versions-3-and-4.md). Two sums had been made with the old interpreter's speed: a module's average sample takes 1.1 units, not 1.4, and a host's checks 1.4 s, not 2.
 
-`bench/timing` had been broken since [a debit that may undo a credit](bug-65-safe-orders.md) needs a flag. No test runs it.
+`bench/timing` had been broken since [a debit that may undo a credit](bug-65-safe-orders.md) needs a flag, and a long list of keyless hosts [a total](bug-62-control-totals.md). No test runs it.

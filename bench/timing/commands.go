@@ -28,7 +28,7 @@ func (m *market) offlineCommands() {
 		expect(len(made) == len(m.hosts), len(made))
 	}
 	m.timeCommand("`committee`", fmt.Sprintf("of %d hosts hold the %d slots", len(m.hosts), committee.Slots),
-		"committee", "--weights", m.path("weights.csv"), "--seed", "5eed", "--participant", m.heaviest.name)
+		"committee", "--weights", m.path("weights.csv"), "--total", m.totalWeight(), "--seed", "5eed", "--participant", m.heaviest.name)
 	m.timeCommand("`odds`", "128", "odds", "--claims", fmt.Sprint(len(m.hosts)))
 	m.timeCommand("`version`", "assay", "version")
 }

@@ -89,6 +89,15 @@ func found(dir string, hosts int, results *table) *market {
 	return m
 }
 
+// totalWeight is the control total of a file of all hosts.
+func (m *market) totalWeight() string {
+	var total uint64
+	for _, h := range m.hosts {
+		total += h.weight
+	}
+	return fmt.Sprint(total)
+}
+
 func (m *market) init(dir, hosts string) {
 	address := func() string {
 		// The reservation lasts as long as this program.
@@ -104,7 +113,7 @@ func (m *market) init(dir, hosts string) {
 	for range keeperCount() {
 		deal = append(deal, "--deal", address()+","+address())
 	}
-	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), append(deal, "--dir", dir, "--hosts", m.path(hosts), "--cost", "1", "--min-score", fmt.Sprint(score),
+	m.says(fmt.Sprintf("with %d hosts", len(m.hosts)), append(deal, "--dir", dir, "--hosts", m.path(hosts), "--total", m.totalWeight(), "--cost", "1", "--min-score", fmt.Sprint(score),
 		"--max-claims", fmt.Sprint(protocol.MaxClaims), "--work", work, "--validation", validation)...)
 }
 
