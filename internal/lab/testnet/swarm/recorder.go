@@ -20,7 +20,8 @@ type recorder struct {
 	network []byte
 	// efforts holds the *host.Counters of each epoch.
 	efforts sync.Map
-	bursts  headroom.Bursts
+	// bursts is nil if hosts work until the seal, since preparing the memory would make their closing posts late.
+	bursts *headroom.Bursts
 }
 
 // counters returns what all the swarm's hosts count one epoch's checks in.
@@ -69,7 +70,9 @@ func (c *recordedClient) event(epoch uint64) *history.Event {
 
 func (c *recordedClient) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	response, err := c.API.Watch(ctx, r)
-	c.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
+	if c.record.bursts != nil {
+		c.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
+	}
 	if seal := response.GetEpoch().GetSeal(); seal != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
 		if !proto.Equal(c.seated.Swap(seated), seated) {

@@ -106,7 +106,9 @@ func Run(ctx context.Context, c Config) (err error) {
 
 	members := population.HostsOf(c.Process)
 	headroom.Reserve(len(members) * garbagePerHost)
-	s.record.bursts.Bytes = func() int { return len(members) * burstPerHost }
+	if !c.Scenario.SteadyWork {
+		s.record.bursts = &headroom.Bursts{Bytes: func() int { return len(members) * burstPerHost }}
+	}
 	weighted := len(members)
 	if i := slices.IndexFunc(members, func(h scenario.Host) bool { return h.Weight == 0 }); i >= 0 {
 		weighted = i
