@@ -56,9 +56,9 @@ So one machine holds about 6,000 hosts with runners in a work phase of a minute,
 
 **2. Keepers did not wait for slow committees.** I expected them to run 42% of the samples, as with a silent quarter before. Times 1.4, that is what two runs of 60 hosts on four cores gave: 0.58 and 0.59. In every run above they ran nearly all, since hosts had a thirtieth of a thread each or less, and took minutes to vote. No claim was resolved by a second committee.
 
-**3. A runner starts at the challenge,** so its start, its tests and its first trial fall in the paid minute. A real host's loss from a runner that starts slowly was not measured. In a swarm it is three quarters of the work phase's time, and among 12,000 hosts runners were reported failed about 190 times. The run of 8,000 had a trial change that starts the runner while the epoch waits, and gives the swarms 8 ms a host for that. The loss before the seal fell from 0.81% at 4,000 hosts to 0.31% at 8,000. The change has no test of its own, and is not in the product.
+**3. A runner starts at the challenge,** so its start, its tests and its first trial fall in the paid minute. A real host's loss from a runner that starts slowly was not measured. In a swarm it is three quarters of the work phase's time, and among 12,000 hosts runners were reported failed about 190 times. The run of 8,000 had a trial change that starts the runner while the epoch waits, and gives the swarms 8 ms a host for that. The loss before the seal fell from 0.81% at 4,000 hosts to 0.31% at 8,000. [A later design](early-runner.md) is in the product.
 
-**4. On a full machine, about half of the votes' samples did not use the runner.** That follows from the runners' CPU time, which was enough for 4.5 of 10.4 million samples, and it explains the 0.84 s. A host races its runner against the module by the wall clock, in the trial and in each request, and thousands of runners wait for a thread. Which of the two races they lost is not known.
+**4. On a full machine, about half of the votes' samples did not use the runner.** That follows from the runners' CPU time, which was enough for 4.5 of 10.4 million samples, and it explains the 0.84 s. A host races its runner against the module by the wall clock, in the trial and in each request, and thousands of runners wait for a thread. They lost [the trial's](early-runner.md#the-problem).
 
 ## 100,000 hosts, by arithmetic
 
