@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -15,10 +16,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
+
+var prepared = flag.Bool("prepared", true, "have BenchmarkEpoch prepare the heap before the seal, as a keeper does")
 
 // BenchmarkEpoch applies an epoch of 100,000 hosts and five keepers, in entries of the size that busy keepers make.
 // It times the part from the seed until every vote is counted, with entries decoded and read ahead as a keeper does it.
@@ -104,7 +108,6 @@ func timeEntries(b *testing.B, n *ledgertest.Net, claims []*pb.Command, batches 
 	for b.Loop() {
 		b.StopTimer()
 		restart(n, claims)
-		runtime.GC()
 		allCores := runtime.GOMAXPROCS(cores)
 		b.StartTimer()
 		for reading := range readAhead(n, batches, read) {
@@ -181,5 +184,12 @@ func ballotsOf(n *ledgertest.Net) []*pb.Command {
 func restart(n *ledgertest.Net, claims []*pb.Command) {
 	n.Start(n.Network.GetName())
 	n.Log(claims...)
+	if *prepared {
+		const garbage, bytesAClaim = 128 << 20, 3500
+		headroom.Reserve(garbage)
+		headroom.Prepare(garbage+bytesAClaim*len(claims), time.Now().Add(time.Minute))
+	} else {
+		defer runtime.GC()
+	}
 	n.Seal()
 }

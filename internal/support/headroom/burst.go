@@ -15,7 +15,7 @@ const (
 	// burstLength is how long after that the heap keeps its larger size.
 	burstLength = 20 * time.Second
 	// roomPercent is how far the heap may grow for a burst, relative to what is prepared. Go may collect once 70% of
-	// the room is used. If it did during prepare, the last collection would find a small heap, and give the pages back.
+	// the room is used. If it did during Prepare, the last collection would find a small heap, and give the pages back.
 	roomPercent = 160
 	// spanBytes is the unit in which Go's heap hands out memory for small objects.
 	spanBytes = 8 << 10
@@ -44,18 +44,18 @@ func (b *Bursts) Expect(atMs, nowMs int64) {
 	left := time.Duration(atMs-nowMs) * time.Millisecond
 	time.AfterFunc(max(left-prepareAhead, left/2), func() {
 		if b.latest.Load() == atMs {
-			prepare(b.Bytes(), time.Now().Add(min(prepareAhead, left/2)/2))
+			Prepare(b.Bytes(), time.Now().Add(min(prepareAhead, left/2)/2))
 		}
 	})
 }
 
-// garbage makes prepare's spans escape to the heap.
+// garbage makes Prepare's spans escape to the heap.
 var garbage atomic.Pointer[[spanBytes]byte]
 
-// prepare leaves the heap with no garbage, and with up to the given bytes of free pages that have been written to.
+// Prepare leaves the heap with no garbage, and with up to the given bytes of free pages that have been written to.
 // It then makes them huge pages, in which reads of places far apart cost less (journal/ledger-speed.md).
 // It stops at a deadline, so that its last collection ends before the burst.
-func prepare(bytes int, deadline time.Time) {
+func Prepare(bytes int, deadline time.Time) {
 	runtime.GC()
 	live := liveBytes()
 	size := live + int64(bytes)*roomPercent/100

@@ -21,7 +21,7 @@ func TestTheHeapMayGrowByABurstOnlyWhileItLasts(t *testing.T) {
 		return sample[0].Value.Uint64()
 	}
 	synctest.Test(t, func(t *testing.T) {
-		prepare(burst, time.Now())
+		Prepare(burst, time.Now())
 		during := goal()
 		time.Sleep(burstLength + time.Second)
 		if after := goal(); during < burst/2 || after > burst/4 {
