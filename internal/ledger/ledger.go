@@ -167,7 +167,8 @@ func (l *Ledger) run(entry *Reading) []Result {
 	commands := entry.GetBatch().GetCommands()
 	results := make([]Result, len(commands))
 	if l.court != nil && l.court == entry.court {
-		l.court.Fetch(entry.openings, entry.claims, entry.ballots)
+		entry.needs.Fetch()
+		l.court.FetchStatuses(entry.claims)
 	}
 	var ballots []int
 	for i, cmd := range commands {

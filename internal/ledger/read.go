@@ -3,6 +3,7 @@ package ledger
 import (
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/parallel"
+	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -17,10 +18,9 @@ type Reading struct {
 	court *court.Court
 	// found has an item for each command, unless court is nil.
 	found []found
-	// These are its openings and ballots, as far as they were found, and the claims that it opens or rules on.
-	openings []*court.Opening
-	ballots  []*court.Ballot
-	claims   []uint32
+	// needs is what applying it reads, beside the statuses of claims, which it opens or rules on.
+	needs  prefetch.List
+	claims []uint32
 	// skip is set if the batch is unsound under signers. Those are nil if it is taken on trust.
 	skip    *Skip
 	signers *signers
@@ -57,16 +57,32 @@ func (v *View) ReadUnchecked(entry *pb.Entry) *Reading {
 		}
 		v.sitting().MarkAhead(ballotsAmong(r.found[from:to]))
 	})
-	r.ballots = ballotsAmong(r.found)
-	for i, f := range r.found {
-		switch ruling := commands[i].GetRuling(); {
+	v.listNeeds(r)
+	return r
+}
+
+// listNeeds notes what applying an entry will read, since another core's caches have none of it.
+func (v *View) listNeeds(r *Reading) {
+	const linesACommand = 8
+	r.needs, r.claims = make(prefetch.List, 0, linesACommand*len(r.found)), make([]uint32, 0, len(r.found))
+	prefetch.AddAll(&r.needs, r.found)
+	for i, cmd := range r.GetBatch().GetCommands() {
+		prefetch.Add(&r.needs, cmd)
+		switch f, ruling := r.found[i], cmd.GetRuling(); {
+		case f.ballot != nil:
+			v.court.ListBallot(&r.needs, f.ballot)
 		case f.opening != nil:
-			r.openings, r.claims = append(r.openings, f.opening), append(r.claims, uint32(f.opener.claim))
+			v.court.ListOpening(&r.needs, f.opening)
+			prefetch.Add(&r.needs, &f.opener.ties)
+			prefetch.Add(&r.needs, &cmd.GetOpening().Signer)
+			r.claims = append(r.claims, uint32(f.opener.claim))
 		case ruling != nil && int(ruling.GetClaim()) < len(v.snapshot.claims):
+			prefetch.Add(&r.needs, ruling)
+			prefetch.Add(&r.needs, &ruling.Clean)
+			prefetch.AddAll(&r.needs, ruling.GetClean())
 			r.claims = append(r.claims, ruling.GetClaim())
 		}
 	}
-	return r
 }
 
 func ballotsAmong(all []found) (ballots []*court.Ballot) {

@@ -253,6 +253,7 @@ func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 	if receipt := s.firstReceipt(b); receipt != nil {
 		return Answer{Receipt: receipt}
 	}
+	s.fetchSealed(b)
 	// For a validator in good standing, one vote that counts is reason enough.
 	limited := s.voters[b.row].junk.Load() > protocol.MaxVotes
 	for i := range b.fates {
@@ -289,7 +290,6 @@ func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 }
 
 func (s *Sitting) restsOnRecord(b *Ballot) bool {
-	s.fetchSealed(b)
 	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
 		if int(claim) >= len(s.dockets) {
 			return vote.Brief{Claim: claim}

@@ -96,7 +96,7 @@ func (c *Court) touch(claim uint32) {
 
 // reviewTouched reviews the claims that the entry has changed, in order of index.
 func (s *Sitting) reviewTouched() {
-	s.fetchStatuses(s.touched)
+	s.FetchStatuses(s.touched)
 	changed := slices.DeleteFunc(s.touched, func(claim uint32) bool { return !s.hasNews(claim) })
 	slices.Sort(changed)
 	for _, claim := range slices.Compact(changed) {

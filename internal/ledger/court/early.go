@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/prefetch"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -71,6 +72,7 @@ func (c *Court) markEarlyTags(o *Opening, wanted positions) {
 	if early == nil {
 		return
 	}
+	prefetch.Whole(early)
 	round := c.rounds[0]
 	slots, rows, given := make([]uint16, 0, committee.Slots), make([]int32, 0, committee.Slots), make([]uint64, 0, committee.Slots)
 	for slot := range uint16(committee.Slots) {
@@ -83,7 +85,9 @@ func (c *Court) markEarlyTags(o *Opening, wanted positions) {
 	}
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
-	c.fetchKeys(rows)
+	for _, row := range rows {
+		prefetch.Of(&c.keys[row])
+	}
 	for n, slot := range slots {
 		m.tagger.Add(round, &c.keys[rows[n]], committee.Place{Claim: o.claim, Slot: slot}, vote.All(), o.outputs)
 	}

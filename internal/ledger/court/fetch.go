@@ -1,114 +1,76 @@
 package court
 
 import (
-	"runtime"
-
-	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/prefetch"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
-// A ballot's votes are on claims far apart, so in a large epoch each misses the processor's caches. These
-// loops only read what the next one will need. They do nothing else, so their misses overlap: even the
-// copying of a struct would make each wait for the last. journal/ledger-speed.md has the gains.
-
-// votesALine is how many read votes fill a cache line.
-const votesALine = 16
+// A ballot's votes are on claims far apart, so in a large epoch each misses the processor's caches.
+// These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
 func (c *Court) fetchCast(b *Ballot) {
-	var sum uint64
 	for _, v := range b.read {
-		sum += c.cast[v.claim()][0].Load()
+		prefetch.Of(&c.cast[v.claim()])
 	}
-	runtime.KeepAlive(sum)
 }
 
-// fetchOutputs reads both ends of each first-round slot's window. Its test for nil spares Go's own, which reads the first output.
-func (c *Court) fetchOutputs(places []committee.Place) {
+// fetchForMarks takes a ballot of the first round. It asks for both ends of each slot's window, or for the place of its early tag.
+func (c *Court) fetchForMarks(b *Ballot) {
 	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
-	var found [votesAStep]*vote.Outputs
-	for i := range places {
-		found[i] = c.dockets[places[i].Claim].outputs
-	}
-	var sum byte
-	for i := range places {
-		first := uint(c.rounds[0].Position(places[i].Slot%committee.Slots)) * puzzle.ShortSize
-		if outputs := found[i]; outputs != nil {
-			sum += outputs[first%size] + outputs[(first+last)%size]
+	for i, v := range b.read {
+		if b.fates[i] != pb.Fate_FATE_COUNTED {
+			continue
+		}
+		// The tests for nil spare Go's own, which would read the first byte.
+		sealed := &c.dockets[v.claim()]
+		if !c.IsOpened(v.claim()) {
+			if early := sealed.early.Load(); early != nil {
+				slot := b.place(i).Slot
+				prefetch.Of(&early.tags[slot])
+				prefetch.Of(&early.rows[slot])
+			}
+		} else if outputs := sealed.outputs; outputs != nil {
+			first := uint(v.position()) * puzzle.ShortSize
+			prefetch.Of(&outputs[first%size])
+			prefetch.Of(&outputs[(first+last)%size])
 		}
 	}
-	runtime.KeepAlive(sum)
-}
-
-// fetchEarlyTags reads the place where each early tag will go. Its first loop finds the claims' tags.
-func (c *Court) fetchEarlyTags(places []committee.Place) {
-	var found [votesAStep]*earlyTags
-	for i := range places {
-		found[i] = c.dockets[places[i].Claim].early.Load()
-	}
-	var sum uint64
-	for i := range places {
-		if early, slot := found[i], places[i].Slot%committee.Slots; early != nil {
-			sum += early.tags[slot].Load() + uint64(early.rows[slot].Load())
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-// fetchStatuses reads the start, the middle and the end of each claim's status.
-func (c *Court) fetchStatuses(claims []uint32) {
-	var sum int
-	for _, claim := range claims {
-		s := c.status(claim)
-		sum += len(s.rulings) + len(s.disputes) + int(c.claims[claim].openedAt.Load())
-		if s.verdict != nil {
-			sum++
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 func (c *Court) fetchSealed(b *Ballot) {
-	var sum uint64
 	for i := range b.fates {
 		if claim := b.place(i).Claim; int(claim) < len(c.dockets) {
-			sum += c.dockets[claim].Score
+			prefetch.Of(&c.dockets[claim])
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
-// Fetch reads what an entry's openings, its other commands on the given claims, and its ballots will need on the applying goroutine.
-// Its first loop finds their places.
-func (c *Court) Fetch(openings []*Opening, claims []uint32, ballots []*Ballot) {
-	var sum int64
-	for _, b := range ballots {
-		sum += int64(b.hash[0]) + int64(b.row)
-	}
-	for _, o := range openings {
-		sum += int64(o.claim)
+// FetchStatuses asks for what a review of some claims reads.
+func (c *Court) FetchStatuses(claims []uint32) {
+	for _, claim := range claims {
+		prefetch.Of(&c.statuses[claim])
+		prefetch.Of(&c.claims[claim])
+		prefetch.Of(&c.cast[claim])
 	}
 	for _, claim := range claims {
-		runtime.KeepAlive(c.status(claim))
-		runtime.KeepAlive(c.dockets[claim].outputs)
-		runtime.KeepAlive(c.dockets[claim].early.Load())
-		sum += int64(c.cast[claim][0].Load())
+		prefetch.Whole(c.status(claim))
 	}
-	c.fetchStatuses(claims)
-	for _, b := range ballots {
-		runtime.KeepAlive(c.ballots.chain(&b.hash).Load())
-		sum += c.voters[b.row].junk.Load()
-		for i := 0; i < len(b.read); i += votesALine {
-			sum += int64(b.read[i])
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
-func (c *Court) fetchKeys(rows []int32) {
-	var sum byte
-	for _, row := range rows {
-		sum += c.keys[row][0]
-	}
-	runtime.KeepAlive(sum)
+// ListOpening adds to a list what applying an opening reads, beside its claim's status.
+func (c *Court) ListOpening(to *prefetch.List, o *Opening) {
+	prefetch.Add(to, o)
+	prefetch.Add(to, &c.dockets[o.claim])
+}
+
+// ListBallot adds to a list what counting a ballot reads, beside its claims' votes.
+func (c *Court) ListBallot(to *prefetch.List, b *Ballot) {
+	prefetch.Add(to, b)
+	prefetch.Add(to, &b.fates)
+	prefetch.Add(to, &b.plain)
+	prefetch.AddAll(to, b.read)
+	prefetch.Add(to, c.ballots.chain(&b.hash))
+	prefetch.Add(to, &c.voters[b.row])
 }

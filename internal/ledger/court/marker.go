@@ -61,7 +61,6 @@ func (m *marker) flush(c *Court) {
 
 func (m *marker) mark(c *Court) {
 	s := &m.toMark
-	c.fetchOutputs(s.places[:s.len])
 	for n, p := range s.places[:s.len] {
 		b := s.ballots[n]
 		m.tagger.Add(b.round, &b.key, p, c.listed(p.Claim, b.round.Number), c.dockets[p.Claim].outputs)
@@ -75,7 +74,6 @@ func (m *marker) mark(c *Court) {
 
 func (m *marker) file(c *Court) {
 	s := &m.toFile
-	c.fetchEarlyTags(s.places[:s.len])
 	for n, b := range s.ballots[:s.len] {
 		i := s.indexes[n]
 		if c.earlyTagsOf(s.places[n].Claim).file(b, i) {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -57,11 +58,15 @@ func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 		p := b.place(i)
 		b.fates[i] = s.fateBySeal(b, p)
 		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM {
+			prefetch.Of(&s.dockets[p.Claim])
 			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
 		}
 		if b.fates[i] != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
 			b.plain = false
 		}
+	}
+	if first {
+		s.fetchForMarks(b) // it arrives while the briefs are hashed
 	}
 	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
 	return b, nil
