@@ -138,3 +138,15 @@ func coveredByFirst(valid Samples) Samples {
 	}
 	return lacking[spare].Complement()
 }
+
+// Thinnest finds the one of some samples that has the fewest valid votes of a first committee. It returns
+// the first of the Window positions that check it, and how many more of those must vote valid to cover it.
+func Thinnest(valid [committee.Slots / 64]uint64, among Samples) (from, lacking int) {
+	for sample := range among.Each() {
+		first := (sample + committee.Slots - Window + 1) % committee.Slots
+		if lacks := Need - run(first, Window).Within(Samples{valid[0], valid[1]}).Len(); lacks > lacking {
+			from, lacking = first, lacks
+		}
+	}
+	return from, lacking
+}

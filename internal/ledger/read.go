@@ -55,7 +55,6 @@ func (v *View) ReadUnchecked(entry *pb.Entry) *Reading {
 		for i := from; i < to; i++ {
 			r.found[i] = v.readCommand(commands[i])
 		}
-		v.sitting().MarkAhead(ballotsAmong(r.found[from:to]))
 	})
 	v.listNeeds(r)
 	return r
@@ -83,15 +82,6 @@ func (v *View) listNeeds(r *Reading) {
 			r.claims = append(r.claims, ruling.GetClaim())
 		}
 	}
-}
-
-func ballotsAmong(all []found) (ballots []*court.Ballot) {
-	for _, f := range all {
-		if f.ballot != nil {
-			ballots = append(ballots, f.ballot)
-		}
-	}
-	return ballots
 }
 
 // readCommand drops refusals, because only the state in which the entry is applied can give the right one.

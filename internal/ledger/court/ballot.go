@@ -65,6 +65,8 @@ type Ballot struct {
 	// These two have an item for each vote. The fates are filled in as the votes are judged.
 	fates []pb.Fate
 	read  []readVote
+	// unmarked lists the votes that the seal allows, and whose tags could not be checked when it was read.
+	unmarked []uint16
 	// plain is set if it is of the first round, the seal refuses none of its votes, and no tag is zero.
 	plain bool
 	// rightBriefs is set once its briefs are known to be the record's for good.
@@ -188,6 +190,7 @@ func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
 	}
 	s.markTheRest(fresh)
 	for n, b := range fresh {
+		s.fetchCast(b)
 		answers[from[n]] = s.logBallot(b, s.countVotes(b), held)
 	}
 	s.reviewTouched()

@@ -1,7 +1,6 @@
 package court
 
 import (
-	"math"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -10,17 +9,14 @@ import (
 
 // Counting is the part of an entry that must wait for those before it. Reading leaves it one bit to set for each vote.
 
-// mostPatience is the most votes that pass with no look at their claim.
-const mostPatience = math.MaxUint8
-
 // markTheRest checks the tags of votes whose claims were opened or called after their ballots were read.
 func (s *Sitting) markTheRest(ballots []*Ballot) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
 	for _, b := range ballots {
-		for i, v := range b.read {
-			if v.mark() == unmarked && (b.plain || b.fates[i] == pb.Fate_FATE_COUNTED) && s.canMark(v.claim(), b.round.Number) {
-				m.add(s.Court, b, i)
+		for _, i := range b.unmarked {
+			if s.canMark(b.read[i].claim(), b.round.Number) {
+				m.add(s.Court, b, int(i))
 			}
 		}
 	}
@@ -31,28 +27,24 @@ func (s *Sitting) markTheRest(ballots []*Ballot) {
 func (s *Sitting) countVotes(b *Ballot) (counted int) {
 	// Its votes can then only be refused as duplicates.
 	plain := b.plain && !s.PastMidpoint
-	if plain {
-		s.fetchCast(b)
-	}
-	early := 0
+	cast, patience, marked := s.cast, s.patience, 0
 	for i, v := range b.read {
 		switch {
-		case plain && v.usual() && !s.cast[v.claim()].has(v.position()):
-			s.cast[v.claim()].add(v.position())
+		case plain && v.usual() && !cast[v.claim()].has(v.position()):
+			cast[v.claim()].add(v.position())
 		case s.judgeVote(b, i) == pb.Fate_FATE_COUNTED:
 			s.countUnusual(b, i)
 		default:
 			continue
 		}
 		counted++
-		if v.mark() == unmarked {
-			early++
-		} else {
-			s.spendPatience(v.claim())
+		marked += v.oneIfMarked()
+		if patience[v.claim()].spend(v.position()) {
+			s.touch(v.claim())
 		}
 	}
 	if b.round.Number == protocol.FirstRound {
-		s.counts().SlotsVoted += uint64(counted - early)
+		s.counts().SlotsVoted += uint64(marked)
 	}
 	return counted
 }
@@ -79,13 +71,6 @@ func (s *Sitting) countUnusual(b *Ballot, i int) {
 		s.refile(b, i)
 	}
 	votes.cast.add(v.position())
-}
-
-func (c *Court) spendPatience(claim uint32) {
-	if c.patience[claim] <= 1 {
-		c.touch(claim)
-	}
-	c.patience[claim]--
 }
 
 // touch has a claim reviewed at the end of the entry.

@@ -6,6 +6,7 @@
 package court
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
@@ -59,8 +60,8 @@ type Court struct {
 	statuses []atomic.Pointer[status]
 	// cast has the positions of its first committee that have voted.
 	cast []firstBits
-	// patience is how many more votes can come before one of them could change its outcome. It is for Apply alone.
-	patience []uint8
+	// patience is for Apply alone.
+	patience []patience
 	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
 	openedBits []atomic.Uint64
 	// keys has each validator's key for the first round.
@@ -87,7 +88,7 @@ func New(config Config) *Court {
 		claims:     makeWritten[claim](claims),
 		dockets:    make([]docket, claims),
 		cast:       makeWritten[firstBits](claims),
-		patience:   make([]uint8, claims),
+		patience:   slices.Repeat([]patience{mostPatience}, claims),
 		statuses:   makeWritten[atomic.Pointer[status]](claims),
 		openedBits: make([]atomic.Uint64, claims/64+1),
 		keys:       make([]vote.Key, validators),

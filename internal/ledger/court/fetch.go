@@ -11,6 +11,9 @@ import (
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
 func (c *Court) fetchCast(b *Ballot) {
+	if !b.plain {
+		return
+	}
 	for _, v := range b.read {
 		prefetch.Of(&c.cast[v.claim()])
 	}
@@ -71,6 +74,7 @@ func (c *Court) ListBallot(to *prefetch.List, b *Ballot) {
 	prefetch.Add(to, &b.fates)
 	prefetch.Add(to, &b.plain)
 	prefetch.AddAll(to, b.read)
+	prefetch.AddAll(to, b.unmarked)
 	prefetch.Add(to, c.ballots.chain(&b.hash))
 	prefetch.Add(to, &c.voters[b.row])
 }

@@ -116,6 +116,16 @@ func (p panel) count() (valid, invalid int) {
 	return valid, invalid
 }
 
+// valid returns the positions of a first committee that have voted valid.
+func (p panel) valid() (valid positions) {
+	for half := range valid {
+		if p.marked() {
+			valid[half] = p.cast[half].Load() &^ p.invalid[half].Load()
+		}
+	}
+	return valid
+}
+
 // covered returns the listed samples that the valid votes cover.
 func (p panel) covered(listed vote.Samples) vote.Samples {
 	if !p.marked() {

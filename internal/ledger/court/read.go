@@ -37,7 +37,13 @@ func (v readVote) mark() mark { return mark(v % (1 << markBits)) }
 func (v readVote) filed() bool { return v&filedBit != 0 }
 
 // usual reports whether it is valid, or else early and filed.
-func (v readVote) usual() bool { return v.mark() == valid || v.mark() == unmarked && v.filed() }
+// Like oneIfMarked it has no branch, since early votes and others come in any order.
+func (v readVote) usual() bool {
+	const usualOnes = 1<<valid | 1<<(filedBit|valid) | 1<<filedBit
+	return uint32(usualOnes)>>(v%(1<<positionShift))%2 == 1
+}
+
+func (v readVote) oneIfMarked() int { return int(v|v>>1) % 2 }
 
 // ReadOpening takes the outputs of a sealed claim's valid opening.
 func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
@@ -46,7 +52,7 @@ func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
 	return o
 }
 
-// ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal.
+// ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal, and checks their tags.
 func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	b, err := s.readBallot(posted, row)
 	if err != nil {
@@ -69,6 +75,7 @@ func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 		s.fetchForMarks(b) // it arrives while the briefs are hashed
 	}
 	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
+	s.markAhead(b)
 	return b, nil
 }
 
@@ -85,22 +92,30 @@ func (s *Sitting) allCalled(b *Ballot) bool {
 	return true
 }
 
-// MarkAhead checks the tags of the votes whose claims are ready for that, and files those of early votes.
-func (s *Sitting) MarkAhead(ballots []*Ballot) {
+// markAhead checks the tags of the votes whose claims are ready for that, and files those of early votes.
+func (s *Sitting) markAhead(b *Ballot) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
-	for _, b := range ballots {
-		for i, v := range b.read {
-			switch {
-			case b.fates[i] != pb.Fate_FATE_COUNTED:
-			case s.canMark(v.claim(), b.round.Number):
-				m.add(s.Court, b, i)
-			case b.round.Number == protocol.FirstRound && !s.PastMidpoint:
-				m.addEarly(s.Court, b, i)
-			}
+	unmarked := make([]uint16, 0, committee.SecondSlots)
+	for i, v := range b.read {
+		switch {
+		case b.fates[i] != pb.Fate_FATE_COUNTED:
+		case s.canMark(v.claim(), b.round.Number):
+			m.add(s.Court, b, i)
+		default:
+			unmarked = append(unmarked, uint16(i))
 		}
 	}
 	m.flush(s.Court)
+	b.unmarked = append(b.unmarked, unmarked...)
+	if b.round.Number != protocol.FirstRound || s.PastMidpoint {
+		return
+	}
+	for _, i := range unmarked {
+		if s.earlyTagsOf(b.read[i].claim()).file(b, int(i)) {
+			b.read[i] |= filedBit
+		}
+	}
 }
 
 // canMark reports whether it is known for good which outputs a committee's tags are made of.

@@ -84,7 +84,7 @@ func (s *Sitting) hasNews(index uint32) bool {
 		return false
 	}
 	is := s.outlook(index, was)
-	s.patience[index] = is.patience(is.first, is.uncovered)
+	s.patience[index] = is.patience(s.firstPanel(index))
 	if is.verdict == nil {
 		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
 	}
@@ -112,34 +112,8 @@ func (s *Sitting) review(index uint32) {
 		}
 	}
 	s.statuses[index].Store(&is)
-	s.patience[index] = is.patience(first, o.uncovered)
-}
-
-// patience returns a number of valid votes, such that fewer cannot change a claim's outcome.
-// It spares most votes a review, and is no part of the rules.
-func (s *status) patience(first tally, uncovered vote.Samples) uint8 {
-	votes := s.votesToCover(first, uncovered)
-	switch {
-	case s.closed():
-	case first.valid < blocking() && (s.ruledFalse || first.invalid >= blocking()):
-		votes = min(votes, blocking()-first.valid)
-	case s.accepted:
-		votes = quorum - first.valid
-	}
-	return uint8(max(votes, 0))
-}
-
-// votesToCover returns a number of votes, such that fewer leave some sample uncovered.
-func (s *status) votesToCover(first tally, uncovered vote.Samples) int {
-	switch {
-	case s.final(), !uncovered.Within(vote.Spot().Union(s.disputed)).Empty():
-		return mostPatience // only keepers can change that
-	case s.second != nil:
-		return (uncovered.Len() + vote.SecondWindow - 1) / vote.SecondWindow
-	}
-	// Each sample that is left to the votes needs vote.Need of them, and one vote serves vote.Window samples.
-	leftToVotes := s.byKeepers.Complement().Len()
-	return max((uncovered.Len()+vote.Window-1)/vote.Window, leftToVotes*vote.Need/vote.Window-first.valid)
+	o.status = is
+	s.patience[index] = o.patience(s.firstPanel(index))
 }
 
 // conclusion is the substance of a fact. Its zero value means that there is none yet.

@@ -1,0 +1,61 @@
+package court
+
+import (
+	"math"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/vote"
+)
+
+// patience is a number of votes, such that fewer cannot change a claim's outcome.
+// It spares most votes a review, and is no part of the rules.
+type patience struct {
+	// votes is never 0.
+	votes uint8
+	// from is the first of the vote.Window positions whose votes are counted, or anyPosition.
+	from uint8
+}
+
+const anyPosition = committee.Slots
+
+// mostPatience is for a claim that no vote can change.
+var mostPatience = patienceOf(math.MaxUint8)
+
+func patienceOf(votes int) patience { return patience{uint8(max(votes, 1)), anyPosition} }
+
+// spend counts a vote, and reports whether it was the last. It has no branch, since none could be predicted.
+func (p *patience) spend(position uint16) (spent bool) {
+	distance := (uint8(position) - p.from) % committee.Slots
+	const topBit = 7 // which anyPosition has, and so has a difference below 0
+	p.votes -= (distance - vote.Window | p.from) >> topBit
+	return p.votes == 0
+}
+
+// patience returns how many valid votes a claim can take before it needs another look.
+func (o *outlook) patience(first panel) patience {
+	votes := o.votesToCover()
+	switch {
+	case o.closed():
+		return mostPatience
+	case o.first.valid < blocking() && (o.ruledFalse || o.first.invalid >= blocking()):
+		return patienceOf(min(votes, blocking()-o.first.valid))
+	case o.accepted:
+		return patienceOf(quorum - o.first.valid)
+	case votes == math.MaxUint8 || o.second != nil || o.uncovered.Empty():
+		return patienceOf(votes)
+	}
+	// It is not accepted before its worst sample is covered, and few positions can do that.
+	from, lacking := vote.Thinnest(first.valid(), o.uncovered)
+	return patience{uint8(max(lacking, 1)), uint8(from)}
+}
+
+// votesToCover returns a number of votes, such that fewer leave some sample uncovered.
+func (o *outlook) votesToCover() int {
+	switch {
+	case o.final(), !o.uncovered.Within(vote.Spot().Union(o.disputed)).Empty():
+		return math.MaxUint8 // only keepers can change that
+	case o.second != nil:
+		return (o.uncovered.Len() + vote.SecondWindow - 1) / vote.SecondWindow
+	}
+	return (o.uncovered.Len() + vote.Window - 1) / vote.Window
+}
