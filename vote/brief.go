@@ -3,6 +3,7 @@ package vote
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -18,23 +19,33 @@ type Brief struct {
 	Listed Samples
 }
 
+const firstBriefSize = 4 + len(protocol.Key{}) + 8
+
 // BriefSize returns the length of an encoded brief in a round.
 func BriefSize(round uint32) int {
-	const first = 4 + len(protocol.Key{}) + 8
 	if round == protocol.FirstRound {
-		return first
+		return firstBriefSize
 	}
-	return first + SamplesSize
+	return firstBriefSize + SamplesSize
 }
 
 // Append adds the brief's encoding to a slice.
 func (b *Brief) Append(to []byte, round uint32) []byte {
-	to = binary.BigEndian.AppendUint32(to, b.Claim)
-	to = binary.BigEndian.AppendUint64(append(to, b.Host[:]...), b.Score)
+	to = AppendFirstBrief(to, b.Claim, &b.Host, b.Score)
 	if round == protocol.FirstRound {
 		return to
 	}
 	return b.Listed.Append(to)
+}
+
+// AppendFirstBrief is Brief.Append in the first round, for a caller that has only the parts.
+func AppendFirstBrief(to []byte, claim uint32, host *protocol.Key, score uint64) []byte {
+	to = slices.Grow(to, firstBriefSize)[:len(to)+firstBriefSize]
+	brief, key := (*[firstBriefSize]byte)(to[len(to)-firstBriefSize:]), *host
+	binary.BigEndian.PutUint32(brief[:], claim)
+	*(*protocol.Key)(brief[4:]) = key
+	binary.BigEndian.PutUint64(brief[4+len(key):], score)
+	return to
 }
 
 // ParseBriefs reads briefs that lie end to end.
@@ -61,14 +72,21 @@ var joinedBriefs = sync.Pool{New: func() any { return new([]byte) }}
 
 // BriefsHash commits to the briefs behind a ballot's votes: one for each run of votes on the same claim.
 func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byte {
+	return r.HashBriefsBy(votes, func(to []byte, claim uint32) []byte {
+		brief := briefOf(claim)
+		return brief.Append(to, r.Number)
+	})
+}
+
+// HashBriefsBy is BriefsHash with a function that encodes each brief itself.
+func (r *Round) HashBriefsBy(votes []byte, appendBrief func(to []byte, claim uint32) []byte) []byte {
 	room := joinedBriefs.Get().(*[]byte)
 	defer joinedBriefs.Put(room)
 	joined := (*room)[:0]
 	for i, last := 0, uint32(0); i < len(votes)/Size; i++ {
 		claim := r.PlaceAt(votes, i).Claim
 		if i == 0 || claim != last {
-			brief := briefOf(claim)
-			joined = brief.Append(joined, r.Number)
+			joined = appendBrief(joined, claim)
 		}
 		last = claim
 	}

@@ -123,10 +123,11 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	from := r.Position(p.Slot) * puzzle.ShortSize
 	// Without the test for nil, Go makes its own by reading the first output, which misses the cache.
 	if outputs != nil && r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
-		block := t.nextBlock()
-		*(*Key)(block[:]) = *key
+		// Go calls a function for a copy that may overlap, and none from a local variable.
+		block, own, checked := t.nextBlock(), *key, [blockMessage - header]byte(outputs[from:])
+		*(*Key)(block[:]) = own
 		binary.BigEndian.PutUint32(block[len(key):], r.placeNumber(p))
-		*(*[blockMessage - header]byte)(block[header:]) = [blockMessage - header]byte(outputs[from:])
+		*(*[blockMessage - header]byte)(block[header:]) = checked
 		return
 	}
 	var buffer [header + SecondWindow*puzzle.ShortSize]byte

@@ -293,16 +293,21 @@ func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 }
 
 func (s *Sitting) restsOnRecord(b *Ballot) bool {
-	want := b.round.BriefsHash(b.GetVotes(), func(claim uint32) vote.Brief {
-		if int(claim) >= len(s.dockets) {
-			return vote.Brief{Claim: claim}
+	round, dockets := b.round.Number, s.dockets
+	want := b.round.HashBriefsBy(b.votes, func(to []byte, claim uint32) []byte {
+		if int(claim) >= len(dockets) {
+			return (&vote.Brief{Claim: claim}).Append(to, round)
 		}
-		listed := s.listed(claim, b.round.Number)
+		to = vote.AppendFirstBrief(to, claim, &dockets[claim].Host, dockets[claim].Score)
+		if round == protocol.FirstRound {
+			return to
+		}
+		listed := s.listed(claim, round)
 		// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
-		if b.round.Number == protocol.SecondRound && !listed.Empty() && s.status(claim).second.calledIn > s.Index {
+		if !listed.Empty() && s.status(claim).second.calledIn > s.Index {
 			listed = vote.Samples{}
 		}
-		return s.brief(claim, listed)
+		return listed.Append(to)
 	})
 	return bytes.Equal(want, b.GetBriefsHash())
 }
