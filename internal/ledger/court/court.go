@@ -58,6 +58,9 @@ type Court struct {
 	dockets  []docket
 	claims   []claim
 	statuses []atomic.Pointer[status]
+	// outputs has those of the first opening that was read, and outputsTaken says if one was.
+	outputs      []vote.Outputs
+	outputsTaken []atomic.Bool
 	// cast has the positions of its first committee that have voted.
 	cast []firstBits
 	// patience is for Apply alone.
@@ -84,17 +87,19 @@ func New(config Config) *Court {
 	claims, validators := len(config.Claims), config.Table.Len()
 	c := &Court{
 		network: config.Network, table: config.Table, publish: config.Publish,
-		rounds:     [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
-		claims:     makeWritten[claim](claims),
-		dockets:    make([]docket, claims),
-		cast:       makeWritten[firstBits](claims),
-		patience:   slices.Repeat([]patience{mostPatience}, claims),
-		statuses:   makeWritten[atomic.Pointer[status]](claims),
-		openedBits: make([]atomic.Uint64, claims/64+1),
-		keys:       make([]vote.Key, validators),
-		voters:     makeWritten[voter](validators),
-		ballots:    newLoggedBallots(validators),
-		late:       make([]lateVotes, claims),
+		rounds:       [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
+		claims:       makeWritten[claim](claims),
+		dockets:      make([]docket, claims),
+		outputs:      make([]vote.Outputs, claims),
+		outputsTaken: make([]atomic.Bool, claims),
+		cast:         makeWritten[firstBits](claims),
+		patience:     slices.Repeat([]patience{mostPatience}, claims),
+		statuses:     makeWritten[atomic.Pointer[status]](claims),
+		openedBits:   make([]atomic.Uint64, claims/64+1),
+		keys:         make([]vote.Key, validators),
+		voters:       makeWritten[voter](validators),
+		ballots:      newLoggedBallots(validators),
+		late:         make([]lateVotes, claims),
 	}
 	unopened := new(vote.Outputs)
 	for i, sealed := range config.Claims {

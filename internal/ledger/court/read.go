@@ -48,6 +48,11 @@ func (v readVote) oneIfMarked() int { return int(v|v>>1) % 2 }
 // ReadOpening takes the outputs of a sealed claim's valid opening.
 func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
 	o := s.NewOpening(claim, outputs)
+	// Side by side they take few pages, which makes each vote's look at them cheaper.
+	if !s.outputsTaken[claim].Swap(true) {
+		s.outputs[claim] = *o.outputs
+		o.outputs = &s.outputs[claim]
+	}
 	s.markEarlyTags(o, positions{math.MaxUint64, math.MaxUint64})
 	return o
 }
