@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -36,15 +37,46 @@ func KeepersToActivate(keepers int) int {
 // HasLaterField reports whether a well-formed encoding has a field of later rules than a version. It goes by
 // the numbers alone, so a program that knows the field and one that does not give the same answer.
 func HasLaterField(encoded []byte, message protoreflect.MessageDescriptor, version uint32) bool {
+	messages, known := messageFieldsByType.Load(message)
+	if !known {
+		messages, _ = messageFieldsByType.LoadOrStore(message, messageFieldsOf(message))
+	}
+	return hasLaterField(encoded, messages.([]messageField), version)
+}
+
+// messageField is a field that holds a message, with that message's own such fields. No message of the record holds its own type.
+type messageField struct {
+	number   protowire.Number
+	messages []messageField
+}
+
+var messageFieldsByType sync.Map // protoreflect.MessageDescriptor to []messageField
+
+func messageFieldsOf(message protoreflect.MessageDescriptor) (found []messageField) {
+	for i := range message.Fields().Len() {
+		if field := message.Fields().Get(i); field.Message() != nil {
+			found = append(found, messageField{field.Number(), messageFieldsOf(field.Message())})
+		}
+	}
+	return found
+}
+
+func hasLaterField(encoded []byte, messages []messageField, version uint32) bool {
 	for len(encoded) > 0 {
-		number, kind, size := protowire.ConsumeField(encoded)
-		if size < 0 || uint32(number)/FieldsAVersion > version {
+		number, kind, tagSize := protowire.ConsumeTag(encoded)
+		if tagSize < 0 || uint32(number)/FieldsAVersion > version {
 			return true
 		}
-		if field := message.Fields().ByNumber(number); kind == protowire.BytesType && field != nil && field.Message() != nil {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			if HasLaterField(inner, field.Message(), version) {
+		encoded = encoded[tagSize:]
+		size := protowire.ConsumeFieldValue(number, kind, encoded)
+		if size < 0 {
+			return true
+		}
+		for _, field := range messages {
+			if field.number != number || kind != protowire.BytesType {
+				continue
+			}
+			if inner, _ := protowire.ConsumeBytes(encoded); hasLaterField(inner, field.messages, version) {
 				return true
 			}
 		}

@@ -123,11 +123,11 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	from := r.Position(p.Slot) * puzzle.ShortSize
 	// Without the test for nil, Go makes its own by reading the first output, which misses the cache.
 	if outputs != nil && r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
-		// Go calls a function for a copy that may overlap, and none from a local variable.
-		block, own, checked := t.nextBlock(), *key, [blockMessage - header]byte(outputs[from:])
-		*(*Key)(block[:]) = own
+		block := t.nextBlock()
+		*(*[8]byte)(block[:]) = [8]byte(key[:])
+		*(*[8]byte)(block[len(key)-8:]) = [8]byte(key[len(key)-8:])
 		binary.BigEndian.PutUint32(block[len(key):], r.placeNumber(p))
-		*(*[blockMessage - header]byte)(block[header:]) = checked
+		copyWindow((*[blockMessage - header]byte)(block[header:]), (*[blockMessage - header]byte)(outputs[from:]))
 		return
 	}
 	var buffer [header + SecondWindow*puzzle.ShortSize]byte
@@ -139,6 +139,13 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	}
 	sum := sha256.Sum256(message)
 	t.tags = append(t.tags, tagOf(sum[:]))
+}
+
+// copyWindow copies in pieces, as Go calls a function for more than 16 bytes.
+func copyWindow(to, from *[36]byte) {
+	*(*[16]byte)(to[:]) = *(*[16]byte)(from[:])
+	*(*[16]byte)(to[16:]) = *(*[16]byte)(from[16:])
+	*(*[4]byte)(to[32:]) = *(*[4]byte)(from[32:])
 }
 
 // nextBlock returns the room for a message whose tag is the next one.

@@ -36,8 +36,14 @@ func (c *Court) earlyTagsOf(claim uint32) *earlyTags {
 }
 
 // file takes the i-th vote of a ballot, and reports whether its slot has that tag now.
-func (e *earlyTags) file(b *Ballot, i int) bool {
-	slot, tag := b.place(i).Slot, b.tag(i).Number()
+func (c *Court) file(b *Ballot, i int) bool {
+	p := b.place(i)
+	// This is in one function with its test for nil, or Go would make its own by reading another cache line.
+	e := c.dockets[p.Claim].early.Load()
+	for e == nil {
+		e = c.earlyTagsOf(p.Claim)
+	}
+	slot, tag := p.Slot, b.tag(i).Number()
 	e.rows[slot].Store(b.row)
 	return e.tags[slot].CompareAndSwap(0, tag) || e.tags[slot].Load() == tag
 }

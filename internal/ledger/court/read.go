@@ -117,7 +117,7 @@ func (s *Sitting) markAhead(b *Ballot) {
 		return
 	}
 	for _, i := range unmarked {
-		if s.earlyTagsOf(b.read[i].claim()).file(b, int(i)) {
+		if s.file(b, int(i)) {
 			b.read[i] |= filedBit
 		}
 	}
