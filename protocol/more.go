@@ -2,7 +2,10 @@ package protocol
 
 import (
 	"cmp"
+	"iter"
+	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +21,9 @@ const (
 	// firstUnhashed is the lowest number of a field that no hash covers, such as a signature. It counts from the first number of the field's version.
 	firstUnhashed = 1000
 )
+
+// usualFieldBytes is more than most additions, and most accounts, take in a frame.
+const usualFieldBytes = 128
 
 // MessageHash returns what is signed of a message that has no formula of its own.
 // It covers every field numbered under 1,000.
@@ -51,13 +57,13 @@ func andEach[M proto.Message](row more, list []M) more {
 	return row
 }
 
-func (row *more) add(m protoreflect.Message, additions []protoreflect.FieldDescriptor) {
-	for _, field := range additions {
-		if !m.Has(field) {
-			continue
-		}
+func (row *more) add(m protoreflect.Message, additions []hashedField) {
+	for field := range thoseSet(m, additions) {
 		if row.frame == nil {
 			row.frame = canon.New("more")
+		}
+		if cap(row.frame)-len(row.frame) < usualFieldBytes {
+			row.frame = slices.Grow(row.frame, len(row.frame)) // append would copy a long row five times over
 		}
 		row.frame = numberedField(row.frame.Uint(row.place), m, field)
 	}
@@ -74,10 +80,8 @@ func (row more) sum(f canon.Frame) []byte {
 
 func wholeHash(m protoreflect.Message) []byte {
 	f := canon.New("message")
-	for _, field := range fieldsOf(m).all {
-		if m.Has(field) {
-			f = numberedField(f, m, field)
-		}
+	for field := range thoseSet(m, fieldsOf(m).all) {
+		f = numberedField(f, m, field)
 	}
 	return f.Sum()
 }
@@ -117,7 +121,35 @@ func fieldValue(f canon.Frame, value protoreflect.Value) canon.Frame {
 
 // hashedFields are the fields of a type of message that hashes cover, in rising order of number.
 type hashedFields struct {
-	all, additions []protoreflect.FieldDescriptor
+	all, additions []hashedField
+}
+
+// hashedField is a field with its place in the message's Go struct, or -1 if it is one of several that share a place.
+type hashedField struct {
+	protoreflect.FieldDescriptor
+	place int
+}
+
+// thoseSet yields the fields that a message has. Most are zero, which Go's reflection shows several times as fast as protobuf's.
+func thoseSet(m protoreflect.Message, fields []hashedField) iter.Seq[protoreflect.FieldDescriptor] {
+	return func(yield func(protoreflect.FieldDescriptor) bool) {
+		value := reflect.ValueOf(m.Interface()).Elem()
+		for _, field := range fields {
+			isZero := !value.IsValid() || field.place >= 0 && value.Field(field.place).IsZero()
+			if !isZero && m.Has(field.FieldDescriptor) && !yield(field.FieldDescriptor) {
+				return
+			}
+		}
+	}
+}
+
+func placeOf(m protoreflect.Message, field protoreflect.FieldDescriptor) int {
+	for declared := range reflect.TypeOf(m.Interface()).Elem().Fields() {
+		if slices.Contains(strings.Split(declared.Tag.Get("protobuf"), ","), "name="+string(field.Name())) {
+			return declared.Index[0]
+		}
+	}
+	return -1
 }
 
 var fieldsByType sync.Map // protoreflect.MessageDescriptor to *hashedFields
@@ -129,10 +161,10 @@ func fieldsOf(m protoreflect.Message) *hashedFields {
 	hashed, declared := &hashedFields{}, m.Descriptor().Fields()
 	for i := range declared.Len() {
 		if field := declared.Get(i); field.Number()%FieldsAVersion < firstUnhashed {
-			hashed.all = append(hashed.all, field)
+			hashed.all = append(hashed.all, hashedField{field, placeOf(m, field)})
 		}
 	}
-	slices.SortFunc(hashed.all, func(a, b protoreflect.FieldDescriptor) int { return cmp.Compare(a.Number(), b.Number()) })
+	slices.SortFunc(hashed.all, func(a, b hashedField) int { return cmp.Compare(a.Number(), b.Number()) })
 	for _, field := range hashed.all {
 		if field.Number() >= firstAddition {
 			hashed.additions = append(hashed.additions, field)

@@ -51,6 +51,7 @@ func CheckpointHash(c *pb.Checkpoint) []byte {
 		Bytes(ParamsHash(c.GetParams())).Bytes(RosterHash(c.GetRoster())).Uint(c.GetHoldEpoch()).
 		Uint(t.GetCredited()).Uint(t.GetDebited()).Uint(t.GetRewarded()).Uint(t.GetFees()).Uint(t.GetBurnt()).
 		Uint(c.GetFactCount()).Bytes(c.GetFactsHash()).Uint(uint64(len(c.GetAccounts())))
+	f = slices.Grow(f, usualFieldBytes*(len(c.GetAccounts())+len(c.GetOrders())))
 	for _, a := range c.GetAccounts() {
 		f = f.Bytes(a.GetKey()).Text(a.GetName()).Uint(a.GetBalance()).Uint(a.GetBond()).Uint(a.GetWeight()).Uint(a.GetWeightedEpoch())
 	}
@@ -101,6 +102,7 @@ func cutoffsHash(cutoffs []*pb.Cutoff) []byte {
 // ClaimsHash commits to a sealed claim list, in its order.
 func ClaimsHash(claims []*pb.Claim) []byte {
 	f := canon.New("claims").Uint(uint64(len(claims)))
+	f = slices.Grow(f, usualFieldBytes*len(claims))
 	for _, c := range claims {
 		f = f.Bytes(c.GetHost()).Uint(c.GetScore()).Bytes(c.GetRoot())
 	}
