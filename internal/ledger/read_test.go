@@ -49,3 +49,15 @@ func TestTheFirstVoteInTheLogCountsInWhateverOrderEntriesAreRead(t *testing.T) {
 		}
 	})
 }
+
+// The first opening to be read gets the claim's room for outputs, though another may be the one that counts.
+func TestAnOpeningThatIsReadAndNeverAppliedMarksNoVote(t *testing.T) {
+	tr := sealedTrial(t, score)
+	other := tr.claimant.OpeningCommand()
+	other.GetOpening().Outputs = bytes.Repeat([]byte{1}, len(vote.Outputs{}))
+	tr.Open().ReadUnchecked(&pb.Entry{Batch: &pb.Batch{Commands: []*pb.Command{other}}})
+	accept(t, tr.claimant.Open())
+	v := tr.validators[0]
+	accept(t, tr.Post(v.BallotCommand(tr.ballot(v, first, tr.right()))))
+	equal(t, "the votes", string(bytes.Trim(tr.claim().GetFirstVotes(), "\x00")), string([]byte{protocol.SlotValid}))
+}
