@@ -37,6 +37,12 @@ Each sentence of the README and of seven pages at `6be6c20` that no longer stand
 
 Those were checked by reading, and none was played. One limit was in no page of the docs: three keepers of five [run 1.4 times the samples](target.md#what-binds), so they settle 43% as many claims.
 
+## The changelog
+
+Its steps were followed from `6be6c20` to `499e60e`, with three keepers, two old hosts and one new. One of each was looked up, and had full pay in all six epochs. The deployment guide of `6be6c20` also ran to its end with the new program.
+
+The two programs' commands, flags and defaults were compared, and so were their schemas, documented metrics, and public Go functions. That found no break that was not listed. The steps lacked the backup and `assay backups close`, and came before the rows that change them.
+
 ## The figures
 
 Those of earlier versions [moved here](figures-of-versions-3-and-4.md). Two sums had been made with the old interpreter's speed: a module's average sample takes 1.1 units, not 1.4, and a host's checks 1.4 s, not 2.
