@@ -106,3 +106,22 @@ We played both scripts unchanged, with today's keepers and hosts, and another pr
 Three shares in fifteen are also 2.0 s, so the case sits at the floor. Since keepers have several threads they got a third of the core, or 3.3 s, and they used 5.3 s.
 Before the seal, with no samples to run, they used 0.14 of a core, which comes to 2.3 s of that. Such short phases have a heartbeat every 50 ms near a deadline, and the case starts `assay status` several times a second. We did not profile those, or the last 1.0 s.
 So all work but the hashes must fall from 3.3 s to 1.3 s, or the keepers need about twice the processor time. It was late by 13.4, 6.2 and 11.2 s at different loads, and 6be6c20 by 2.9 s in one run on a quieter machine.
+
+On four busy cores, over a dozen schedules lost honest claims, with and without the new features. Those that were played again alone passed.
+
+## After those fixes
+
+A seventh model tester took `5dc889c4`, and made five finds. None lost confirmed data or an honest bond.
+
+| find | what became of it |
+| --- | --- |
+| Under surprise, a hold made hosts accuse and shun a sound keeper | A hold now revises the epoch, and the ledger's tests hold every entry to that rule. Its script passes. |
+| A host that came back from a lease as the puzzle changed lost up to 3.1% an epoch | mended; its script passes |
+| [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) | mended; its script passes |
+| If every host was leased until all weight had faded, they came back at up to 0.9% less | mended |
+| After `host withdraw all`, a host still staked the minimum score | It tried the least, so that a refusal would name what is missing, but keepers do not refuse that. Mended, with a test. |
+
+Its checker compared about 3,400 look-ups, 518 credits and 197 payments with statements, the feed and the books, over 79 epochs and 80 faults.
+Meanwhile it replaced 28 keepers, recovered the operator's key, rolled an upgrade and refounded three times. Only the first find showed. Each run had seven hosts, and it planted no bug to test the checker.
+
+Two leads from one run were not followed. While the store hung, `verdict` for the newest epoch took over 5 s: by reading, a proof needs the last 511 facts, so that takes a tiny network with a low `--keep-epochs`. And exports of moved epochs held up that of a recent one.
