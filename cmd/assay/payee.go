@@ -35,5 +35,5 @@ func describePayee(a *pb.Account) string {
 }
 
 func afterWait(ms uint64) string {
-	return fmt.Sprintf("at the first settlement %v or more after the last", (time.Duration(ms) * time.Millisecond).Round(time.Second))
+	return fmt.Sprintf("at the first settlement that is %v or more after the last one", (time.Duration(ms) * time.Millisecond).Round(time.Second))
 }

@@ -82,7 +82,7 @@ func printResults(w io.Writer, hosts results.Hosts) error {
 		if r.Name == "" {
 			r.Name = r.Host
 		}
-		payout := "\t\t\t(not settled)"
+		payout := "\t\t\t\t\t\t(not settled)"
 		if r.Settled {
 			payout = fmt.Sprintf("%d\t%d\t%d\t%s\t%d\t%d\t%s",
 				r.Reward, r.Burnt, r.NextWeight, r.Offence, r.Earned, r.Fee, notesOn(r))

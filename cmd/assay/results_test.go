@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -13,7 +14,10 @@ func TestResultsListsAnEpochOrAHost(t *testing.T) {
 	c.Seal(c.Hosts...)
 	expectOn(t, c, resultsCommand(), 0, ",host-3,true,256,256,passed,", "--epoch", "1", "--csv")
 	expectOn(t, c, resultsCommand(), 0, `"name":"host-3","settled":false`, "--epoch", "2", "--json")
-	expectOn(t, c, resultsCommand(), 0, "(not settled)\n1 ", "--host", "host-0")
+	table := expectOn(t, c, resultsCommand(), 0, "(not settled)\n1 ", "--host", "host-0")
+	if header, rows, _ := strings.Cut(table, "\n"); strings.Index(header, "NOTES") != strings.Index(rows, "(not settled)") {
+		t.Errorf("a short row moves the columns of those below it:\n%s", table)
+	}
 	expectOn(t, c, resultsCommand(), exitBadInput, "no part in any", "--host", "nobody")
 	expectOn(t, c, resultsCommand(), exitBadInput, "epoch 9", "--epoch", "9")
 }
