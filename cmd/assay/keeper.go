@@ -94,6 +94,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	addSpareThread()
+	headroom.UseHugePages()
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/listen"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -53,6 +54,7 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	headroom.UseHugePages()
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}

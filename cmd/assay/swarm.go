@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/swarm"
+	"kestrelgrid.example/assay/internal/support/headroom"
 )
 
 func init() {
@@ -49,6 +50,7 @@ scenario, so use this on test networks only.`,
 		if config.Log, err = logs.logger(cmd); err != nil {
 			return err
 		}
+		headroom.UseHugePages()
 		if err := serveProfiler(cmd.Context(), *profiler); err != nil {
 			return err
 		}

@@ -7,3 +7,6 @@ import "golang.org/x/sys/unix"
 func useHugePage(address uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_COLLAPSE)
 }
+
+// wantHugePages has memory backed by huge pages once it is written to. If the kernel has none, small ones serve as before.
+func wantHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }

@@ -3,3 +3,5 @@
 package headroom
 
 func useHugePage(uintptr) {}
+
+func wantHugePages([]byte) {}
