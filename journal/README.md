@@ -178,6 +178,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and each try at a million. |
 | [Silence at 100,000 hosts](silence-at-scale.md) | Keepers run first what a second committee cannot cover, and a busy keeper still notices a stall. |
 | [Slack](slack.md) | Keepers put off batches and surveys by a 128th of the time since the seed. Three other orders of work lost. |
+| [What waking costs](waking.md) | Quiet sockets, calls with no goroutine and huge pages: what each gains, and what gained nothing. |
 | [The cost of a round](cost-of-a-round.md) | Why version 5 was slower, fewer rounds and one witness, and how far keepers and relays still are from their goals. |
 | [Frames](frames.md) | A lean protocol beside HTTP/2, memory that is ready before the seal, and why signs of life did not pay. |
 | [The ledger's speed](ledger-speed.md) | 12.8 million votes: shards, reading entries ahead of the log, and Go's nil checks. |
