@@ -145,6 +145,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The validator under rules 3](slots-and-lanes.md) | Lanes stay full across claims, keepers alone set the pace, and only the check of a host's own opening is left. |
 | [The validator](validator.md) | How duties are queued, and when a ballot is sent. |
 | [The margin before the seal](seal-margin.md) | A host works until the seal, and times its last two posts by how long its early ones waited. |
+| [The closing post among 100,000 hosts](margin-in-a-crowd.md) | A host leaves no margin for a short queue at the keepers, since the rules allow for it. |
 | [Flipped bits](flipped-bits.md) | Whatever could burn a bond is computed twice. |
 | [The host's disk](host-disk.md) | No claim or vote waits for it. |
 | [A host's memory](host-memory.md) | Bug 66. It keeps a bounded top of the tree and computes the sampled blocks again. A file of outputs lost. |

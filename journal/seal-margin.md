@@ -2,6 +2,8 @@
 
 > **Later:** The fixed rate of 5 posts a millisecond gave way to [margins that each host measures](#margins-from-what-was-measured).
 >
+> **Later:** Those margins cost 100,000 hosts 8% of a short phase. [Most of the queue is now ignored](margin-in-a-crowd.md).
+>
 > **Later:** The first post is now at 30% of the phase, so that [a flood moves the table less](first-weights.md#letting-first-claims-through).
 
 The first host stopped 10 s before a production seal and made its last raise. Rules 2 move `seal_at`
