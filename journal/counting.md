@@ -2,7 +2,7 @@
 
 **Decision.** Readers do all of a vote's hashing ahead of the log, early votes included, and the applying goroutine sets one bit for each vote. There are no shards. A keeper checks no host's signature twice, and keepers' own with a table for each key. A survey only glances at a claim that waits. Nothing hashed, signed or decided has changed.
 
-**The goal of 10 times from 1 core to 16 is missed.** It is 4.1 times, and 6.2 with signatures. It was 3.3 and 5.5.
+**The goal of 10 times from 1 core to 16 is missed.** It is 4.1 times, and 6.5 with signatures, after [a second pass](#a-second-pass). It was 3.3 and 5.5.
 
 ## The problem
 
@@ -41,7 +41,7 @@ About 0.1 s on one core has only moved out of the timed part. Validators' keys a
 
 **The collector is not the limit.** With `GOGC=400`, 16 cores took 1.16 s.
 
-## What is left
+## What was left
 
 The applying goroutine takes 10 µs a host, with no peak:
 
@@ -56,6 +56,40 @@ The applying goroutine takes 10 µs a host, with no peak:
 Ten times needs 4.5 µs. So lasting workers must each take a range of claims through many entries, with openings, rulings and reviews, and leave only the numbering of facts in order. That was not built. A keeper spends over 200 µs a host in all, so this goroutine should limit it only from about 20 cores on.
 
 Reading takes about 38 µs a host, where a model took 5. The model hashes no briefs, decodes nothing and checks no form. Briefs take a quarter of it. A hash over short digests of them would save most of that, but hosts of version 4 would have to change.
+
+## A second pass
+
+It gained a seventh on 16 cores, and less on one. `go test ./internal/ledger -run '^$' -bench 'Epoch/(mixed|signat)' -benchtime 1x` ran in turns on an idle machine of 32 cores, in two sittings of three runs. The benchmark now prepares the heap as a keeper does, in both builds; `-prepared=false` is the old way. In the first sitting the new build ran under the profiler.
+
+| seconds | before | after | medians |
+| --- | --- | --- | --- |
+| 1 core | 5.00, 4.81, 4.27; 4.37, 4.84, 4.60 | 4.38, 3.87, 3.84; 3.73, 4.93, 4.52 | 4.70, 4.13 |
+| 16 cores | 1.24, 1.13, 1.02; 1.05, 1.23, 1.17 | 1.05, 0.97, 0.85; 0.92, 1.03, 1.09 | 1.15, 1.00 |
+| with signatures: 1 core | 8.77, 8.02, 7.66; 7.91, 8.53, 8.00 | 7.56, 7.58, 7.46; 7.52, 8.03, 7.66 | 8.01, 7.57 |
+| 16 cores | 1.41, 1.31, 1.34; 1.30, 1.54, 1.35 | 1.18, 1.11, 1.16; 1.10, 1.24, 1.19 | 1.34, 1.17 |
+
+Only the last row's ranges lie apart. About 4,000 logs from the old build replay to the same results.
+
+The steps below are cumulative. Their six builds ran side by side on that machine, and so disturbed each other. Only the second step stands out of the noise, and only on one core.
+
+| step | 1 core | 4 cores |
+| --- | --- | --- |
+| before | 5.81, 5.01, 6.46 | 1.53, 1.73, 1.58 |
+| the processor's prefetch, in place of loops that only read | 6.57, 5.29, 5.66 | 1.63, 2.02, 2.17 |
+| watch the thinnest sample; count with no branch; mark each ballot as it is read | 4.49, 4.68, 4.54 | 1.54, 1.73, 1.83 |
+| write briefs and tags' messages in place | 4.32, 4.84, 4.72 | 1.72, 1.77, 1.78 |
+| keep outputs in one array | 4.21, 5.00, 4.29 | 1.67, 1.51, 1.87 |
+| no miss for a nil check; no walk through the schema for later fields | 4.20, 4.01, 6.11 | 1.51, 1.43, 1.81 |
+
+**The thinnest sample.** A claim is not accepted before its worst sample is covered, and only nine positions can do that. So only their votes count towards the next review.
+
+**Prefetch gained nothing by itself,** and lost on four cores. We had expected a quarter. In a small trial, a random line of 50 MB cost 9 ns to read and 3 ns to prefetch on huge pages. In 500 MB of small pages both cost 31 ns, since the page walk is the limit. Hence the one array, which takes 51 MB at the seed, where the same bytes used to come with each opening. Its cost to the seed was not timed. The old loops had also, by chance, fetched the line that Go reads to check for nil, which the last step spares. We did not try the old loops with the later steps.
+
+**A busy machine misled us.** There, single runs on one core fell from 5.3 to 3.4 s, and the applying goroutine from 1.2 to 0.6 s.
+
+On 16 cores that goroutine still takes 8 to 10 µs a host: 2.5 in reviews, 2.3 in votes' bits, and 2 in rulings and openings. Nearly 2 of all that is allocation. Its caches seem always to be cold, so tuning will not reach the 4 µs that the goal needs.
+
+**A checkpoint's hash** asked protobuf's reflection whether each account had each addition, and grew its frame by a quarter at a time. It now asks Go's reflection first, and sizes the frame. For 100,000 accounts, `BenchmarkCheckpointHash` went from 59, 58 and 61 ms to 33, 33 and 38. With a payee in each, it went from 147, 155 and 154 ms to 122, 117 and 115.
 
 ## Signatures
 
