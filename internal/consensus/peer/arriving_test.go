@@ -9,16 +9,16 @@ import (
 	"time"
 )
 
-func TestALongMessageIsReportedOnceAPulseWhileItArrives(t *testing.T) {
+func TestALongMessageIsReportedAtEvenGapsWhileItArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pulses, bytesAPulse = 10, 5
+		const gaps, bytesAGap = 10, 5
 		told := 0
-		r := &watchedReader{Reader: iotest.OneByteReader(bytes.NewReader(make([]byte, 1+pulses*bytesAPulse))), arriving: func() { told++ }}
+		r := &watchedReader{Reader: iotest.OneByteReader(bytes.NewReader(make([]byte, 1+gaps*bytesAGap))), arriving: func() { told++ }}
 		for _, err := r.Read(make([]byte, 100)); err == nil; _, err = r.Read(make([]byte, 100)) {
-			time.Sleep(pulse / bytesAPulse)
+			time.Sleep(arrivingGap / bytesAGap)
 		}
-		if told != pulses {
-			t.Errorf("it told %d times in %d pulses", told, pulses)
+		if told != gaps {
+			t.Errorf("it told %d times in %d gaps", told, gaps)
 		}
 	})
 }

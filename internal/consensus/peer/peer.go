@@ -37,11 +37,13 @@ const (
 	// The receiver of a lane sends a byte each pulse. A sender that hears none
 	// for the length of silence dials again, because after a partition TCP's
 	// own retries come up to two minutes apart.
-	pulse   = 250 * time.Millisecond
+	pulse   = 500 * time.Millisecond
 	silence = 3 * time.Second
 	// On a full link TCP can stall one connection for longer, and to dial again would lose all that it holds.
 	// So a lane waits for up to fullSilence while messages arrive slowly, if that member's other lanes have a pulse.
 	fullSilence = 4 * silence
+	// A message arrives slowly if it takes longer than arrivingGap.
+	arrivingGap = 250 * time.Millisecond
 )
 
 // laneKind is a lane's ALPN name, which carries the version, and its limits.

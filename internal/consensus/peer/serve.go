@@ -112,7 +112,7 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	}
 }
 
-// watchedReader tells that a message is still arriving, at most once a pulse from its first byte on.
+// watchedReader tells that a message is still arriving, at most once an arrivingGap from its first byte on.
 type watchedReader struct {
 	io.Reader
 	arriving func()
@@ -127,7 +127,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 	switch {
 	case r.since.IsZero():
 		r.since = time.Now()
-	case n > 0 && time.Since(r.since) >= pulse:
+	case n > 0 && time.Since(r.since) >= arrivingGap:
 		r.since = time.Now()
 		r.arriving()
 	}

@@ -38,14 +38,15 @@ type link struct {
 	grantsAs standing
 
 	// On a leader, for its term.
-	answerTick   int64
-	acked        uint64 // the highest entry acknowledged
-	counted      uint64 // how much of that Raft has been told
-	rejoinTick   int64  // no rejoin entry is proposed before this tick
-	snapshotTick int64  // when the last snapshot was sent
-	resendTick   int64  // no snapshot is given up before this tick
-	offerTick    int64  // after an offer of the lead to it, no other is made before this tick
-	lastAppend   sentAppend
+	answerTick    int64
+	acked         uint64 // the highest entry acknowledged
+	counted       uint64 // how much of that Raft has been told
+	rejoinTick    int64  // no rejoin entry is proposed before this tick
+	snapshotTick  int64  // when the last snapshot was sent
+	resendTick    int64  // no snapshot is given up before this tick
+	offerTick     int64  // after an offer of the lead to it, no other is made before this tick
+	heartbeatTick int64  // when it was last sent a heartbeat
+	lastAppend    sentAppend
 }
 
 func (n *Node) link(id uint64) *link {
@@ -112,6 +113,7 @@ func (n *Node) sendRaft(m *pb.Message) { // guard: send-raft
 	}
 	switch {
 	case to.incarnation == 0:
+	case m.GetType() == pb.MsgHeartbeat && n.canSpareHeartbeat(to):
 	case m.GetType() == pb.MsgApp:
 		for _, a := range n.withoutRepeats(m, to) {
 			a.Entries = n.nameCopies(a.GetEntries(), to)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"go.etcd.io/raft/v3"
@@ -88,6 +89,24 @@ func (n *Node) confirmRead(state raft.ReadState) {
 	} else if r.wanted > r.asked {
 		n.askRound()
 	}
+}
+
+// canSpareHeartbeat reports whether a leader may leave a follower out of a heartbeat, and otherwise notes that it has had one.
+// Raft sends all of them one for each read, but the nearest majority confirms it as soon. The rest get one in each tick, so a
+// follower that falls silent holds a read up until the next regular heartbeat at most. See journal/cost-of-a-round.md.
+func (n *Node) canSpareHeartbeat(to *link) bool {
+	if to.heartbeatTick != n.ticks {
+		to.heartbeatTick = n.ticks
+		return false
+	}
+	confirming := 1
+	for _, l := range n.links {
+		answers := l != n.self && n.isVoter(l.id) && l.standing == current && n.ticks-l.answerTick <= 1
+		if answers && cmp.Or(cmp.Compare(l.clock.tripMs, to.clock.tripMs), cmp.Compare(l.id, to.id)) < 0 {
+			confirming++
+		}
+	}
+	return confirming >= n.majority()
 }
 
 // readsIn returns Raft's count of reads from a heartbeat, or from an answer to one.

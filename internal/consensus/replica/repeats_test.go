@@ -82,3 +82,38 @@ func TestASlowLeaderIsNotAskedForCopiesThatAreAsSlow(t *testing.T) {
 		t.Errorf("the leader sent %d bytes", sent[1])
 	}
 }
+
+func TestReadsAskOnlyAMajorityAndOutlastItsLoss(t *testing.T) {
+	c := naming(t, 5)
+	heartbeats := 0
+	c.divert = func(m Message) bool {
+		if m.raft.GetType() == pb.MsgHeartbeat {
+			heartbeats++
+		}
+		return false
+	}
+	read := func() (tookMs int64) {
+		startMs, number := c.nowMs, must(c.keepers[1].Read())
+		c.until("the read", func() bool { return c.keepers[1].out.ReadsDone >= number })
+		return c.nowMs - startMs
+	}
+	const reads = 200
+	for range reads {
+		read()
+	}
+	if heartbeats > reads*5/2 {
+		t.Errorf("%d reads took %d heartbeats", reads, heartbeats)
+	}
+	for _, pair := range [][]uint64{{2, 3}, {4, 5}} {
+		c.partition(pair)
+		var lostMs int64
+		for range reads {
+			lostMs += max(read()-4, 0)
+		}
+		if lostMs > 3*TickInterval.Milliseconds() {
+			t.Errorf("without keepers %v, reads lost %d ms", pair, lostMs)
+		}
+		c.partition()
+		c.run(2 * time.Second)
+	}
+}
