@@ -75,7 +75,7 @@ Steps are cumulative.
 | the gap counts only the age beyond 0.25 s, so distance alone adds none | 100, 100, 100 | 16, 10, 11 | |
 | **a silent lane is kept for 12 s on a full link, if its neighbours have a pulse** | 100 in all four | 10, 12, 26, 11 | |
 
-The last step shows with 300 hosts: 3 opened in 60 s without it, and all in 38 s with it. `6be6c20` opened 27 in 70 s. In the run of 26 s the leader changed twice.
+The last step shows with 300 hosts: 3 opened in 60 s without it, and all in 38 s with it. `6be6c20` opened 27 in 70 s. Four more runs of the final code took 14, 12, 27 and 30 s. In each run of over 25 s the leader resigned twice.
 
 The floor is about 6.5 s: the 1.5 s, and 5.2 MB of proofs and log at the 210 KB/s that beats, probes and headers leave of each link.
 
@@ -89,11 +89,38 @@ That a window on proofs would do: the hedged copies then kept the links full, so
 | Copies for proposals over 1 KB, in place of the longer gap | 12, 12, 21; with the gap 12, 13, 15 | No better, and a leader has more excuses for holding back a copied proposal. |
 | That, with the old wait of 0.4 s for copies | 16, 15, 13 | The leader sent a fifth more. |
 | Rounds of 64 KB from the first proof on, so that the queue never overflows | 14, 15, against 13, 15 | No better, and distant keepers would pay round trips for it. |
+| Copies for proposals over 2 KB, beside all the steps | 11, 11, 12, 20, 21, 17 | No better. |
+| The gap counts the age beyond 0.1 s | 12, 18, 11, 14, 12, 11 | Perhaps better here, but keepers 80 ms apart acknowledged ballots in 207 to 218 ms, not 190 to 195. |
 | A leader logs no small proposal of its own twice | | Dropped after the table above. Three tests rely on it logging each, and they are few. |
 
 Asking who has a digest was not built. The log already says so, needs no message, and cannot be faked by one keeper.
 
 **What it costs.** While links are thin, a paused keeper delays proofs by 5 s, not 0.3. That state needs every other keeper to take over 0.15 s, a message that takes over 0.25 s, and a pace under 2 MB/s.
 
+Other faults are noticed as soon as before. These are the worst client's waits in seconds, with the steps of the next section too, and both builds at once on four cores:
+
+| fault | before | after |
+| --- | --- | --- |
+| the leader is killed, paused or dark, twice each | 0.53 to 0.75 | 0.56 to 0.70 |
+| a follower is paused | 0.33, 0.16 | 0.34, 0.31 |
+| the leader loses 30% of its packets, 8 times | median 0.75, worst 1.42 | median 0.73, worst 2.67 |
+| 500 hosts, keepers 80 ms apart, one paused at the peak: opened p99 of the run that started first | 1.49 to 2.32 in 7 | 1.51 to 1.59 in 4 |
+
+The first two rows had the gap from 0.1 s. The run that started second was up to 0.6 s slower with either build, which we first took for a cost.
+
 **What is left.** At 600 kbit/s, 17 and 23 of 40 hosts opened in a minute, against 2 before and 27 for `6be6c20`. Beats and probes take over half of such a link.
 A leader whose oldest entry is 5 s overdue still resigns, though it commits others, and every batch is then proposed again.
+
+## What the links cost in CPU
+
+In a profile of a whole run, links, consensus and proofs had 17 of the keepers' 71 s. Small messages were most of that.
+With `capacity.toml` cut to 3,000 hosts, heartbeats and their answers were 52,000 of 85,000 messages, since Raft sends every follower one for each quorum read.
+
+| step | by itself |
+| --- | --- |
+| **A read's heartbeat goes only to the nearest majority.** The others get one a tick. | 27,000 such messages, not 52,000. Keepers' CPU was 28.5 s against 28.7, which is within the noise of four crowded cores. |
+| **A lane's pulse comes twice a second, not four times.** | Not timed alone. Pulses were 1.1% of the profile. |
+| A gap of 10 ms after a shared read (`read-gap.patch`) | 4,400 rounds, not 4,800. Dropped: most reads are look-ups by the scenario's own observers, which come one at a time. |
+
+**A proof is still written ten times:** on three keepers, on the two that gather it, and into five archives. All the writing and reading back is 1.65 s of the 71, or 2.3%.
+Keeping the loose files as the archive would save about 1%, and lose the sorted file that is the same on every keeper, on which repair and buckets rest. So it stays.

@@ -93,7 +93,7 @@ func (n *Node) confirmRead(state raft.ReadState) {
 
 // canSpareHeartbeat reports whether a leader may leave a follower out of a heartbeat, and otherwise notes that it has had one.
 // Raft sends all of them one for each read, but the nearest majority confirms it as soon. The rest get one in each tick, so a
-// follower that falls silent holds a read up until the next regular heartbeat at most. See journal/cost-of-a-round.md.
+// follower that falls silent holds a read up until the next regular heartbeat at most. See journal/thin-links.md.
 func (n *Node) canSpareHeartbeat(to *link) bool {
 	if to.heartbeatTick != n.ticks {
 		to.heartbeatTick = n.ticks
