@@ -95,7 +95,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	if c.Dial == nil {
-		c.Dial = new(net.Dialer).DialContext
+		c.Dial = (&net.Dialer{Control: useEveryPort}).DialContext
 	}
 	s := &swarm{
 		Config: c, record: &recorder{Writer: writer, network: protocol.NetworkID(c.Network)},
