@@ -5,14 +5,25 @@ import (
 	"crypto/ed25519"
 	"crypto/sha512"
 	"slices"
+	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 )
 
-// keeperTables holds the multiples of the keys that have signed lately. It has room for those of several rosters, at 40 KB each.
-var keeperTables, _ = lru.New[Key, *curve.EdwardsBasepointTable](4 * MaxKeepers)
+// keptTables is room for the keys of several rosters, at 40 KB each.
+const keptTables = 4 * MaxKeepers
+
+type keeperTable struct {
+	key       Key
+	multiples *curve.EdwardsBasepointTable
+}
+
+// keeperTables is a ring of the tables that were made last. It has no lock, since every check in a process reads it.
+var (
+	keeperTables [keptTables]atomic.Pointer[keeperTable]
+	tablesMade   atomic.Uint64
+)
 
 // CheckKeeperSignature returns what CheckSignature does, in half the time for a key that signs again and again.
 // A key's first signature takes several times as long, so the key must come from a roster.
@@ -48,15 +59,17 @@ func signsPlainly(key, hash, signature []byte) bool {
 
 // tableOf returns nil for a key that is not usable.
 func tableOf(key Key) *curve.EdwardsBasepointTable {
-	table, found := keeperTables.Get(key)
-	if found {
-		return table
+	for i := range keeperTables {
+		if kept := keeperTables[i].Load(); kept != nil && kept.key == key {
+			return kept.multiples
+		}
 	}
 	point := usablePoint(key[:])
 	if point == nil {
 		return nil
 	}
-	table = curve.NewEdwardsBasepointTable(point)
-	keeperTables.Add(key, table)
+	table := curve.NewEdwardsBasepointTable(point)
+	place := (tablesMade.Add(1) - 1) % keptTables
+	keeperTables[place].Store(&keeperTable{key, table})
 	return table
 }

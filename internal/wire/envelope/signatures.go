@@ -1,7 +1,8 @@
 package envelope
 
 import (
-	lru "github.com/hashicorp/golang-lru/v2"
+	"hash/maphash"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/protocol"
 )
@@ -12,16 +13,20 @@ const keptSignatures = 1024
 type signature struct{ key, hash, bytes string }
 
 // validSignatures has those that were lately checked. One signs the answers to many hosts, and a process may run thousands.
-var validSignatures, _ = lru.New[signature, struct{}](keptSignatures)
+// It has no lock, behind which those would wait for seconds in a process that is short of cores.
+var validSignatures [keptSignatures]atomic.Pointer[signature]
+
+var placesSeed = maphash.MakeSeed()
 
 func isSigned(key, hash, bytes []byte) bool {
 	s := signature{string(key), string(hash), string(bytes)}
-	if validSignatures.Contains(s) {
+	place := &validSignatures[maphash.Bytes(placesSeed, bytes)%keptSignatures]
+	if kept := place.Load(); kept != nil && *kept == s {
 		return true
 	}
 	if protocol.CheckKeeperSignature(key, hash, bytes) != nil {
 		return false
 	}
-	validSignatures.Add(s, struct{}{})
+	place.Store(&s)
 	return true
 }

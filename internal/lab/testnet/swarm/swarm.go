@@ -138,7 +138,10 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				return err
 			}
 		}
-		player := s.newPlayer(ctx, member, connections)
+		// Each call locks the context that it comes from, so no two hosts share one.
+		life, end := context.WithCancel(ctx)
+		context.AfterFunc(ctx, end)
+		player := s.newPlayer(life, member, connections)
 		script := s.director.Script(player)
 		config := host.Config{
 			Network: s.record.network, Key: player.Signer.Key, API: script.API, Pool: s.pool, Seals: s.seals,
