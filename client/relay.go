@@ -152,7 +152,15 @@ func (a *attempt) checkNewsDelay(watched *pb.WatchResponse, now int64, took time
 	}
 	// All hosts are busiest just after news, and the next news is a phase away. So the move waits for a random time.
 	first := route.demote(a.endpoint)
-	time.AfterFunc(rand.N(patience), func() { route.moveIfPrompt(a.endpoint, first, patience/hedge.SlowFactor) })
+	due := time.Now().Add(rand.N(patience))
+	time.AfterFunc(time.Until(due), func() { route.moveIfOnTime(a.endpoint, first, patience/hedge.SlowFactor, due) })
+}
+
+// moveIfOnTime is moveIfPrompt, unless the process runs late. No relay would then seem prompt, and the dial would make it later.
+func (r *route) moveIfOnTime(from, to *endpoint, limit time.Duration, due time.Time) {
+	if runsOnTime(due) {
+		r.moveIfPrompt(from, to, limit)
+	}
 }
 
 // pollFacts hands take each answer to a question for the facts from a cursor on, which take must move.

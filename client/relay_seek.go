@@ -83,10 +83,15 @@ func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
 
 // judgeSilence draws no conclusion in a process that runs late, as the answer may lie unread. The call's failure will start a search.
 func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
-	runtime.Gosched() // Go runs timers ahead of the network
-	if time.Since(due) < hedge.LeastDelay && c.mayBeOutdated(e) && e.quietFor() >= DefaultPatience {
+	if runsOnTime(due) && c.mayBeOutdated(e) && e.quietFor() >= DefaultPatience {
 		c.seek()
 	}
+}
+
+// runsOnTime reports whether the process has come through its queue of goroutines soon after a timer was due.
+func runsOnTime(due time.Time) bool {
+	runtime.Gosched() // Go runs timers ahead of the network
+	return time.Since(due) < hedge.LeastDelay
 }
 
 // foundOtherRelays gives a search the time to ask every server, and reports whether the client has left the list of a given relay.

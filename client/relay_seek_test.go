@@ -247,3 +247,17 @@ func TestAStarvedClientTakesNoSilenceForALostRelay(t *testing.T) {
 		}
 	})
 }
+
+func TestAStarvedClientTriesNoOtherRelayForLateNews(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 2)
+		c, preferred := newClient(t, network, mocks, Options{})
+		home := c.next()
+		for want, late := range []time.Duration{time.Second, 0} {
+			c.route.moveIfOnTime(home, c.route.others(home)[0], time.Second, time.Now().Add(-late))
+			if dials := int(preferred[1].dials.Load()); dials != want {
+				t.Errorf("a client that runs %v late dials the other relay %d times", late, dials)
+			}
+		}
+	})
+}
