@@ -95,19 +95,21 @@ func TestARelayThatHoldsOnlyTheNewsDelaysItByNothing(t *testing.T) {
 
 func TestAStandbyThatFailsIsReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*mock){"killed": (*mock).stop, "paused": func(m *mock) { m.paused.Store(true) }} {
-		t.Run(name, func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
-				r := newStandbyRig(t, 12_000)
-				r.poll(Urgently(t.Context()), t)
-				fail(r.relays[1])
-				for range 5 {
+		for _, hosts := range []uint32{25, 12_000} {
+			t.Run(fmt.Sprint(name, " ", hosts), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					r := newStandbyRig(t, hosts)
 					r.poll(Urgently(t.Context()), t)
-				}
-				if took := r.timeUrgentClaim(t); took != 0 {
-					t.Errorf("the claim took %v", took)
-				}
+					fail(r.relays[1])
+					for range 5 {
+						r.poll(Urgently(t.Context()), t)
+					}
+					if took := r.timeUrgentClaim(t); took != 0 {
+						t.Errorf("the claim took %v", took)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -58,6 +58,22 @@ func TestAKeyCannotSwellTheRecord(t *testing.T) {
 	}
 }
 
+func TestDepositsOverAKeysLimitUseUpItsQuota(t *testing.T) {
+	t.Parallel()
+	const room, tries = 20, 2000
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	clerk := inOperatorsName(n, "clerk")
+	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_DEBIT)
+	leaveRoomFor(t, n, clerk, room)
+	stored := 0
+	for range tries {
+		if n.Post(orderBy(n, clerk, depositOf(n, 1))).NeedsEntry() {
+			stored++
+		}
+	}
+	equal(t, "what is stored", stored, room+1)
+}
+
 func TestAQuotaHoldsThroughRacesReplaysAndChanges(t *testing.T) {
 	t.Parallel()
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -207,6 +208,24 @@ func TestAFollowersSlowCopiesDoNotHoldUpTheLog(t *testing.T) {
 	}
 }
 
+func TestLastingSlowPathsBetweenFollowersDoNotHoldUpTheLog(t *testing.T) {
+	const lengthMs, gap = 35_000, 500 * time.Millisecond
+	c := naming(t, 5)
+	c.slowDown(1500, func(m Message) bool { return m.From == 2 && m.To != 1 || m.To == 2 && m.From != 1 })
+	var names []string
+	for endMs := c.nowMs + lengthMs; c.nowMs < endMs; c.run(gap) {
+		start := c.nowMs
+		names = append(names, fmt.Sprint(start))
+		c.propose(2, large(fmt.Sprint(start)))
+		c.run(10 * time.Millisecond) // so that the leader has the large one first
+		c.commit(1)
+		if waitedMs := c.nowMs - start; waitedMs > maxLagMs {
+			t.Fatalf("a small proposal waited for %d ms of virtual time", waitedMs)
+		}
+	}
+	c.expectEverywhere(names...)
+}
+
 func TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog(t *testing.T) {
 	c := running(t, 3)
 	c.divert = func(m Message) bool { return m.To == 2 }
@@ -219,6 +238,12 @@ func TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog(t *testing.T) {
 	})
 	if index := c.commit(3).Index; leader.neededBy(index) != index {
 		t.Errorf("the leader keeps the entries from %d to %d", leader.neededBy(index), index)
+	}
+	index, state := leader.journal.snapshot()
+	c.compact(index, state)
+	c.run(time.Second)
+	if first := must(leader.cfg.Log.FirstIndex()); first <= index || !c.leads(1) {
+		t.Errorf("after a snapshot at %d, keeper 1's log begins at %d, and it has %+v", index, first, leader.Status())
 	}
 }
 
