@@ -57,4 +57,4 @@ A host can gain by it once, if it returns with more machines: at most the one ep
 
 A tester then brought a host back, still with some weight, in the very epoch of a new puzzle. Paces are capped there, so its weight did not return, while its excuse faded as if it had. We excused what the cap holds back. The tester then found the same after a table had only stood, which drops the last of the old weight, at a cost of 0.9%. So the rule now names no cause: whatever the next weight lacks of the usual blend stays excused.
 
-By reading, an excuse still fades in an epoch after the lease in which a failing module spoils the host's claim.
+A reading found one more of this kind: the excuse faded when a failing module spoilt the returning host's claim, though no weight returns by that. Such a claim now keeps it whole. It earns nothing, so keeping an excuse that way gains no more than a pause does.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -103,7 +104,7 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 	next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) {
 		a.ExcusedWeight = 0
 		if stays(p) && protocol.Known(next.GetWeightedEpoch(), now+1) {
-			a.ExcusedWeight = nextExcusedWeight(p)
+			a.ExcusedWeight = nextExcusedWeight(p, s.endOf(of))
 		}
 		a.Unscaled = (a.GetUnscaled() || class.unscaled) && a.GetExcusedWeight() > 0 && p.GetPace() == 0
 		if !stays(p) || a.GetLeasedUntil() <= now {
@@ -120,8 +121,11 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 
 // nextExcusedWeight takes up all the weight that an excused epoch costs, and gives it back as fast as the weight returns.
 // A pace near the usual one needs no excuse, or a lease would pay a host by its best epochs.
-func nextExcusedWeight(p *pb.Payout) uint64 {
+func nextExcusedWeight(p *pb.Payout, end court.End) uint64 {
 	excused, paid := p.GetExcusedWeight(), protocol.PaidWeight(p)
+	if end == court.Spoilt {
+		return excused // no weight returns by such a claim
+	}
 	// Less than the usual weight returns where paces are capped, or the table has only stood.
 	usual := protocol.NextWeight(p.GetWeight(), min(p.GetPace(), paid))
 	heldBack := usual - min(usual, p.GetNextWeight())

@@ -104,6 +104,32 @@ func TestNobodyGainsFromAModuleThatAlwaysFails(t *testing.T) {
 	}
 }
 
+func TestASpoiltClaimCostsNoExcusedWeight(t *testing.T) {
+	const units, excused = 256, 100
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{units - excused}, 12), Module: wasmtest.TrapsOn(7)})
+	for _, a := range n.Genesis.GetAccounts() {
+		a.Absence = &pb.Absence{ExcusedWeight: excused}
+	}
+	n.Start("after a lease")
+	for _, h := range n.Hosts {
+		accept(t, h.Claim(units, units))
+	}
+	n.Seal()
+	for _, h := range n.Hosts {
+		accept(t, h.Open())
+	}
+	n.RuleOn(vote.Spot())
+	n.Vote(n.Hosts, protocol.FirstRound, n.Honest)
+	settled, kept := n.Settle(), map[bool]bool{}
+	for _, h := range n.Hosts {
+		was, is := h.In(settled), n.AccountOf(h.Public()).GetAbsence()
+		kept[protocol.Spoilt(was.GetClaim())] = is.GetExcusedWeight() == was.GetPayout().GetExcusedWeight()
+	}
+	if len(kept) != 2 || !kept[true] || kept[false] {
+		t.Errorf("by whether the claim was spoilt, the excuse is kept: %v", kept)
+	}
+}
+
 func TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward(t *testing.T) {
 	const failing, units = 7, 256
 	weights := slices.Repeat([]uint64{units / 2, units, 2 * units}, 12)

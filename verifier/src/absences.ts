@@ -46,7 +46,13 @@ export function isAbsent(account: pb.Account, epoch: bigint): boolean {
 }
 
 /** Carries an absence into the next epoch. A key that is no member has a payout for this alone. */
-export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean, payout: pb.Payout): void {
+export function settleAbsence(
+  account: pb.Account,
+  epoch: bigint,
+  stays: boolean,
+  payout: pb.Payout,
+  spoilt = false,
+): void {
   if (!account.absence) return;
   const { leasedUntil, pausedUntil, nextPause } = account.absence;
   const { excused, excusedWeight, weight, nextWeight, pace } = payout;
@@ -56,7 +62,7 @@ export function settleAbsence(account: pb.Account, epoch: bigint, stays: boolean
   const wasAway = excused && pace < standing - standing / 10n;
   const heldBack = greatest((4n * weight + least(pace, standing)) / 5n - nextWeight, 0n);
   const kept = greatest(
-    least((excusedWeight * 4n) / 5n + heldBack, excusedWeight),
+    spoilt ? excusedWeight : least((excusedWeight * 4n) / 5n + heldBack, excusedWeight),
     wasAway ? standing - nextWeight : 0n,
   );
   change(account, {

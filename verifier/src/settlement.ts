@@ -138,7 +138,7 @@ function carryOver(books: Books, account: Account, table: Weighed, party?: Party
     excused: stays && isAbsent(account, books.epoch),
     excusedWeight: table.converted(absenceOf(account).excusedWeight),
   };
-  settleAbsence(account, books.epoch, stays, party?.payout ?? create(PayoutSchema, idle));
+  settleAbsence(account, books.epoch, stays, party?.payout ?? create(PayoutSchema, idle), party?.trial?.spoilt);
   if (account.class === MAIN || books.nextClasses.some(({ name }) => name === account.class)) return;
   account.class = MAIN;
   forgetExcusedWeight(account);

@@ -2,6 +2,7 @@ package promise
 
 import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // worth returns what a pace earns in full.
@@ -65,7 +66,7 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 		if was == nil {
 			continue
 		}
-		most := dueExcusedWeight(was)
+		most := dueExcusedWeight(was, before.hosts[key].GetClaim())
 		// It all lapses once a host is no longer known, which a pace rules out.
 		if is != most && (is != 0 || was.GetPace() > 0) {
 			result.broken(rec.Number, "%s has an excused weight of %d, and is due %d", r.label(h.GetKey()), is, most)
@@ -73,9 +74,12 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 	}
 }
 
-func dueExcusedWeight(was *pb.Payout) uint64 {
+func dueExcusedWeight(was *pb.Payout, claim *pb.ClaimRecord) uint64 {
 	if !stays(was) {
 		return 0
+	}
+	if protocol.Spoilt(claim) {
+		return was.GetExcusedWeight()
 	}
 	due, paidBy := 4*was.GetExcusedWeight()/5, was.GetWeight()+was.GetExcusedWeight()
 	if usual := (4*was.GetWeight() + min(was.GetPace(), paidBy)) / 5; was.GetNextWeight() < usual {
