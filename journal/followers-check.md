@@ -102,7 +102,7 @@ Votes and snapshots are signed once a term and once an epoch. We have not timed 
 ## What remains
 
 - A keeper that lies about its own log, as voter or candidate, can have a committed entry replaced on keepers that do not know of the commit. Those that then differ notice it, but cannot name the keeper.
-- A leader can give a low index for a read, so a look-up at a sound follower can be stale.
+- A leader can give a low index for a read, so a look-up at a sound follower can be stale. The planted false acknowledger does that when it leads, so that run can break P6 by chance, and once did.
 - A faulty keeper can still cause a few elections a minute.
 - A conviction is logged with both signatures, but a restart forgets it.
 - A keeper that has missed a whole change of keepers needs a majority of those that it knows, or one other keeper that is up to date.

@@ -75,7 +75,7 @@ Steps are cumulative.
 | the gap counts only the age beyond 0.25 s, so distance alone adds none | 100, 100, 100 | 16, 10, 11 | |
 | **a silent lane is kept for 12 s on a full link, if its neighbours have a pulse** | 100 in all four | 10, 12, 26, 11 | |
 
-The last step shows with 300 hosts: 3 opened in 60 s without it, and all in 38 s with it. `6be6c20` opened 27 in 70 s. Four more runs of the final code took 14, 12, 27 and 30 s. In each run of over 25 s the leader resigned twice.
+The last step shows with 300 hosts: 3 opened in 60 s without it, and all in 38 s with it. `6be6c20` opened 27 in 70 s. Four more runs took 14, 12, 27 and 30 s. In each run of over 25 s the leader resigned twice.
 
 The floor is about 6.5 s: the 1.5 s, and 5.2 MB of proofs and log at the 210 KB/s that beats, probes and headers leave of each link.
 
@@ -95,7 +95,10 @@ That a window on proofs would do: the hedged copies then kept the links full, so
 
 Asking who has a digest was not built. The log already says so, needs no message, and cannot be faked by one keeper.
 
-**What it costs.** While links are thin, a paused keeper delays proofs by 5 s, not 0.3. That state needs every other keeper to take over 0.15 s, a message that takes over 0.25 s, and a pace under 2 MB/s.
+**A bug in the first version.** One keeper's word began the thin state, and also renewed it. A tester and a reader each showed that after a hiccup of the others, a keeper that only said "busy" held a proof, and so the epoch, for ever.
+Now it takes the word of two keepers, given while all links are slow. The tester's 200 openings then land in 3 s. Over thin links, 100 hosts took 11, 40, 14, 13, 12, 26, 19 and 23 s, and 300 took 37.
+
+**What it costs.** While links are thin, a paused keeper delays proofs by 5 s, not 0.3. That state needs every other keeper to take over 0.15 s, messages to two of them that take over 0.25 s, and a pace under 2 MB/s.
 
 Other faults are noticed as soon as before. These are the worst client's waits in seconds, with the steps of the next section too, and both builds at once on four cores:
 

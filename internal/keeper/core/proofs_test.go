@@ -45,13 +45,15 @@ func TestAnOpeningThatIsLoggedWhileItWaitsForThinLinksIsNeverSent(t *testing.T) 
 	step := func(now time.Duration) {
 		get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: now}, func([]byte) error { return nil }))
 	}
-	// No keeper answers its probe, and one says that a message is arriving slowly.
+	// No keeper answers its probe, and two say that a message is arriving slowly.
 	for now := time.Second; now < 2*time.Second; now += core.MaxPause {
 		step(now)
 	}
-	other := k.otherStore(2)
-	other.Arriving(1)
-	get(0, other.Write())
+	for _, id := range []uint64{2, 3} {
+		other := k.otherStore(id)
+		other.Arriving(1)
+		get(0, other.Write())
+	}
 	step(2 * time.Second)
 
 	opening := get(ledger.NewVerifier(net.Network).Verify(net.Hosts[0].OpeningCommand()))

@@ -15,7 +15,7 @@ const (
 	slowLimit  = 2 * time.Second
 	// A keeper's links are full while even the quickest takes longer than fullDelay. Both limits then grow in proportion.
 	fullDelay = stallLimit / 2
-	// Full links count as thin for thinLife after a keeper says that a message is arriving slowly. A thin link loses
+	// Full links count as thin for thinLife after two keepers say that a message is arriving slowly. A thin link loses
 	// so many packets that one connection can stall for seconds, and a spare copy would only add to that. So thinStallLimit alone applies.
 	thinLife       = 5 * time.Second
 	thinStallLimit = 5 * time.Second
@@ -34,7 +34,6 @@ type links struct {
 	byKeeper map[uint64]*link
 	// leastDelay is the delay of the quickest other keeper that is not suspect. No keeper is to blame for what delays all.
 	leastDelay time.Duration
-	thinUntil  time.Duration
 }
 
 type link struct {
@@ -46,6 +45,8 @@ type link struct {
 	heardAt   time.Duration
 	// Its last answer took so long, and came at tookAt.
 	took, tookAt time.Duration
+	// thinUntil ends the life of its last word, given over full links, that a message is arriving slowly.
+	thinUntil time.Duration
 	// storedAt is when it last gave an answer that had to wait for its disk.
 	storedAt time.Duration
 	// namedAt is when it was first seen in the roster.
@@ -176,12 +177,27 @@ func (ls *links) answered(keeper, nonce uint64, now time.Duration) {
 func (ls *links) heardBusy(keeper uint64, now time.Duration) {
 	l := ls.to(keeper)
 	l.storedAt = now
-	if ls.full() || ls.thin(now) {
-		l.heardAt, ls.thinUntil = now, now+thinLife
+	if ls.full() {
+		l.heardAt, l.thinUntil = now, now+thinLife
 	}
 }
 
-func (ls *links) thin(now time.Duration) bool { return now < ls.thinUntil }
+// thin takes the word of two keepers, so that none can excuse itself.
+func (ls *links) thin(now time.Duration) bool {
+	words := 0
+	for _, l := range ls.byKeeper {
+		if now < l.thinUntil {
+			words++
+		}
+	}
+	return words > 1
+}
+
+func (ls *links) forgetThin() {
+	for _, l := range ls.byKeeper {
+		l.thinUntil = 0
+	}
+}
 
 func (ls *links) findLeastDelay(now time.Duration, roster []uint64) time.Duration {
 	delays := make([]time.Duration, 0, protocol.MaxKeepers)

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -82,5 +83,35 @@ func TestOneKeepersThinLinkHoldsNoProofUp(t *testing.T) {
 	})
 	if room := c.machines[0].store.Room(c.now); took > stallLimit+5*hop || room.Thin {
 		t.Errorf("it took %v, and the room is %+v", took, room)
+	}
+}
+
+func TestKeepersThatAreBusyForEverHoldNoProofOnceOthersCouldTakeIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		busy []uint64
+		// After a hiccup of all, the others answer once in each answerGap.
+		answerGap time.Duration
+	}{
+		"one":                     {[]uint64{2}, hop},
+		"two":                     {[]uint64{2, 3}, hop},
+		"one beside slow keepers": {[]uint64{2}, 4 * fullDelay},
+	} {
+		c := newCluster(t, 5)
+		sender := c.machines[0]
+		sender.unreached = test.busy
+		c.begin(sender, thinProofBytes)
+		took := c.until("it was saved", func() bool {
+			for _, m := range c.machines[1:] {
+				busy := slices.Contains(test.busy, m.id)
+				m.paused = !busy && (c.now < time.Second || c.now%test.answerGap != 0)
+				if busy {
+					m.store.Arriving(sender.id)
+				}
+			}
+			return c.unsaved == 0
+		})
+		if room := sender.store.Room(c.now); len(c.saved) != 1 || took > thinLife+2*time.Second || room.Thin {
+			t.Errorf("%s: it took %v, the refusals are %v, and the room is %+v", name, took, c.refusals, room)
+		}
 	}
 }

@@ -116,7 +116,7 @@ func (s *Store) Step(now time.Duration, keepers Keepers, roundGap time.Duration)
 		}
 	}
 	if s.Room(now).Ample {
-		s.links.thinUntil = 0 // a message was slow for another reason, such as a lost packet
+		s.links.forgetThin() // a message was slow for another reason, such as a lost packet
 	}
 	s.links.watch(now, keepers)
 	s.links.probeIdle(now, keepers.Roster)
