@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,6 +41,15 @@ func (l lane) heardAt() time.Time {
 
 // heardSince reports whether the lane is connected, and has carried a byte since a time.
 func (l lane) heardSince(start time.Time) bool { return l.heardAt().After(start) && l.connected() }
+
+// socket returns the connection about which the kernel can be asked, or nil.
+func (l lane) socket() net.Conn {
+	conn := l.endpoint.socket.Load()
+	if conn == nil || l.overHTTP {
+		return nil
+	}
+	return *conn
+}
 
 // ping asks for a sign of life, and does not wait. In frames that costs the server next to nothing.
 func (l lane) ping(ctx context.Context) {

@@ -45,6 +45,8 @@ type link struct {
 	heardFrames, heardHTTP, heardSegment atomic.Int64
 	// handshakeTook is how long the last handshake took, from when TCP had connected.
 	handshakeTook atomic.Int64
+	// socket is from the last dial for frames, or nil.
+	socket atomic.Pointer[net.Conn]
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
 	hasStranger atomic.Bool
 
@@ -256,6 +258,9 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 			return nil, err
 		}
 		dial.acceptedAt.Store(new(time.Now()))
+		if !overHTTP.Load() {
+			l.socket.Store(&conn)
+		}
 		return meteredConn{Conn: conn, link: l, overHTTP: overHTTP}, nil
 	}
 	takeOver := func(_ string, conn *tls.Conn) http.RoundTripper {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -111,8 +112,24 @@ func (r *race) awaitEvent(wakeAt time.Time, moved <-chan struct{}) *entrant {
 	case n := <-r.events:
 		return n
 	case <-time.After(hedge.Backlog(time.Since(wakeAt))):
-		return nil
+		return r.awaitReading()
 	}
+}
+
+// awaitReading waits until each connection with unread bytes has been read once, or an entrant has an event.
+// So a server that keeps sending puts nothing off.
+func (r *race) awaitReading() *entrant {
+	for _, open := range r.open {
+		l, start := open.lane(), time.Now()
+		for tcp.HasUnread(l.socket()) && !l.heardAt().After(start) && time.Since(start) < hedge.Limit {
+			select {
+			case n := <-r.events:
+				return n
+			case <-time.After(time.Millisecond + time.Since(start)):
+			}
+		}
+	}
+	return nil
 }
 
 // advance makes steps until one has only to wait.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	"kestrelgrid.example/assay/internal/wire/speakers"
@@ -147,7 +148,9 @@ func (a *attempt) checkNewsDelay(watched *pb.WatchResponse, now int64, took time
 	watched.Now = now
 	a.client.signed.noteEpoch(e, watched.GetHosts())
 	patience, route := a.client.signed.patience(), a.client.route
-	if now-newsAt <= patience.Milliseconds() {
+	// The time for which the answer has lain on this machine is not the relay's.
+	excess := time.Duration(now-newsAt)*time.Millisecond - patience
+	if excess <= 0 || excess <= tcp.SinceArrival(a.lane().socket()) {
 		return
 	}
 	// All hosts are busiest just after news, and the next news is a phase away. So the move waits for a random time.

@@ -2,7 +2,6 @@ package dial
 
 import (
 	"net"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,17 +17,9 @@ const (
 // RepeatSoon has TCP repeat a lost packet soon, and at first at an even pace. Both ends must ask for it, or one
 // takes the other's delayed acknowledgements for losses. It is not for hosts, whose thin links repeats would fill.
 func RepeatSoon(conn net.Conn) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return
-	}
 	// A connection works without either option.
-	_ = raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, optionLeastRepeat, int(leastRepeat.Microseconds()))
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	withSocket(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, optionLeastRepeat, int(leastRepeat.Microseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
 }

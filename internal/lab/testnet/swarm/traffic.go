@@ -1,7 +1,9 @@
 package swarm
 
 import (
+	"errors"
 	"net"
+	"syscall"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 )
@@ -22,4 +24,12 @@ func (c countedConn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.record.BytesSent.Add(uint64(n))
 	return n, err
+}
+
+// SyscallConn lets the client ask the kernel what has arrived, as a lone host's does.
+func (c countedConn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
