@@ -223,6 +223,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Checking bonds](checking-bonds.md) | P10 follows each honest host's funds, since payouts alone miss three bugs of four. |
 | [Gray failures](gray-failures.md) | How a process is hurt without being killed. |
 | [Overload](overload.md) | The soak under a known load: starved hosts miss seals, and lose no bond. |
+| [Starved swarms](starved-swarms.md) | A lock and unread answers made a storm of dials. Keepers on a fifth of a core are at the floor of their hashes. |
 | [The first fault check](fault-check.md) | Power cuts, partitions and lost disks on separate machines, under rules 1. |
 | [The second fault check](fault-check-2.md) | Rules 2 and the upgrade, before a judge that shares no logic with Assay. |
 | [The third fault check](fault-check-3.md) | Rules 3 and relays under faults and power cuts. It found a read that showed half an order. |

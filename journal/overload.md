@@ -70,7 +70,7 @@ outgoing ports usually begin. On those machines they begin at 16,384, and keeper
 | Zen 5, at a load of 13 to 244 | shortly after `45fe17f` | 16,607, 23,242 | 161, 70 |
 | the same, in turns with it | `ad5cdd3` | 2,518, 1,631 | 19, 37 |
 
-The backlog is bounded, and **the share is missed in every run**. No idle Zen 5 was at hand, and the runs were not profiled, so we cannot say how much of the miss is the machine.
+The backlog is bounded, and **the share is missed in every run**. No idle Zen 5 was at hand, and the runs were not profiled, so we cannot say how much of the miss is the machine. [A later page](starved-swarms.md) has the profile.
 
 ## Later: version 5's soak on four busy cores
 
