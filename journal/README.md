@@ -212,6 +212,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Thin links between keepers](thin-links.md) | A congestion collapse, byte by byte. Timeouts failed; openings now wait their turn, and nothing that is only slow is sent again. |
 | [A fault at the edge of the work phase](two-paths.md) | The challenge and the last raise go by two servers, and a claim is in time once a keeper has it. The real programs in virtual time. |
 | [A closing post that outlives a site](spare-copies.md) | Spare copies at a majority of keepers, a third path, and a challenge that waits for hosts after an outage. |
+| [A cut-off leader, and frozen relays](waits-that-were-left.md) | Why clients waited, the ballot too many, and an honest count of the client. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |
 | [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |

@@ -497,7 +497,7 @@ New faults changed what each seed plays, and two planted bugs were no longer cau
 - **A restarted follower's progress** made leader and follower answer each other ever faster, until one schedule took 129 GB. The simulation now fails a schedule with over 40,000 events in a virtual second. The most in about 500 sound ones was 8,275.
 
 `TestBriefsThatAreAllAlteredLeadToNoVoteAndFewRequests` failed once, with 33 ballots for a limit of 32. A host sent exactly 32 in all of 160 other runs, and we did not find the source of the extra one.
-The limit stays. A host whose briefs are all damaged now backs off faster, and sends 27.
+The limit stays. A host whose briefs are all damaged then backed off faster, until [the cause was found](waits-that-were-left.md#the-ballot-too-many).
 
 `TestOnlyTheLatestModulesAreKeptAndNoneUnderAnotherName` had the cache's size of 4 written in, which classes raised. It now reads the size.
 - Two tests of a failing store read through a restarted keeper. A right answer from memory had failed them, and their faults and checks are the same.
@@ -514,3 +514,9 @@ The limit stays. A host whose briefs are all damaged now backs off faster, and s
 
 `TestSchedules` wanted a second committee among its 180 schedules, and had exactly one. Any change of timing could lose it, and [fewer repeats](thin-links.md#the-cure) did; 700 schedules still had 26.
 Those 180 are played and judged as before. The demand has moved to `TestSlowKeepersCallSecondCommitteesBesideFaults`, which adds 48 schedules whose keepers are slow at first. Six of them have one.
+
+## A third path
+
+- `TestKnownIssueBothPathsLost` is now `TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay`, with the same faults.
+- `TestARelayThatHangsHoldsNoUrgentCallBack` and `TestARelayThatHoldsOnlyTheNewsDelaysItByNothing` wanted exactly two dials. They want exactly three where a host has [three paths](spare-copies.md), and still no delay.
+- `TestAStandbyThatFailsIsReplaced` has 12,000 hosts in place of 25. With two standbys it would have passed without any replacement.

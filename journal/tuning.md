@@ -122,6 +122,7 @@ The *delay* is three times the client's quickest answer, and at least 250 ms. It
 - A hedge first times a round trip, and sends the call only once the other tries are late by three times that, or nine for an upload on a full link. So a full uplink, or servers that are all short of CPU, get no second copy.
 - A client may lose three hedges at once, and one more every 10 s. One that wins costs nothing, nor does one from a server that answers no ping.
 - A host that calls keepers directly keeps a second connection, [to check the first](../docs/security.md#one-faulty-keeper). Its poll for the challenge and its closing post go to [up to three servers](spare-copies.md) at once.
+- A copy that is asked to wait under 250 ms is sent again to the same server, for up to 1.2 s.
 - Streams and parts of a module are not sent twice. After a quiet second, a call for the status is hedged in their place.
 - An order that was sent twice is carried out once, and may be answered as `repeated`.
 
