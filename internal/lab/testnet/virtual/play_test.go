@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 	"kestrelgrid.example/assay/internal/lab/testnet/virtual"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 var (
@@ -153,6 +154,18 @@ func TestBadDays(t *testing.T) {
 			play(t, s)
 		})
 	}
+}
+
+// Seeds 51 and 72 lose about as much. journal/spare-copies.md has the causes.
+func TestKnownIssueSomeBadDaysCostPay(t *testing.T) {
+	t.Parallel()
+	s := scenario.GenerateBadDay(56)
+	r := playOut(t, s)
+	if len(r.Violations) > 0 {
+		t.Fatal(r.Violations)
+	}
+	failure := soak.Judge(s, r, nil)
+	knownbug.WantByChance(t, failure == "", "%s", failure)
 }
 
 func TestAFile(t *testing.T) {
