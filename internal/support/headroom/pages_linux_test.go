@@ -36,8 +36,8 @@ func TestTheHeapWantsHugePagesAndTakesNoMemoryForThat(t *testing.T) {
 			taken += residentKB << 10
 		}
 	}
-	// Go may ask for some itself.
-	if advised < 512<<20 || taken > advised/8 || liveBytes() > advisedBlock {
+	// It is half of the limit, and Go may ask for some itself.
+	if advised < 512<<20 || advised > 768<<20 || taken > advised/8 || liveBytes() > advisedBlock {
 		t.Errorf("%d bytes want huge pages, %d of them are taken, and %d are live: %v", advised, taken, liveBytes(), err)
 	}
 }
