@@ -519,4 +519,42 @@ Those 180 are played and judged as before. The demand has moved to `TestSlowKeep
 
 - `TestKnownIssueBothPathsLost` is now `TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay`, with the same faults.
 - `TestARelayThatHangsHoldsNoUrgentCallBack` and `TestARelayThatHoldsOnlyTheNewsDelaysItByNothing` wanted exactly two dials. They want exactly three where a host has [three paths](spare-copies.md), and still no delay.
-- `TestAStandbyThatFailsIsReplaced` has 12,000 hosts in place of 25. With two standbys it would have passed without any replacement.
+- `TestAStandbyThatFailsIsReplaced` has 12,000 hosts as well as 25. With two standbys it passes without any replacement.
+
+## A second reading of the changes since 5dc889c4
+
+A model that wrote none of them read every changed or deleted line of a test, rig, judge or planted bug, up to 94cd578a. That covers the three entries above. No file in `scenarios/` changed.
+
+**Looser, and now restored.** Each passed on its first run.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `TestAStandbyThatFailsIsReplaced` | Its network of 25 hosts. | It plays both sizes. |
+| `TestTheHeapWantsHugePagesAndTakesNoMemoryForThat` | It wanted exactly 512 MiB, and then at least that. So the cap at half of the memory limit had no test. | It wants 512 to 768 MiB. That cannot be exact, since Go asks for some itself. |
+| `TestAFollowersSlowCopiesDoNotHoldUpTheLog`, for the case `slow_follower_stalls_the_log` | Its limit is stricter: 0.5 s for the longest wait, against 0.75 s for the median. But it delays only copies, and ends as the delay reaches 1.5 s. | `TestLastingSlowPathsBetweenFollowersDoNotHoldUpTheLog` has the case's fault, both ways and for 35 s, with the stricter limit. Both fail if followers wait ten times as long for a copy. Neither has the case's two epochs that must settle. |
+| `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog`, for `deaf_follower_pins_the_log` | It asked what the leader would discard, and discarded nothing. | It also compacts, and wants no earlier entry left. It fails if the leader heeds a deaf follower. It measures no files. |
+
+**Looser, and left so.**
+
+| test | how |
+| --- | --- |
+| `TestAKeyCannotSwellTheRecord` | **The system would still fail the test that it replaces.** That wanted under 2,000 small orders stored, and the quota allows about 303,000 a day. The new test is exact about this larger bound. It had debits in place of deposits, so `TestDepositsOverAKeysLimitUseUpItsQuota` plays the old 2,000 deposits against a quota that is nearly used. |
+| Swarms with runners, or with steady work on a module | They are ready only after their trials, so no such scenario's first challenge meets a trial. |
+| Swarms with steady work | They no longer collect their garbage before the seal. That load was the rig's own. |
+
+**As strict.**
+
+- `TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay` has the old faults, seed and judge, and must now pass. It has 20 hosts. Over 10,000 still have two paths, which is a known issue.
+- `TestALinkThatIsOnlyBusyCarriesNoSpareCopies` has the old link, load and limit, and a larger load too. Its rig adds the receivers' word that bytes arrive. The old test, which lacks that, also counted two copies at 2b854296.
+- In `internal/lab/upgrade`, formats 1 to 4 are judged as before. The exceptions for format 5 are exact, and `host-1` is the scenario's colluder. No test yet finishes a stored epoch of format 5 in each phase with its hosts running.
+- The 180 schedules keep their seeds and checks. The demand for a second committee was one of coverage, and 48 further schedules now meet it.
+- The model of hosts' last posts keeps its cases and limits. Only its new cases allow 0.1% more posts.
+- The judge of excused weight follows two changed rules, and compares as exactly. The counts of dials are exact. The planted bug for an owner's order follows moved code.
+- The test of an opening that waits for thin links has two keepers' word, as the fix below needs.
+- Of earlier changes: scenarios with no pool or class give hosts the `--max-loss` of 14b21ea. The limit of 40,000 events a second only adds a way to fail.
+
+`TestKnownIssueSomeBadDaysCostPay` is new. It fails on a broken promise, but only logs the pay that is lost.
+
+**The product.** The same reader found one bug, in [the cure for thin links](thin-links.md), and no test had it. One keeper's word that a message was still arriving kept the links thin, and that excused its silence.
+After a hiccup of 280 ms at the others, a proof was still unsaved 25 s later, with three keepers or five. Since 2347948e it takes 0.6 s, which is about twice the hiccup.
+By reading alone, it found no lost promise or memory fault in the raw sockets, grown stacks, prefetches, huge pages, receipts with no quorum read, remembered signatures or spare copies.
