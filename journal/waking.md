@@ -78,3 +78,23 @@ The two steps between keepers are in `experiments/waking`. With 20 hosts, where 
 - **Packing with fewer passes.** Its profile is flat: deriving 24%, columns 21%, and all decoding and encoding 19%. Only dropping the trial would gain much, and that is what makes packing safe.
 - **Fewer second opinions.** Calls set the cost of relays, but a poll that brings no news may be one whose news is withheld.
 - **Less memory.** A keeper of 8,000 relayed hosts has 50 MB live, 90 while it packs, and peaks at 390. The rest is room for garbage, of which the burst makes 45 to 60 KB a host. Halving the peak with no more CPU needs half the garbage, and no one source has a tenth.
+
+## Where it stands
+
+At `2347948e7`, in turns on 32 cores, with promises checked. Other tenants disturbed all runs but the first, so the last row gives the time that the machine waited for its host.
+
+| `kestrel.toml` | `6be6c20` | version 5 |
+| --- | --- | --- |
+| keepers, ms a host | 1.28, 1.42, 1.50 | 1.61, 1.57, 1.49 |
+| keepers over the run, s | 61, 63, 67 | 59, 67, 64 |
+| hosts over the run, s | 48, 36, 40 | 49, 63, 57 |
+| final p99, s | 0.32, 0.38, 0.48 | 0.49, 0.47, 0.51 |
+| largest keeper, MB | 309, 316, 322 | 404, 425, 411 |
+| waited, s, with any run below that followed | 0, 769, 35 | 20, 209, 173 |
+
+`capacity.toml` ran once on each, after the second of those. Version 5 took 1.40 ms a host, 109 s of keepers, 90 s of relays and 549 MB.
+`6be6c20` took 1.76 ms, 201 s, 172 s and 484 MB, but was disturbed far more. On a calm machine it [takes 1.2 ms](cost-of-a-round.md#where-it-stands), so that pair shows no gain.
+
+One `bench/compare scenarios/kestrel.toml` gave 0.325 s, and 0.884 s for CometBFT: 2.7 times, where the goal is 3.
+
+So **version 5's keepers are level with the release over a run, and not ahead of it from the seal on.** Its hosts take more CPU, and its keepers more memory. The goals of a third and a half are missed.
