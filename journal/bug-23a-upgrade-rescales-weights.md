@@ -11,3 +11,5 @@
 **Test.** `TestAnUpgradeFromRules1TakesAFifthOfAnAbsentHostsWeight`, on a record that the first release wrote.
 
 **Cost.** Rules 1 kept no earlier settings. If the cost or the puzzle changes in the very epoch of the upgrade, the weights are not converted, and reach the new scores a fifth at a time.
+
+**It came back for an hour under version 5.** A tidying took the ledger's copy of the units for a duplicate of the checkpoint's. But an upgrade puts the old checkpoint back, to keep its hash. This test and the second verifier both caught it, in the next whole run of the checks.

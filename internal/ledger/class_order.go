@@ -19,7 +19,7 @@ func (v *View) NextClasses() []*pb.Class {
 // tableOrigin returns where a class's weights in the open epoch come from.
 func (s *state) tableOrigin(class string) *pb.TableOrigin {
 	if class == protocol.MainClass {
-		return s.before.GetTableOrigin()
+		return s.origin
 	}
 	return protocol.FindClass(s.before.GetClasses(), class).GetTableOrigin()
 }

@@ -60,11 +60,13 @@ type state struct {
 	before, after *pb.Checkpoint
 	beforeHash    []byte
 	table         *committee.Table
-	facts         []*pb.Fact
-	signing       signing
-	clock         clock
-	service       service
-	windows       windows
+	// origin is that of the main class's weights. After an upgrade, before has it in the terms of earlier rules.
+	origin  *pb.TableOrigin
+	facts   []*pb.Fact
+	signing signing
+	clock   clock
+	service service
+	windows windows
 
 	// snapshot is nil until the seal, court until the seed, and the other two until the settlement.
 	snapshot  *snapshot
@@ -87,7 +89,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.nextRoster, l.backups, l.backupsClosed = from.GetNextRoster(), from.GetBackups(), from.GetBackupsClosed()
 	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
 	l.readiness.keepers = from.GetReadyKeepers()
-	l.nextClasses = from.GetClasses()
+	l.nextClasses, l.origin = from.GetClasses(), from.GetTableOrigin()
 	l.summary = &pb.Epoch{
 		Number: from.GetEpoch(), FirstFact: from.GetFactCount(), HoldEpoch: from.GetHoldEpoch(),
 		Version: from.GetVersion(), Rules: protocol.HostRulesUnder(from.GetVersion()), UpgradeEpoch: from.GetUpgradeEpoch(),
