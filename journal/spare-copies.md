@@ -82,4 +82,6 @@ The last column also has that day's change of the closing margin. All kept every
 - Seed 56 lost 0.23%. The challenge took 1.3 s under a lossy leader. Servers hold the news that it is being signed for 1 s, and polls end 1 s after it is due. So hosts 300 ms away were probably asking again when it came. Polls that overlap would close that gap.
 - In seed 72 a majority died 50 ms after the challenge. The work started again, as it must to be fair, and the run lost 0.21%.
 
+These runs do not repeat exactly. Two more of each lost 0% and 1.16% at seed 51, 0.40% and 0.003% at 56, and 0.16% and 0.09% at 72, which restarted both times.
+
 **Large networks keep the old risk.** Above 10,000 hosts there are at most two paths, and above 25,000 claims no spares. No client knows which relays share a site, so with many relays all three paths can lie in one.
