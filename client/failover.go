@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
@@ -39,13 +40,16 @@ type failures struct {
 	paid bool
 	// triedWarm is set once it has cut a stay short, for a server that needs no handshake.
 	triedWarm bool
+	// refusedBy are the servers that have said that they cannot serve it. No stay is cut short for them.
+	refusedBy map[*endpoint]bool
 	overload  overloadStay
 }
 
 func newFailures(patience time.Duration) *failures {
 	return &failures{
-		giveUpAt: time.Now().Add(patience),
-		pauses:   retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
+		giveUpAt:  time.Now().Add(patience),
+		refusedBy: map[*endpoint]bool{},
+		pauses:    retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
 }
 
@@ -55,6 +59,8 @@ func (f *failures) noteTry(closedPort bool) {
 		f.closedPorts = 0
 	}
 }
+
+func (f *failures) hasRefused(e *endpoint) bool { return f.refusedBy[e] }
 
 func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 
@@ -180,10 +186,11 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 		}
 		return false
 	case e.connected():
+		failed.refusedBy[e] = true
 		mayLeave := c.route.noteRefusal(e)
 		if mayLeave {
 			c.route.leave(e)
-		} else if warm := c.route.warm(e); len(warm) > 0 && !failed.triedWarm {
+		} else if warm := slices.DeleteFunc(c.route.warm(e), failed.hasRefused); len(warm) > 0 && !failed.triedWarm {
 			failed.triedWarm = true
 			c.route.move(e, warm[0])
 		}

@@ -272,3 +272,20 @@ func TestAClientThatHasJustMovedLeavesARefusalForAnOpenConnection(t *testing.T) 
 		must[any](t)(nil, claimWithin(t, c, hedge.LeastDelay))
 	})
 }
+
+func TestAnOpenConnectionDoesNotLeadACallBackToAKeeperThatRefusedIt(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		must[*pb.GetStatusResponse](t)(c.At(preferred[0].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+		for _, m := range preferred[:2] {
+			m.onClaim = func(context.Context) error {
+				return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: 2000})
+			}
+		}
+		if err := claim(t, c); err != nil || preferred[0].claims.Load() != 1 {
+			t.Errorf("the first keeper was asked %d times: %v", preferred[0].claims.Load(), err)
+		}
+	})
+}
