@@ -1,7 +1,7 @@
 # Tests that failed by chance
 
 **Found by** running the whole of `go test ./...` again and again on an overloaded machine, after [one such failure](bug-new-a-common-violation-hid-a-rare-one.md) had held back a merge.
-In each the test raced the system, and the system was right. No limit, workload or assertion was loosened.
+In each case in the tables, the test raced the system, and the system was right. No limit, workload or assertion was loosened.
 
 | test | cause | fix |
 | --- | --- | --- |
@@ -22,3 +22,18 @@ A model's review found three more races by reading. None of them showed in repea
 | `TestStatusWarnsOfADiskThatIsAnOldCopy`, `TestALoneKeeperNamesItsDamagedFileAndGoesOn`, `TestAChangeWhoseNewKeeperNeverStartsIsUndone`, `TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof` | The same, found in a second reading. | The same. |
 
 **Cost.** None.
+
+## One in which the test was right
+
+`TestClientWithoutAQuorumWaitsAsItIsToldOnOneConnection` failed about 5 times in 300, with "keeper 2 was asked again after 0s".
+To get past a cut-off leader, a call that is refused just after a move may leave at once for any open connection.
+The keeper that it has just left counts as open while anything else still uses its link, such as the background check for a later roster.
+The call then went straight back to it, although it had been told to wait 2 s.
+A call now remembers who has refused it, and cuts no stay short for them. The test is unchanged, and passed 600 runs of 600.
+`TestAnOpenConnectionDoesNotLeadACallBackToAKeeperThatRefusedIt` holds that connection open, so it needs no luck to fail without the fix.
+
+## A log line that came from a stand-in
+
+The upgrade tests logged "RoundTripper returned a response & error; ignoring response", which looked like a fault in a keeper's transport.
+Some of the lines were dated 2000, so they came from virtual time. Two stand-ins for the keepers' peer ports, in `mendtest` and in the tests of `shelving`,
+returned their recorded answer together with the error of a cancelled request. They now return the error alone. No keeper or client was at fault.

@@ -135,7 +135,10 @@ func (a *archives) RoundTrip(r *http.Request) (*http.Response, error) {
 	mux, answer := http.NewServeMux(), httptest.NewRecorder()
 	a.keepers[get(pki.ParseKeeperName(r.URL.Hostname()))-1].Mender.Register(mux)
 	mux.ServeHTTP(answer, r)
-	return answer.Result(), r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return answer.Result(), nil
 }
 
 // runAWhile runs some keepers for longer than any of their pauses, but for the daily scan.

@@ -65,7 +65,10 @@ func (p peerPorts) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer := httptest.NewRecorder()
 	p[id].ServeHTTP(answer, r)
-	return answer.Result(), r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return answer.Result(), nil
 }
 
 // emptyCore is that of a keeper which has applied nothing, and keeps all openings.
