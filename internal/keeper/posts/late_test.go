@@ -23,8 +23,8 @@ func TestAClaimThatArrivesAfterTheSealIsDueNeverReachesTheLog(t *testing.T) {
 			start := time.Now()
 			_, err := s.PostClaim(t.Context(), claim)
 			waited := time.Since(start) > 0
-			if late := lateMs > 0; pb.ReasonOf(err) != want || waited != late || (core.submitted == 0) != late {
-				t.Errorf("%d ms late: %v after %v, and %d were logged", lateMs, err, time.Since(start), core.submitted)
+			if late := lateMs > 0; pb.ReasonOf(err) != want || waited != late || (core.submitted.Load() == 0) != late {
+				t.Errorf("%d ms late: %v after %v, and %d were logged", lateMs, err, time.Since(start), core.submitted.Load())
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package posts
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,8 @@ import (
 // instantCore applies each command as it is submitted.
 type instantCore struct {
 	*ledgertest.Net
-	submitted, refused int
+	submitted atomic.Int64
+	refused   int
 }
 
 func (*instantCore) LoggedBallot(uint64, [32]byte) (court.LoggedBallot, error) { return nil, nil }
@@ -27,7 +29,7 @@ func (*instantCore) Queued() func() { return func() {} }
 func (c *instantCore) Refused() { c.refused++ }
 
 func (c *instantCore) Submit(command ledger.Verified, done func(ledger.Result)) {
-	c.submitted++
+	c.submitted.Add(1)
 	done(c.Log(command.Command())[0])
 }
 
@@ -44,8 +46,8 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 	second.preview(before)
 	s.submit(first, verified, before, func() {})
 	s.submit(second, verified, before, func() {})
-	if core.submitted != 1 || !first.result.Changes || second.result.Changes {
-		t.Errorf("%d were submitted, with the results %+v and %+v", core.submitted, first.result, second.result)
+	if core.submitted.Load() != 1 || !first.result.Changes || second.result.Changes {
+		t.Errorf("%d were submitted, with the results %+v and %+v", core.submitted.Load(), first.result, second.result)
 	}
 }
 
@@ -99,7 +101,7 @@ func TestHeartbeatsWaitForAPostUntilItIsSubmittedOrTurnedAway(t *testing.T) {
 	for _, command := range []*pb.Command{new(pb.Command), h.ClaimCommand(h.Work(256, 256))} {
 		p := s.newPost(core.View(), command)
 		p.group = &group{done: make(chan struct{})}
-		p.left = func() { submittedOnLeaving = append(submittedOnLeaving, core.submitted) }
+		p.left = func() { submittedOnLeaving = append(submittedOnLeaving, int(core.submitted.Load())) }
 		s.take([]*admit.Ticket[*post]{{Item: p}})
 	}
 	if !slices.Equal(submittedOnLeaving, []int{0, 1}) {

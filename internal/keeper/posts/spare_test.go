@@ -49,16 +49,16 @@ func TestASpareIsLoggedOnlyIfItCameInTimeAndTheRecordLacksIt(t *testing.T) {
 			go func() { done <- s.KeepSpares(relay, []*pb.Claim{command.GetClaim(), nil}) }()
 			synctest.Wait()
 			loseRelay()
-			held, early := int(core.holding.Load()), core.submitted
+			held, early := int(core.holding.Load()), int(core.submitted.Load())
 			if c.loggedElsewhere {
 				core.Log(command)
 			}
 			synctest.Wait()
 			err := <-done
 			synctest.Wait()
-			if err != nil || held != c.held || early > 0 || core.submitted != c.submitted || core.holding.Load() != 0 {
+			if err != nil || held != c.held || early > 0 || int(core.submitted.Load()) != c.submitted || core.holding.Load() != 0 {
 				t.Errorf("if %s: %v; heartbeats waited for %d and still do for %d; %d were submitted, %d of them early",
-					name, err, held, core.holding.Load(), core.submitted, early)
+					name, err, held, core.holding.Load(), int(core.submitted.Load()), early)
 			}
 		})
 	}
