@@ -175,7 +175,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, what failed at a million, and memory over 200 epochs. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
-| [The target on one machine](target.md) | What a host costs, how many one machine holds, and what only a cluster can answer. |
+| [The target, played](target.md) | 100,000 hosts on a module are settled through the bad day in 367 s, and lose 1.06% of a minute's pay to their own crowd. |
+| [The target on one machine](target-on-one-machine.md) | What a host costs, how many one machine holds, and what only a cluster can answer. |
 | [Rules 3 on separate machines](roofline.md) | From 10.6 s to under 4 at 100,000 hosts, step by step, and each try at a million. |
 | [Silence at 100,000 hosts](silence-at-scale.md) | Keepers run first what a second committee cannot cover, and a busy keeper still notices a stall. |
 | [Slack](slack.md) | Keepers put off batches and surveys by a 128th of the time since the seed. Three other orders of work lost. |

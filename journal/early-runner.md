@@ -4,7 +4,7 @@
 
 ## The problem
 
-[The target's runs](target.md#what-binds) showed three things. A runner's start, tests and trial fell in the paid minute. Half of the votes' samples did not use the runner, though nobody knew which of two races with the module it had lost. And about 190 of 12,000 runners were reported failed.
+[The target's runs](target-on-one-machine.md#what-binds) showed three things. A runner's start, tests and trial fell in the paid minute. Half of the votes' samples did not use the runner, though nobody knew which of two races with the module it had lost. And about 190 of 12,000 runners were reported failed.
 
 They have one cause. All the hosts of a swarm held their trials at the same moment, each with a process of its own. With counters added, 263 of 600 runners lost **the trial's race**, and 943 of 1,500. That verdict stood until the host restarted. No sample was lost to the race in each request. At 1,500 hosts 12 runners were reported failed, and 22 trials ended at their limit of 10 s. Four of the 12 had passed a request's time limit, and the others had been killed or closed, presumably for such a limit.
 

@@ -35,7 +35,7 @@ Each sentence of the README and of seven pages at `6be6c20` that no longer stand
 | A refounded network serves no old epoch. | It counts epochs from 1. | operations |
 | A backup's archive cannot be pruned. | [stored checkpoints](stored-checkpoints.md) | operations |
 
-Those were checked by reading, and none was played. One limit was in no page of the docs: three keepers of five [run 1.4 times the samples](target.md#what-binds), so they settle 43% as many claims.
+Those were checked by reading, and none was played. One limit was in no page of the docs: three keepers of five [run 1.4 times the samples](target-on-one-machine.md#what-binds), so they settle 43% as many claims.
 
 ## The changelog
 

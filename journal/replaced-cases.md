@@ -476,7 +476,7 @@ A model that wrote none of them read every changed or deleted line of a test, sc
 | `TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay` | Its delay is 3 minutes, not 6, and the cash may take two delays, not one and a third. That is needed, since a wait ends only at a settlement. It is stricter about cash that comes early. |
 | The planted bug that fills an entry with a flipped copy | The plain schedules need no longer catch it. `TestBurstsFromBadMemory` must, which always runs and aims at that moment. |
 | Scenarios with a bucket | Their epochs are exported without openings, so their audit checks no proof. |
-| `scenarios/target.toml` | It is another workload, with the same faults and seed: three times the hosts, at half the score, with 150 s of work for 60 and 20 s of escalation for 600. It is a measurement that CI does not play, and [its page](target.md) reports the misses at each size. |
+| `scenarios/target.toml` | It is another workload, with the same faults and seed: three times the hosts, at half the score, with 150 s of work for 60 and 20 s of escalation for 600. It is a measurement that CI does not play, and [its page](target-on-one-machine.md) reports the misses at each size. |
 
 **As strict.**
 

@@ -1,100 +1,99 @@
-# The target on one machine
+# The target, played
 
-**Result.** One machine settled 12,000 hosts on a module through the target's bad day, and every claim was final after 337 s of 600. No vote's pay was lost. The goal of 0.1% was met at 1,000 hosts and missed in every larger run, where hosts were short of cores. By these costs, three keepers of 8 cores settle 100,000 hosts in time only if committees vote early, or if keepers have runners.
+**Result.** 100,000 hosts on a module of 1 ms a unit were settled through the target's bad day, with every claim final after **367 s of 600**. Keepers had only the binary. Neither the silence nor the lost site cost a running host any pay. But **the goal of 0.1% was missed**: hosts lost 1.06% in the work phase, before any fault.
+
+## The questions
+
+[One machine](target-on-one-machine.md) had held 12,000 hosts, which were never both many and quick. It left these, and each was written down before its machines were taken:
+
+1. How long is the queue when 100,000 hosts post at once, and what does it cost in a minute of work? And then, how much of it can a host ignore? [The answers](margin-in-a-crowd.md) took a trivial puzzle: 9.0%, which is now 1.1%.
+2. Do three keepers settle 100,000 claims in time? By arithmetic they needed 335 to 415 s if committees vote early, and 790 to 990 s if not.
+3. What does the lost site add, and what does a host cost beside the last release?
 
 ## Method
 
-`scenarios/target.toml` has five keepers 80 ms apart, six relays, and hosts 300 ms away with connections of their own. Hosts work steadily, and the heaviest quarter of the weight is silent. Two seconds after the seal the leader, a follower and two relays are killed for good. Keepers have only the binary, and no check is modelled.
+[bench/scale](../bench/scale/README.md#the-target) has the commands. There were 84 virtual machines with 488 cores: five keepers of 8, 30 relays of 2, 48 machines of 8 for the hosts, and an observer.
 
-```sh
-mkdir -p bin && clang -O3 -march=native -o bin/matmul examples/matmul/matmul.c examples/matmul/runner.c
-PATH=$PWD/bin:$PATH bench/target/play.py ./assay out mean_score=512 min_score=128 'escalation="20s"' count=12000 'work="150s"'
-```
+- Keepers and relays stood in three sites 80 ms apart. Each host had its own connections, which its swarm delayed by a round trip of 20 to 300 ms.
+- The work phase was a minute. Scores were 257 to 100,478, with a mean of 512, and the heaviest 6,431 hosts were silent.
+- Hosts used the example's runner, at 0.11 to 0.18 ms a unit. The module took 0.83 to 1.31 ms on the keepers' machines. No check was modelled.
+- Two seconds after the seal, the leader, another keeper and ten relays were frozen for good. Their machines still took connections, so nobody was told.
 
-The other runs differ in `count`, `work` and `validation`, and `runner=` takes the runners away. Each is one run of `971ba94` on an idle machine of 32 threads without AVX-512. There a unit took 0.63 ms on an idle machine, and about 1.1 ms on a full one.
-
-The short escalation window only saves time. With silent validators an epoch settles at the second deadline, which is 300 s after the first by default.
-
-**Delays.** `assay run` carries a delayed connection through its own proxy, at two open files each. A host has two connections, so a limit of 20,000 files ends at 4,750 hosts. With `in_swarms`, each swarm puts the same link in front of its own sockets.
+The machines were AMD EPYC of unequal speed, and some waited for their host for nearly half of the time. Traffic went through software tunnels, which took about half of a relay's CPU.
 
 ## The runs
 
-All kept every promise, and accepted every claim.
+None is left out. Each that was checked kept every promise and accepted every claim. The first build is `17ebeac8a` with the change of `ba9310b0b`.
 
-| hosts | runners | work and window, s | opened, p99, s | final, p99 and last, s | keepers' share | pay lost, % | of that, by votes | worst host, % |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1,000 | no | 60, 100 | 12 | 36, 36 | 1.37 | **0.04** | 0 | 0.6 |
-| 2,000 | no | 60, 120 | 39 | 66, 67 | 1.40 | 0.44 | 0.29 | 7.2 |
-| 4,000 | yes | 60, 100 | 58 | 74, 75 | 1.40 | 3.81 | 3.00 | 22 |
-| 8,000 | started early | 60, 180 | 90 | 134, 135 | 1.39 | 2.85 | 2.53 | 20 |
-| 12,000 | yes | 150, **600** | 181 | 335, 337 | 1.37 | 0.93 | 0 | 5.3 |
+| build | day | window, s | final: median, p99, last, s | keepers' share | second committees | pay lost, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first | **the target** | 600 | 290, 367, **368** | 0.17 | 64,629 | 4.00 |
+| the first | calm | 600 | last 173 | 0.06 | | not checked |
+| `d4e84e232` | the target, and keepers have the runner | 420 | 222, 273, 274 | 0.57 | 0 | 1.19 |
+| `d4e84e232` | silence, but no site lost | 420 | 247, 305, 308 | 0.19 | 47,892 | 1.44 |
+| `a69ce80e2` | **the target**, on other machines of the same sizes | 600 | 285, 360, **367** | 0.16 | 67,528 | **1.06** |
 
-I cut the three middle windows to fit my estimate, and it was too low. The machine was still full at their deadlines, so votes came late. During the run of 2,000 its threads also waited 408 s for their host. The run of 12,000 sent its last ballot after 414 s.
+The calm time is from a keeper's metrics. I had expected a calm epoch to settle before its deadline, and the script gave up waiting before it could check the run.
 
-The rest of the loss is in the work phase, before any fault, and the report puts nearly all of it down to a late challenge. The likely cause is that all hosts share 32 threads as they start. No calm run of those sizes was played to confirm that.
+About 1,800 claims never get 86 votes with a quarter silent. They are final with the others, and their verdict of *undecided* comes at the deadline. A keeper peaked at 1.4 GB and a relay at 1.0 GB.
 
-## What a host costs
+## Where the time goes
 
-Thread-seconds. The estimate took a unit as 1 ms, a runner's as 0.12 ms, and a bonded sample as 6.4 ms.
+In the first run:
 
-| | estimate | measured |
+| from the seal, s | keepers | hosts |
 | --- | --- | --- |
-| work phase, at a score of 512, with no runner | 0.51 | 0.59, 0.69 |
-| with a runner, and its trial of 1,024 units | 0.22 | 0.27, 0.30 |
-| with a runner that was started early | 0.06 | 0.09 |
-| after the seal: its own 128 samples, and 1,280 for votes less the silent quarter, with no runner | 1.2 | 1.14, 1.45 |
-| the same with a runner | 0.35 | **0.84** at 12,000 |
-| keepers | 0.06 | **0.19 to 0.30** |
-| relays, from the seal on | | 0.013 to 0.03 |
-| memory of all processes | | 1.1 MB at 12,000 |
+| 0 to 170 | 280,000 bonded samples, at 11 ms each in two engines | open by 90 s, and cast the first votes |
+| 170 to 186 | wait until the votes have surely stopped | |
+| 186 to 368 | 1.9 million other samples | 182 million for second committees |
 
-So one machine holds about 6,000 hosts with runners in a work phase of a minute, and about 17,000 in the window. At 12,000 a keeper peaked at 582 MB and a relay at 832 MB, and `assay check` took 1.5 s. None of those binds. In the profiles, over four fifths of swarms' time is the module's code, and so is most of the keepers'.
+**The floor for three keepers is 147 s,** for the bonded samples on 21 threads. A runner does not help with those. They are 1.4 times two a claim, since two keepers stand in for each that is lost.
 
-## What binds
+**The feared collapse did not come.** On one machine keepers had stopped waiting and run 1.4 times all samples. Here votes took 170 s, well over a fifth of the window, but keepers were busy and their clock of silence stood still. So their planner needed no change.
 
-**1. A lost site costs keepers 1.4 times the samples, on three fifths of the cores.** One keeper's word covers only its own stripe, so two stand in for each that is down. The estimate forgot that.
+**These hosts are far slower than real ones,** since 260 share a core. That sets the calm time, and the time of second committees. It also flatters the ratio of 1.8 between silence and calm: with real hosts a calm epoch should take the 60 s that five keepers need for the bonded samples.
 
-**2. Keepers did not wait for slow committees.** I expected them to run 42% of the samples, as with a silent quarter before. Times 1.4, that is what two runs of 60 hosts on four cores gave: 0.58 and 0.59. In every run above they ran nearly all, since hosts had a thirtieth of a thread each or less, and took minutes to vote. No claim was resolved by a second committee.
+## Where the pay goes
 
-**3. A runner starts at the challenge,** so its start, its tests and its first trial fall in the paid minute. A real host's loss from a runner that starts slowly was not measured. In a swarm it is three quarters of the work phase's time, and among 12,000 hosts runners were reported failed about 190 times. The run of 8,000 had a trial change that starts the runner while the epoch waits, and gives the swarms 8 ms a host for that. The loss before the seal fell from 0.81% at 4,000 hosts to 0.31% at 8,000. [A later design](early-runner.md) is in the product.
+| % of the pay | late challenge | margin | lost raises | weight | votes and claims | worst host |
+| --- | --- | --- | --- | --- | --- | --- |
+| the first run | 1.29 | 0.93 | 1.47 | 0.31 | 0 | 31 |
+| keepers have the runner | 0.60 | 0.32 | 0.17 | 0.10 | 0 | 98 |
+| no site lost | 1.09 | 0.15 | 0.13 | 0.08 | 0 | 30 |
+| the last run | 0.68 | 0.08 | 0.24 | 0.06 | 0 | 13 |
 
-**4. On a full machine, about half of the votes' samples did not use the runner.** That follows from the runners' CPU time, which was enough for 4.5 of 10.4 million samples, and it explains the 0.84 s. A host races its runner against the module by the wall clock, in the trial and in each request, and thousands of runners wait for a thread. They lost [the trial's](early-runner.md#the-problem).
+The report compares each host with a lone one at its distance, so this is the price of the crowd and not of the day. The goal is 60 ms of a minute, and the challenge alone is 360 ms late or more. Each relay answers 6,700 polls at that moment, and each swarm wakes 2,083 hosts. How much is the swarms' fault is not known.
 
-## 100,000 hosts, by arithmetic
+In the first run 19% of the closing posts came late, most of them because they left their hosts late. Swarms were collecting their garbage, to be quick after the seal. They no longer do if hosts work until then, and 0.5% came late in the next run. In the last, 6% did, though they had left in time. In the run in which a host lost 98%, the sampled hosts that lost much were all on two machines, which got 4.2 and 5.4 of their 8 cores.
 
-| three keepers of 8 threads | thread-ms a claim | s, of 600 |
+## What a host costs, beside the last release
+
+`bench/scale/growth.toml` has 100,000 hosts and a trivial puzzle. It ran in turns on 268 cores, with no delays, and kept every promise.
+
+| | `6be6c20` | `35c06b278` |
 | --- | --- | --- |
-| committees vote early, and keepers run 0.59 | 80 to 100 | 335 to 415 |
-| committees are late, and keepers run 1.4, as measured | 190 to 240 | **790 to 990** |
-| the same with keepers' runners, not played | 50 | 210 |
+| final, p99, s | 4.75, 4.25, 5.33 | 4.68, 4.16, 4.40 |
+| keepers' CPU a host, ms | 1.10, 1.02, 1.01 | 1.22, 1.14, 1.16 |
+| keepers' CPU over the run, s | 339, 312, 324 | 398, 390, 356 |
+| largest keeper, MB | 976, 956, 992 | 1,200, 1,177, 1,205 |
+| relays' CPU, s | 407, 382, 416 | 410, 393, 388 |
+| hosts' CPU, s | 688, 645, 699 | 865, 820, 819 |
 
-**The question for more machines:** when hosts have the cores to vote within a fifth of the window, do three keepers hold to 0.59 of the samples among 100,000 claims, and does the loss stay under 0.1%? One machine cannot say, since its hosts are never both many and quick.
+The goal was a third of the keepers' CPU a host, and half of their memory and of the relays' CPU. By the medians, keepers take 14 to 23% more. They now check each other, and no profile was taken.
 
-The smallest cluster for that has about 830 cores, for 25 minutes:
+## What a lost site adds
 
-| part | machines | why |
-| --- | --- | --- |
-| hosts | 90 of 8 cores | 0.84 s each within 120 s, and 0.30 s each in 70% of a minute |
-| keepers | 5 of 8 cores | the target |
-| relays | 30 of 2 cores | a host keeps a second connection only up to 4,000 hosts a relay |
-| observer | 1 of 8 cores | |
+On the module it added 60 s to 308, across two builds. That is less than the lost cores explain.
 
-With runners that start early and are used in full, 350 cores would do for the hosts.
+With `growth.toml` in three sites, one run each, the p99 rose from 5.8 s to 13.5 s. The lost cores explain 9.7 s, so the goal of 2 s more was missed. That run also **lost one honest claim** and its fee: the opening had no answer for 61 s, and the window was 40 s.
 
-## On separate machines
+The first trial had shown 660 hosts that waited 20 to 114 s, about 35 s for each frozen relay in a row. A silent handshake now gets 4 s. Yet in every later run with a frozen site, the worst opening still waited 52 to 78 s. The cause of those few was not found.
 
-`bench/scale/play.py` played this scenario through `assay stage`, with 60 hosts and all parts on one machine. With `--kill keeper-1..2,relay-1..2` it kept every promise, and lost 0.2% of the pay on four busy cores. What is still missing:
+## What to try next
 
-- The runner is not copied, so every machine needs it at the same absolute path, built for the oldest processor.
-- Delays between keepers, and from relays to keepers, must be set on the machines. `assay run` has none of the second kind either, so the runs above are kinder in that than three sites.
-- `--kill` takes fixed names, so the site may not hold the leader. It restarts them after `--down`, and the run waits for that.
-- All hosts are equally far away.
-- Hosts get 8 s before the challenge, of which a swarm's own trial takes about 7.
-- The check of open files does not count those of runners.
+- Find those few hosts: record which servers a slow post has tried.
+- A faster second engine, since bonded samples are the keepers' floor.
+- More relays, to see how much of the late challenge is theirs.
+- A keeper has one estimate for the time of a sample, though a bonded one takes ten times as long, or fifty with a runner. With quick hosts it may so call second committees that it does not need. These hosts were too slow to show that.
 
-## Questions for a cluster
-
-1. All hosts post at the same moments, and a host widens its margin before the seal by the queue that it has met. How long is that queue among 100,000 hosts, with keepers in three sites, and what does it cost in a minute of work? On one machine, hosts take the keepers' cores at just those moments. A trivial puzzle answers that, with 232 cores for five minutes.
-2. The question above, on the module itself.
-3. What the lost site adds to a run with no fault, and what a host costs keepers and relays at 100,000, beside the last release.
-4. The answer to the first was 1.3 s, and 8% of the pay. How much of that queue can a host ignore before its closing posts come late? Three margins, on the same 232 cores for ten minutes.
+Two traps in the method: runs in a row took each other's marks from the observer, which spoiled two trials; marks now name their run. And hosts whose score is the minimum never reach it in steady work, which a rehearsal caught.
