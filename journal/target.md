@@ -87,7 +87,9 @@ On the module it added 60 s to 308, across two builds. That is less than the los
 
 With `growth.toml` in three sites, one run each, the p99 rose from 5.8 s to 13.5 s. The lost cores explain 9.7 s, so the goal of 2 s more was missed. That run also **lost one honest claim** and its fee: the opening had no answer for 61 s, and the window was 40 s.
 
-The first trial had shown 660 hosts that waited 20 to 114 s, about 35 s for each frozen relay in a row. A silent handshake now gets 4 s. Yet in every later run with a frozen site, the worst opening still waited 52 to 78 s. The cause of those few was not found.
+The first trial had shown 660 hosts that waited 20 to 114 s, about 35 s for each frozen relay in a row. A silent handshake now gets 4 s. Yet in every later run with a frozen site, the worst opening still waited 52 to 78 s. The runs did not record which servers those few tried.
+
+A likely cause is plain bad luck. A client tries servers one at a time, and after three hedges gets one more each 10 s. With 10 of 30 relays frozen, about six of 100,000 hosts have seven of those first in their order. Against mocks, seven frozen servers in a row held a post for 106 to 126 s (`TestKnownIssueFrozenServersInARow`). More dials at once would mend that, but they are what [collapsed starved swarms](starved-swarms.md). An order that alternates between sites would do it for nothing, if clients knew the sites.
 
 ## What to try next
 
