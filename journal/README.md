@@ -220,7 +220,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [The testers of version 5](testers-of-version-5.md) | What they tried and found, and what became of each find. |
 | [The figures of versions 3 and 4](figures-of-versions-3-and-4.md) | What the docs gave until version 5, with the methods. |
 | [A new reader's trial of the manual](reading-the-manual.md) | Where a model stumbled on its way to a paid host, and the eight limits that the cuts had lost. |
-| [Version 5 against version 4](version-5-measured.md) | A module's verdict is 12 times sooner, and keepers take 1.6 times the CPU on a cheap puzzle. |
+| [Version 5 against version 4](version-5-measured.md) | A module's verdict is 15 times sooner, and `checks.toml` up to a tenth slower. A flood, and every command's time. |
 | [Checking rules 3 from the outside](checking-rules-3.md) | The checkers mark every tag, cover every claim and search for outputs. |
 | [Checking bonds](checking-bonds.md) | P10 follows each honest host's funds, since payouts alone miss three bugs of four. |
 | [Gray failures](gray-failures.md) | How a process is hurt without being killed. |

@@ -1,6 +1,6 @@
 # Version 5 against version 4
 
-Each scenario ran three times on each build, in turns and with no warm-up, on a 32-core machine that ran nothing else. [Performance](../docs/performance.md#version-5) has each run.
+Each scenario ran three times on each build, in turns and with no warm-up, on a 32-core machine that ran nothing else. That was an early build: [the last](#the-last-build) is below.
 
 **A module's verdict comes 12.4 times sooner,** by the medians, and 10.1 times in the worst pair. Hosts' CPU fell from about 2,240 s to 295 s, and keepers' from 338 s to 139 s.
 That is [one engine for a vote](one-engine.md). The whole run takes 10 s longer, as silent validators now put the settlement off to the second deadline.
@@ -39,6 +39,23 @@ The rest ran on four cores of a busy machine, in turns.
 
 **`bench/fast-host/duties`,** once: all 64,128 slots had voted 33 s into the window, and the larger swarm peaked at 584 MB. No runner failed, and no pay was lost.
 
+## The last build
+
+In turns on an idle machine of 32 cores without AVX-512, with no warm-up. Both builds had phases of 12, 90 and 6 s for the module, and 20, 16 and 4 s for `checks.toml`. Every claim passed, and no promise was broken.
+
+| | `6be6c20` | `a127bc0` |
+| --- | --- | --- |
+| `module-checks.toml`: verdict, p99, s | 73.1, 79.7, 71.5 | 7.07, 4.46, 4.86 |
+| final, p99, s | 35.3, 38.6, 37.9 | the same |
+| keepers' share, % | 100 | 7.3, 6.8, 5.5 |
+| seconds that the cores waited for their host | 124, 160, 24 | 92, 1, 3 |
+| `checks.toml`: final, p99, s | 4.37, 4.41, 4.62 | 4.41, 4.83, 4.90 |
+| keepers' share, % | 42, 50, 67 | 6.2, 6.4, 6.4 |
+
+The module's verdict comes 15 times sooner by the medians, and 10 times in the worst pair. **`checks.toml` is slower in each pair,** by 1 to 10%. Version 4's keepers ran half the samples there, probably since the window was so short. It was not played with its own window.
+
+[Another page](waking.md) has `kestrel.toml` and `capacity.toml` at `2347948`, where the latter's p99 was 2.89 s. At `41b2d80`, with 8,000 hosts on two relays and four busy cores, relays took 48.5 s of CPU against version 4's 24.3, and swarms 72 against 34.
+
 ## A flood
 
 `go run ./bench/flood PROGRAM` fails if the flood doubles the p99. On four busy cores, which the flooder shares, **version 5 failed that in two runs of three**, and version 4, played straight after, in none. No run lost a claim or pay. The cause has not been sought.
@@ -47,6 +64,7 @@ The rest ran on four cores of a busy machine, in turns.
 | --- | --- | --- | --- |
 | `6be6c20` | 0.92, 0.99, 1.12 | 1.24, 1.31, 1.14 | 352, 356, 379 |
 | `499e60e` | 1.36, 1.26, 1.40 | 1.97, 3.59, 2.92 | 456, 487, 469 |
+| `a127bc0`, on an idle machine of 32 cores, where it passes | 0.22, 0.22, 0.24 | 0.29, 0.34, 0.32 | 538, 503, 556 |
 
 ## Commands and endpoints
 
