@@ -17,10 +17,11 @@ import (
 
 // PostOrder carries out the operator's or an owner's order. It returns no one keeper's word:
 // a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
-// A change of keepers is the exception, since it changes who could confirm it.
+// One is enough for a change of keepers, which changes who could confirm it, and for a hold or release, which must work while only one serves.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	first, firstErr := c.postOrder(ctx, r)
-	if r.GetOrder().GetRoster() != nil || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) { // guard: one-keepers-word
+	steersKeepers := r.GetOrder().GetRoster() != nil || r.GetOrder() != nil && r.GetOrder().HoldEpoch != nil
+	if steersKeepers && !protocol.BearsOnFunds(r.GetOrder()) || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) { // guard: one-keepers-word
 		return first, firstErr
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.

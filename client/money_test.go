@@ -74,8 +74,8 @@ func TestOneFaultyKeeperAcknowledgesNoRefusedOrder(t *testing.T) {
 		for _, m := range sound {
 			m.books.refuses = true
 		}
-		settings, hold := &pb.Order{Params: new(pb.Params)}, &pb.Order{HoldEpoch: new(uint64)}
-		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit, {Order: settings}, {Order: hold}} {
+		settings, holdAndCredit := &pb.Order{Params: new(pb.Params)}, &pb.Order{HoldEpoch: new(uint64), Transfers: aCredit.GetOrder().GetTransfers()}
+		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit, {Order: settings}, {Order: holdAndCredit}} {
 			if _, err := c.PostOrder(t.Context(), order); pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED {
 				t.Errorf("the keepers refused %v, and the client has %v", order, err)
 			}
@@ -116,6 +116,18 @@ func TestWithTwoKeepersDownOnlyADebitWaits(t *testing.T) {
 		}
 		if _, err := c.Share(Options{DebitKeepers: 3}).PostOrder(t.Context(), aDebit); err != nil {
 			t.Errorf("a debit that is to wait for three gives %v", err)
+		}
+	})
+}
+
+func TestAReleaseWorksWhileOnlyOneKeeperServes(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, others := liarFirst(t)
+		for _, m := range others {
+			m.stop()
+		}
+		if _, err := c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: &pb.Order{HoldEpoch: new(uint64)}}); err != nil {
+			t.Error(err)
 		}
 	})
 }
