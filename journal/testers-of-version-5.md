@@ -125,3 +125,22 @@ Its checker compared about 3,400 look-ups, 518 credits and 197 payments with sta
 Meanwhile it replaced 28 keepers, recovered the operator's key, rolled an upgrade and refounded three times. Only the first find showed. Each run had seven hosts, and it planted no bug to test the checker.
 
 Two leads from one run were not followed. While the store hung, `verdict` for the newest epoch took over 5 s: by reading, a proof needs the last 511 facts, so that takes a tiny network with a low `--keep-epochs`. And exports of moved epochs held up that of a recent one.
+
+## The last tester, and the last checks
+
+An eighth model tester made one find, in code that was under an hour old: a follower that kept saying that it was busy with proofs [froze the epoch](thin-links.md). It is mended, and five variants of its script pass.
+
+Its checker plays three networks of about 300 hosts under faults: direct, through relays, and with a planted faulty keeper. It caught all five planted bugs. It held on its first run at each of `35c06b27`, `a69ce80e` and `f96300c8`. The first judged 474,000 votes, 21,000 receipts and 407 orders, through 52 faults. Its limits on pay are coarse: on four shared cores, honest hosts were paid for 97 to 99% of their work.
+It did not try power loss, modules, classes, backups or upgrades. In 3 of 14 calm runs through relays, many hosts lost up to 3%. The swarm had posted late in the two that it examined, probably for lack of cores.
+
+These are first runs at `a69ce80e`, side by side on 32 cores:
+
+| check | result |
+| --- | --- |
+| the finders' cases | 161 of 167. Four are [replaced](replaced-cases.md), and `k20_half_silent` was 4.9 s late. The sixth was [a new bug](bug-new-orders-on-one-keepers-word.md); its fix is the only later change of the product. |
+| controls of bugs 59 to 79 | 19 of 19 |
+| the older reproductions | 26 of 27. In `overload_collapse`, 17,852 of 60,000 hosts opened, where it wants 54,000. |
+| the soak's seeds 1 to 100 | all passed |
+| 120,000 random modules against Node, and the finders' generator | no difference |
+| an upgrade from `6be6c20` in each of six phases | all passed |
+| `go test ./...` on two cores | passed in 20 minutes; `internal/keeper` took 453 s of its 600 |
