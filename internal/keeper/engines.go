@@ -21,11 +21,22 @@ import (
 // tryEngines gets the fastest engine ready as soon as each epoch opens, so that no sample waits for its trial.
 func (k *Keeper) tryEngines(ctx context.Context) error {
 	missed := &misses.File{Dir: k.config.Data}
-	for ctx.Err() == nil {
-		view := k.core.View()
+	k.inEachEpoch(ctx, func(view *ledger.View) {
 		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) { k.runEngines(ctx, view, class, missed) })
-	}
+	})
 	return nil
+}
+
+// inEachEpoch runs a task on the open epoch, again and again. It waits out an upgrade, during which a view has no module.
+func (k *Keeper) inEachEpoch(ctx context.Context, task func(*ledger.View)) {
+	for ctx.Err() == nil {
+		applied := k.latest.OnEntry.Wait()
+		if view := k.core.View(); view.Upgrading() {
+			wake.Sleep(ctx, time.Hour, applied)
+		} else {
+			task(view)
+		}
+	}
 }
 
 // inEachClass runs a task for each class of the open epoch. It stops them and returns once another epoch is open.

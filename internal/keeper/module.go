@@ -13,10 +13,7 @@ import (
 // watchModule tries each epoch's modules as soon as the epoch opens, and reports one that fails.
 // Nothing else would show a keeper that, since honest hosts open no claim on which it fails.
 func (k *Keeper) watchModule(ctx context.Context) error {
-	for ctx.Err() == nil {
-		view := k.core.View()
-		k.reportModules(ctx, view)
-	}
+	k.inEachEpoch(ctx, func(view *ledger.View) { k.reportModules(ctx, view) })
 	return nil
 }
 

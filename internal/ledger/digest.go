@@ -122,21 +122,7 @@ func (l *Ledger) listRestarted(r *rules4.Restart) {
 	}
 	byTime := func(a, b *pb.Line) int { return cmp.Compare(a.GetStamp(), b.GetStamp()) }
 	l.bank.booked.add(slices.SortedStableFunc(slices.Values(r.Lines), byTime)...)
-	l.summarizeRestarted(r.Transfers)
-}
-
-// summarizeRestarted lists the orders that a restarted epoch carried out under earlier rules, which kept only those with transfers.
-func (l *Ledger) summarizeRestarted(withTransfers []*pb.Order) {
-	earlier, whole := map[string]bool{}, map[string]*pb.Order{}
-	for _, past := range l.before.GetOrders() {
-		earlier[past.GetId()] = true
-	}
-	for _, o := range withTransfers {
-		whole[o.GetId()] = o
-	}
-	for _, past := range l.orders {
-		if past.GetEpoch() == l.number() && !earlier[past.GetId()] {
-			l.bank.orders.add(Summarize(whole[past.GetId()], past, 0))
-		}
+	for _, done := range r.Orders {
+		l.bank.orders.add(Summarize(done.Order, l.ordersByID.get(done.Order.GetId()), done.Stamp))
 	}
 }

@@ -49,9 +49,9 @@ func (s *state) completeLine(line *pb.Line, after *pb.Account) *pb.Line {
 	return line
 }
 
-// bookOpeningFunds gives each account of a genesis its first line.
+// bookOpeningFunds gives each account of a genesis its first line. The books of an upgraded epoch 1 are no genesis, as they follow an entry.
 func (l *Ledger) bookOpeningFunds() {
-	if l.number() > 1 {
+	if l.number() > 1 || l.before.GetIndex() > 0 {
 		return
 	}
 	for _, a := range l.bank.all {

@@ -182,6 +182,30 @@ func (was stoppedEpoch) checkRestarted(t *testing.T, e *ledger.View, books *pb.C
 			t.Fatalf("{%v} becomes {%v}", a, now)
 		}
 	}
+	checkRestartedBooks(t, e, books)
+}
+
+// checkRestartedBooks wants the open epoch's feed, its statements and its orders to tell of the same funds.
+func checkRestartedBooks(t *testing.T, e *ledger.View, books *pb.Checkpoint) {
+	inFeed := map[protocol.Key][]*pb.Line{}
+	var transferred int64
+	for _, line := range e.BookedSoFar() {
+		key := protocol.Key(line.GetHost())
+		inFeed[key] = append(inFeed[key], line)
+		if kind := line.GetKind(); kind == pb.LineKind_LINE_KIND_CREDIT || kind == pb.LineKind_LINE_KIND_DEBIT {
+			transferred += line.GetAmount()
+		}
+	}
+	for _, a := range books.GetAccounts() {
+		key := protocol.Key(a.GetKey())
+		if lines := ledger.JoinLines(inFeed[key], nil, nil); !slices.EqualFunc(lines, e.Lines(key), sameMessage) {
+			t.Fatalf("the feed has %v, and the statement %v", lines, e.Lines(key))
+		}
+	}
+	for _, o := range e.Orders() {
+		transferred -= int64(o.GetCredited() - o.GetDebited())
+	}
+	equal(t, "what the lines move and no order does", transferred, 0)
 }
 
 func TestAGoodbyeOutlastsAnUpgradeAndNothingCountsWhileItLasts(t *testing.T) {

@@ -72,7 +72,11 @@ func (d *Digests) Figures(number uint64) (*pb.Figures, error) {
 func (d *Digests) Orders(number uint64) ([]*pb.OrderSummary, error) {
 	e, _, err := d.store.storedFigures(number)
 	if err == nil {
-		return page[pb.OrderSummary](e, numberKey(sectionDigest, 1), math.MaxInt)
+		listed, err := page[pb.OrderSummary](e, numberKey(sectionDigest, 1), math.MaxInt)
+		// Version 5 stored the orders from before an upgrade with no time, and some with no parts or sums.
+		if err != nil || !slices.ContainsFunc(listed, func(o *pb.OrderSummary) bool { return o.GetStamp() == 0 }) {
+			return listed, err
+		}
 	} else if !errors.Is(err, errNoDigest) {
 		return nil, err
 	}

@@ -49,7 +49,8 @@ type Feed struct {
 // New returns the feed of the network with the given ID.
 func New(network []byte, record Record) *Feed {
 	settled, _ := lru.New[uint64, *sequence](keptEpochs) // it refuses only a size below 1
-	return &Feed{network: network, record: record, settled: settled, loading: admit.NewGate(1), fetching: admit.NewGate(1)}
+	served, _ := lru.New[uint64, prefix](keptEpochs)
+	return &Feed{network: network, record: record, open: openEpoch{served: served}, settled: settled, loading: admit.NewGate(1), fetching: admit.NewGate(1)}
 }
 
 // Page is a run of items.
@@ -148,6 +149,9 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 		return nil, err
 	}
 	page.Loaded += items.len()
+	if err := f.open.checkSettled(number, items); err != nil {
+		return nil, err
+	}
 	f.settled.Add(number, items)
 	f.evict()
 	return items, nil

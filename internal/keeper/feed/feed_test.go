@@ -176,6 +176,25 @@ func TestAnOrdersLinesAppearBeforeTheSettlement(t *testing.T) {
 	}
 }
 
+func TestASettledEpochThatDiffersFromWhatWasServedIsRefused(t *testing.T) {
+	served, settled := newRecord(t, 1), newRecord(t, 1)
+	for credit, r := range map[uint64]record{7: served, 8: settled} {
+		get(0, r.Order(&pb.Order{Id: "deposit", Transfers: []*pb.Transfer{{Host: r.Hosts[0].Public(), Credit: credit}}}).Err)
+		r.Tick()
+	}
+	live := served.newReader()
+	live.catchUp(t, 1)
+	settled.Settle()
+	settled.archive()
+	live.record = settled
+	for _, epoch := range []uint64{1, 2, 1} {
+		_, err := live.Read(t.Context(), Query{From: &pb.FeedPlace{Epoch: epoch}, Size: 1})
+		if (err != nil) != (epoch == 1) {
+			t.Errorf("epoch %d gives %v", epoch, err)
+		}
+	}
+}
+
 func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
 	r := newRecord(t, 1)
 	for range proof.MaxFeedEpochs + 2 {

@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"fmt"
 	"sort"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -15,6 +17,8 @@ import (
 type openEpoch struct {
 	mu sync.Mutex
 	progress
+	// served has what earlier epochs gave while they were open.
+	served *lru.Cache[uint64, prefix]
 }
 
 type progress struct {
@@ -34,6 +38,7 @@ func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bo
 		return sequence{}, false, nil
 	}
 	if view.Number() > o.number {
+		o.served.Add(o.number, o.sequence.prefix(o.sequence.len()))
 		o.progress = progress{number: view.Number(), linesOf: map[protocol.Key]uint32{}}
 	}
 	if view.Upgrading() {
@@ -53,6 +58,20 @@ func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bo
 		o.progress = progress{}
 	}
 	return o.sequence, true, err
+}
+
+// checkSettled refuses a settled epoch's items unless they begin with all that it gave while it was open.
+func (o *openEpoch) checkSettled(number uint64, items *sequence) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	served, wasOpen := o.served.Get(number)
+	if number == o.number {
+		served, wasOpen = o.sequence.prefix(o.sequence.len()), true
+	}
+	if wasOpen && served != items.prefix(min(served.items, items.len())) {
+		return fmt.Errorf("epoch %d has settled with other items than the %d that this keeper gave of it", number, served.items)
+	}
+	return nil
 }
 
 // stampedBefore returns the items from an index on that are older than a stamp. The list is in order of time.

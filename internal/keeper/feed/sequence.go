@@ -32,6 +32,16 @@ func (s *sequence) start(index uint64) int {
 	return s.ends[index-1]
 }
 
+// prefix stands for the first items of a sequence.
+type prefix struct {
+	items uint64
+	hash  [sha256.Size]byte
+}
+
+func (s *sequence) prefix(items uint64) prefix {
+	return prefix{items, sha256.Sum256(s.hashes[:items*sha256.Size])}
+}
+
 // copyTo adds the items from one index, and before another, to a page.
 func (s *sequence) copyTo(page *Page, from, to uint64) {
 	page.encoded = append(page.encoded, s.encoded[s.start(from):s.start(to)])

@@ -41,6 +41,8 @@ type Restart struct {
 	Attempt uint32
 	// Leaving has the keys that have said goodbye.
 	Leaving map[protocol.Key]bool
+	// Orders are all that the epoch has carried out.
+	Orders []CarriedOut
 }
 
 // closing is the state of a stopped epoch.
@@ -164,7 +166,7 @@ func (l *Ledger) books() *pb.Checkpoint {
 
 func (l *Ledger) restart() *Restart {
 	r := &Restart{Stop: *l.closing.stop, Params: l.params(), Attempt: l.summary.GetAttempt(), Leaving: map[protocol.Key]bool{}}
-	r.Books = l.books()
+	r.Books, r.Orders = l.books(), l.carriedOut
 	if l.Phase() > pb.Phase_PHASE_WAITING {
 		r.Attempt++
 	}

@@ -87,5 +87,5 @@ func (l *Ledger) inheritLines() {
 	for lines := range BookedUnderOldRules(l.before, l.oldOrders) {
 		l.bank.of(lines[0].GetHost()).change(func(h *holding) { h.lines = lines })
 	}
-	l.oldOrders = nil
+	l.carriedOut, l.oldOrders = l.oldOrders, nil
 }

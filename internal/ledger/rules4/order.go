@@ -75,6 +75,7 @@ func (s *Epoch) checkParams(o *pb.Order) error {
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
 	l.ordersByID[o.GetId()] = past
+	l.carriedOut = append(l.carriedOut, CarriedOut{Order: o, Stamp: l.now})
 	l.transfer(o, past.GetShort())
 	l.recall(o.GetRecall(), o.GetSeenIndex())
 	if o.PaymentsKey != nil {

@@ -26,6 +26,8 @@ type Epoch struct {
 	cutoffsBySubject map[string]*pb.Cutoff
 	// transfers are the orders that have moved funds in this epoch, since rules 3.
 	transfers []*pb.Order
+	// carriedOut has all of this epoch's orders, under any rules. It decides nothing.
+	carriedOut []CarriedOut
 	// module and nextModule are those that the open and the next epoch's params name, if any.
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
