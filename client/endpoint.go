@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -79,7 +77,7 @@ const anyEndpoint = "https://endpoint.invalid"
 
 // All endpoints share these, and so their buffers: a process may have thousands of clients.
 var (
-	serviceOptions = connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxAnswer))
+	serviceOptions = envelope.ClientOptions(maxAnswer)
 	callPlainly    = plainCaller(maxAnswer)
 	recordStreams  = assayv1connect.NewRecordServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions)
 )

@@ -69,5 +69,5 @@ func (c *Client) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewRespon
 
 // Vouch passes on the operator's word for one keeper's disk. [Client.At] chooses the keeper.
 func (c *Client) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
-	return callOperator(ctx, c, r, api.NewAdminServiceClient(boundEndpoint{}, anyEndpoint).Vouch)
+	return callOperator(ctx, c, r, api.NewAdminServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions).Vouch)
 }

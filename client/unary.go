@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 )
@@ -47,5 +48,5 @@ func callByConnect(ctx context.Context, procedure string, request, response prot
 	if err != nil {
 		return err
 	}
-	return proto.Unmarshal(answer.Msg.ProtoReflect().GetUnknown(), response)
+	return bounded.Answer.Unmarshal(answer.Msg.ProtoReflect().GetUnknown(), response)
 }

@@ -437,6 +437,16 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 77 | [A host misread what came before it](bug-77-a-hosts-past.md) |
 | 77 | [The loser of two changes of keepers said that keepers were down](bug-77-the-loser-of-two-changes.md) |
 | 78 | [`status --wait` failed twice after a fault; not reproduced](bug-78-status-wait.md) |
+| 86a | [After an upgrade in epoch 1, the feed doubled all funds](bug-86a-the-feed-doubled-opening-funds.md) |
+| 86b | [An upgrade called a sound module broken](bug-86b-an-upgrade-blamed-the-module.md) |
+| 86c | [Orders of an upgraded epoch had no sums](bug-86c-upgraded-orders-had-no-sums.md) |
+| 88a | [One message killed keepers or hosts](bug-88a-small-messages-decoded-large.md) |
+| 88b | [Tiny proofs used up a keeper's open files](bug-88b-proofs-used-up-open-files.md) |
+| 90a | [A vouched majority could not pass on an old snapshot](bug-90a-an-old-snapshot-had-no-cosigner.md) |
+| 90b | [A keeper that missed a removal refused its leader](bug-90b-a-missed-removal.md) |
+| 90c | [A successor never heard of the keeper that it replaced](bug-90c-a-successor-never-filled.md) |
+| 90d | [One wrong clock stopped a network that had just grown](bug-90d-one-clock-was-a-majority.md) |
+| 90e | [A refill waited for a hung disk at every file](bug-90e-a-hung-disk-was-asked-again.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |

@@ -136,6 +136,22 @@ func TestARestartDuringAChangeForgetsNobody(t *testing.T) {
 	awaitMembers(c, []uint64{1, 2, 5}, 1, 2, 5)
 }
 
+func TestASuccessorIsFilledBesideTheLeavingKeeperWhileAThirdIsDown(t *testing.T) {
+	t.Parallel()
+	c, publish := withStillMembers(t, 3, new(atomic.Bool))
+	c.Change(3, 4)
+	c.Start(4)
+	awaitMembers(c, []uint64{1, 2, 4}, 1, 2, 4)
+	c.Stop(3)
+	c.Play()
+	c.Change(4, 5)
+	publish(get(c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest))).GetNextRoster())
+	c.Stop(2)
+	c.Play()
+	c.Start(5)
+	awaitMembers(c, []uint64{1, 2, 5}, 1, 5)
+}
+
 // stillMembers is a replica that changes no members while its flag is set. A roster is then in force before
 // the log's voters follow it, as it is briefly in each change, and for as long as a change of rules 3 lasts.
 type stillMembers struct {

@@ -25,6 +25,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// A message from another keeper may hold one part in messageMemoryParts of the memory limit. A larger snapshot would not fit once decoded.
+const messageMemoryParts = 8
+
 // nodeService serves hosts.
 type nodeService struct {
 	*posts.Intake
@@ -105,8 +108,9 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
 		DeliverProofs: k.proofs.Deliver, ProofsArriving: k.proofs.Arriving, Handler: mux, Dial: k.config.Connect, Logger: k.log,
-		KeyOf:      func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
-		Introduced: func(i peer.Introduction) { k.members.Introduced(i) },
+		MaxReceived: int(k.memory() / messageMemoryParts),
+		KeyOf:       func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
+		Introduced:  func(i peer.Introduction) { k.members.Introduced(i) },
 	})
 	k.members = members.New(members.Config{
 		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,

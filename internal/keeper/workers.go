@@ -14,8 +14,10 @@ const sampleMemoryParts = 4
 
 // workersUnder returns how many jobs this keeper runs at once under some settings.
 func (k *Keeper) workersUnder(params *pb.Params) int {
-	return workersWithin(checkWorkers(), cmp.Or(k.config.Memory, defaultMemory()), params)
+	return workersWithin(checkWorkers(), k.memory(), params)
 }
+
+func (k *Keeper) memory() int64 { return cmp.Or(k.config.Memory, defaultMemory()) }
 
 var defaultMemory = sync.OnceValue(headroom.DefaultLimit)
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -16,6 +17,10 @@ import (
 
 // maxBatchBytes is well over the largest order with a full batch of other commands.
 const maxBatchBytes = 8 << 20
+
+// CheckProposal refuses data that DecodeEntry would need too much memory for. Keepers let none into their logs.
+// It is no rule: an entry that is in a log counts all the same.
+func CheckProposal(data []byte) error { return bounded.Entry.Check(data, (*pb.Batch)(nil)) }
 
 // DecodeEntry returns the entry that some data of the log stands for. If the data is unreadable, the entry has no batch.
 func DecodeEntry(index uint64, stamp int64, data []byte) *pb.Entry {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -125,7 +125,7 @@ func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskRes
 // briefsSize returns the size of the briefs that a question asks for, which is many times its own.
 func briefsSize(q *pb.Question) int {
 	briefs := new(pb.GetBriefsRequest)
-	if q.GetProcedure() != api.NodeServiceGetBriefsProcedure || proto.Unmarshal(q.GetRequest(), briefs) != nil {
+	if q.GetProcedure() != api.NodeServiceGetBriefsProcedure || bounded.Small.Unmarshal(q.GetRequest(), briefs) != nil {
 		return 0
 	}
 	return min(len(briefs.GetClaims()), protocol.MaxVotes) * vote.BriefSize(briefs.GetRound())
@@ -138,7 +138,7 @@ func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (e
 	switch q.GetProcedure() {
 	case api.NodeServiceWatchProcedure:
 		watch := new(pb.WatchRequest)
-		_ = proto.Unmarshal(q.GetRequest(), watch)
+		_ = bounded.Small.Unmarshal(q.GetRequest(), watch)
 		revised := func(s *state) bool {
 			return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() || s.hasNewRelays(knownRelays)
 		}
@@ -146,7 +146,7 @@ func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (e
 		return err == nil && watch.GetWaitMs() > 0 && !revised(now), err
 	case api.RecordServiceStreamFactsProcedure:
 		facts := new(pb.StreamFactsRequest)
-		_ = proto.Unmarshal(q.GetRequest(), facts)
+		_ = bounded.Small.Unmarshal(q.GetRequest(), facts)
 		grown := func(s *state) bool { return s.facts != facts.GetCursor() || s.hasNewRelays(knownRelays) }
 		_, err = r.await(ctx, &r.facts, envelope.FactsWait, 0, grown)
 	default:

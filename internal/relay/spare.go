@@ -5,8 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -33,7 +32,7 @@ func isClosingPost(q *pb.Question) bool {
 		return false
 	}
 	r := new(pb.PostClaimRequest)
-	return proto.Unmarshal(q.GetRequest(), r) == nil && r.GetClosing()
+	return bounded.Small.Unmarshal(q.GetRequest(), r) == nil && r.GetClosing()
 }
 
 // restOfMajority returns the keepers in the best condition that make a majority with a given one.

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -102,9 +103,12 @@ func (r *Relay) connectTo(ctx context.Context, keepers []*pb.Keeper) {
 	}
 }
 
+// maxKeepersMessage bounds one message of answers.
+const maxKeepersMessage = 256 << 20
+
 func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	quick, bulk := r.newHTTPClient(keeper), r.newHTTPClient(keeper)
-	url, plain := "https://"+keeper.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)
+	url, plain := "https://"+keeper.GetAddress(), envelope.ClientOptions(maxKeepersMessage)
 	u := &uplink{
 		id: keeper.GetId(), record: api.NewRecordServiceClient(quick, url, plain),
 		quick: api.NewUplinkServiceClient(quick, url, plain), bulk: api.NewUplinkServiceClient(bulk, url, plain),

@@ -8,12 +8,14 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 // codecs returns the codecs for one kind of call.
 func codecs(l *Limits) []connect.HandlerOption {
 	return []connect.HandlerOption{
-		connect.WithCodec(binaryCodec{l.MaxFields}),
+		connect.WithCodec(binaryCodec{maxFields: l.MaxFields}),
 		connect.WithCodec(jsonCodec{"json", l.MaxFields}), connect.WithCodec(jsonCodec{"json; charset=utf-8", l.MaxFields}),
 	}
 }
@@ -41,22 +43,16 @@ func (c jsonCodec) Unmarshal(data []byte, message any) error {
 
 // binaryCodec is protobuf less unknown fields, which no signature covers and
 // which would otherwise let anyone pad the log.
-type binaryCodec struct{ maxFields int }
-
-func (binaryCodec) Name() string { return "proto" }
-
-func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
-
-// MarshalAppend lets Connect reuse its buffers.
-func (binaryCodec) MarshalAppend(to []byte, message any) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(to, message.(proto.Message))
+type binaryCodec struct {
+	bounded.Codec
+	maxFields int
 }
 
 func (c binaryCodec) Unmarshal(data []byte, message any) error {
 	if c.maxFields > 0 && hasMoreFields(data, c.maxFields) {
 		return tooManyFields(c.maxFields)
 	}
-	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, message.(proto.Message))
+	return bounded.Post.UnmarshalKnown(data, message.(proto.Message))
 }
 
 // hasMoreFields counts a message's own fields. It leaves damage for the decoder to report, which gets no further.

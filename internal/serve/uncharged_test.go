@@ -96,7 +96,7 @@ func TestABatchOfTooManyQuestionsIsRefusedBeforeItIsDecoded(t *testing.T) {
 		for _, codec := range []interface {
 			Marshal(any) ([]byte, error)
 			Unmarshal([]byte, any) error
-		}{binaryCodec{limits.MaxFields}, jsonCodec{"json", limits.MaxFields}} {
+		}{binaryCodec{maxFields: limits.MaxFields}, jsonCodec{"json", limits.MaxFields}} {
 			decoded := new(pb.ForwardRequest)
 			err := codec.Unmarshal(get(codec.Marshal(batch)), decoded)
 			if fits := questions == 512; fits != (err == nil) || fits != proto.Equal(decoded, batch) || !fits && len(decoded.GetQuestions()) > 0 {

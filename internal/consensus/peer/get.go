@@ -8,6 +8,8 @@ import (
 	"net/http"
 
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 // maxAnswerBytes bounds what Get reads. The largest answer is a list of relays.
@@ -18,11 +20,11 @@ var ErrUnknownPath = errors.New("the keeper does not serve this path")
 
 // Get reads one small message from a keeper's Handler, through a Transport's Client.
 func Get(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message) error {
-	return GetUpTo(ctx, client, id, path, into, maxAnswerBytes)
+	return GetUpTo(ctx, client, id, path, into, maxAnswerBytes, bounded.Small)
 }
 
-// GetUpTo is Get for a message of at most maxBytes.
-func GetUpTo(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message, maxBytes int64) error {
+// GetUpTo is Get for a message of at most maxBytes, which fits a room.
+func GetUpTo(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message, maxBytes int64, room bounded.Room) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, URL(id, path), nil)
 	if err != nil {
 		return err
@@ -42,7 +44,7 @@ func GetUpTo(ctx context.Context, client *http.Client, id uint64, path string, i
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: %.200q", response.Status, body)
 	}
-	return proto.Unmarshal(body, into)
+	return room.Unmarshal(body, into)
 }
 
 // Answer writes a message for Get, or err if that is not nil.

@@ -30,6 +30,7 @@ import (
 const (
 	MaxUrgentBytes = 1 << 20
 	MaxBulkBytes   = 512 << 20
+	maxProofBytes  = 32 << 20
 )
 
 const (
@@ -60,7 +61,7 @@ var (
 	urgentLane      = laneKind{protocol: "assay/1/urgent", maxMessage: MaxUrgentBytes, queuedBytes: 4 << 20}
 	bulkLane        = laneKind{protocol: "assay/1/bulk", maxMessage: MaxBulkBytes, queuedBytes: 128 << 20}
 	urgentProofLane = laneKind{protocol: "assay/1/proofs-urgent", maxMessage: MaxUrgentBytes, queuedBytes: 4 << 20, proofs: true}
-	bulkProofLane   = laneKind{protocol: "assay/1/proofs-bulk", maxMessage: MaxBulkBytes, queuedBytes: 64 << 20, proofs: true}
+	bulkProofLane   = laneKind{protocol: "assay/1/proofs-bulk", maxMessage: maxProofBytes, queuedBytes: 64 << 20, proofs: true}
 )
 
 // Config describes one keeper's end.
@@ -71,6 +72,8 @@ type Config struct {
 	// Deliver receives each message and owns it. Lanes call it concurrently,
 	// and while it blocks only that sender's lane waits.
 	Deliver func(from uint64, message []byte)
+	// MaxReceived, if set, lowers the limit on a message that is received.
+	MaxReceived int
 	// Arriving, if set, is told now and then that more has come of a bulk message that is taking long.
 	Arriving func(from uint64)
 	// DeliverProofs is Deliver for what SendProofs sends. If it is nil, there are no lanes for proofs.

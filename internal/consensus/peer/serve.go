@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -103,7 +104,7 @@ func (t *Transport) receive(conn *tls.Conn, kind laneKind) {
 	}
 	for {
 		in.startMessage()
-		message, err := readFrame(in, kind.maxMessage)
+		message, err := readFrame(in, min(kind.maxMessage, cmp.Or(t.config.MaxReceived, MaxBulkBytes)))
 		if err != nil || ctx.Err() != nil {
 			t.config.Logger.Debug("peer's lane closed", "peer", m.id, "lane", kind.protocol, "error", err)
 			return

@@ -86,14 +86,15 @@ func newChain(meta *pb.SnapshotMetadata, body snapshotBody) chain {
 	return chain{base: meta.GetIndex(), marks: []mark{first}}
 }
 
-// readLog extends the chain to the end of a log.
-func (c *chain) readLog(log *wal.Log, last uint64) error {
+// readLog extends the chain to the end of a log, and shows visit each entry.
+func (c *chain) readLog(log *wal.Log, last uint64, visit func(*pb.Entry)) error {
 	for c.last() < last {
 		page, err := log.Entries(c.last()+1, last+1, maxApplyingBytes)
 		if err != nil {
 			return fmt.Errorf("reading entry %d: %w", c.last()+1, err)
 		}
 		for _, e := range page {
+			visit(e)
 			c.extend(e, payloadHash(e.GetData()))
 		}
 	}

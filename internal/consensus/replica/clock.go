@@ -95,6 +95,9 @@ func (t *recordTime) agree(offsets []int64, majority int) bool {
 // readings stands behind the estimate.
 func (n *Node) readClocks() (nowMs int64, agreed bool) {
 	wall, mono := n.cfg.Clock() // guard: own-clock
+	if n.applied < n.storedChange {
+		return wall, false // a majority of earlier voters may be a minority now
+	}
 	offsets := make([]int64, 0, 9)
 	for _, id := range n.voters() {
 		if c := &n.link(id).clock; id == n.cfg.ID {

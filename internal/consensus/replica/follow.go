@@ -37,7 +37,16 @@ func (n *Node) isQuorum(has func(id uint64) bool) bool {
 		return true
 	}
 	return most(n.voters(), has) || most(n.roster, has) || most(union(n.voters(), n.roster), has) ||
-		n.self.standing < current && most(n.cfg.Members, has)
+		n.self.standing < current && most(n.cfg.Members, has) || most(n.laterVoters(), has)
+}
+
+// laterVoters returns those of a change that this keeper has missed. The operator's signature does not show
+// that the change was logged, so it counts only while too few of the known voters are heard to go on without it.
+func (n *Node) laterVoters() []uint64 {
+	if n.cfg.LaterVoters == nil || n.quorumLive() {
+		return nil
+	}
+	return n.cfg.LaterVoters()
 }
 
 // possibleSources counts the configured keepers that may have a record. There is only one when a lone keeper is joined by others.

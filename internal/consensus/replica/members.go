@@ -8,7 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 // MaxMembers is the most keepers that a record may have.
@@ -124,7 +125,7 @@ func memberChangeOf(e *pb.Entry) (*pb.ConfChangeSingle, bool) {
 		return nil, false
 	}
 	all := &pb.ConfChangeV2{}
-	if err := proto.Unmarshal(e.GetData(), all); err != nil || len(all.GetChanges()) != 1 {
+	if err := bounded.Small.Unmarshal(e.GetData(), all); err != nil || len(all.GetChanges()) != 1 {
 		return nil, false
 	}
 	change := all.GetChanges()[0]

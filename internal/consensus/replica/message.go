@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 const messageVersion = 5
@@ -222,7 +224,7 @@ func (m *Message) decodeRaft(body []byte) (err error) {
 		return err
 	}
 	m.raft = &pb.Message{}
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(body, m.raft); err != nil {
+	if err := bounded.Entry.UnmarshalKnown(body, m.raft); err != nil {
 		return err
 	}
 	if err := m.checkRaft(); err != nil {

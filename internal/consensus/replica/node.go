@@ -45,6 +45,8 @@ type NodeConfig struct {
 	Clock   Clock
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
+	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
+	LaterVoters func() []uint64
 	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
 	Forkers []uint64
 	OnFork  func(keeper uint64, proof string)
@@ -88,6 +90,8 @@ type Node struct {
 	leader uint64
 
 	members []membership // since the last snapshot, oldest first
+	// storedChange is the last committed change of members that the log held at the start.
+	storedChange uint64
 	// roster has the voters that the Machine wants, as far as it has applied.
 	roster  []uint64
 	applied uint64
@@ -185,7 +189,11 @@ func (n *Node) load() error {
 	_, mono := n.cfg.Clock()
 	n.stamp, n.ceiling = n.disk.Stamp, ceiling{n.disk.Stamp + startAllowanceMs, mono}
 	n.startChain(snapshot)
-	return n.chain.readLog(log, n.disk.Index)
+	return n.chain.readLog(log, n.disk.Index, func(e *pb.Entry) {
+		if _, isChange := memberChangeOf(e); isChange && e.GetIndex() <= n.hard.GetCommit() {
+			n.storedChange = e.GetIndex()
+		}
+	})
 }
 
 // Output returns the work that has gathered since the last call. After an

@@ -39,11 +39,14 @@ type Config struct {
 	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
 	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
 	ReadAhead func(Entry) any
+	// CheckProposal, if set, refuses data that the Machine could not bear to read. A message that holds such data is dropped.
+	CheckProposal func(data []byte) error
 	// Send carries a message to another keeper's Deliver, or drops it. It
 	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
 	// These may be nil; see NodeConfig.
 	ProofsStalled func() bool
+	LaterVoters   func() []uint64
 	Forkers       []uint64
 	OnFork        func(keeper uint64, proof string)
 	// Clock is the wall clock; time.Now if nil.
@@ -100,7 +103,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
 	}
 	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
-	nodeConfig.Forkers, nodeConfig.OnFork = cfg.Forkers, cfg.OnFork
+	nodeConfig.Forkers, nodeConfig.OnFork, nodeConfig.LaterVoters = cfg.Forkers, cfg.OnFork, cfg.LaterVoters
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var err error
@@ -242,6 +245,9 @@ func (r *Runner) publish() {
 // reference to data.
 func (r *Runner) Deliver(from uint64, data []byte) {
 	m, err := DecodeMessage(from, r.cfg.ID, data)
+	if err == nil && r.cfg.CheckProposal != nil {
+		err = m.checkEachProposal(r.cfg.CheckProposal)
+	}
 	if err != nil {
 		r.node.cfg.Logger.Warn("dropped a message", "from", from, "reason", err)
 		return

@@ -66,6 +66,24 @@ func checkProposals(entries []*pb.Entry) error {
 	return nil
 }
 
+// checkEachProposal checks the proposals that a message of any kind brings.
+func (m *Message) checkEachProposal(check func(data []byte) error) error {
+	switch m.kind {
+	case kindPlea:
+		return check(m.plea)
+	case kindCopy:
+		return check(m.copy.data[prefixSize:])
+	}
+	for _, e := range m.raft.GetEntries() {
+		if p, isProposal := proposalOf(e); isProposal {
+			if err := check(p.Data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (m *Message) checkAppend() error {
 	index, term := m.raft.GetIndex(), m.raft.GetLogTerm()
 	if index < bootstrapIndex || index > maxIndex || term == 0 {

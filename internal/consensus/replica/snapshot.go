@@ -98,7 +98,16 @@ func (n *Node) believesSnapshot(m *pb.Message, hash digest) bool {
 	body := bodyOf(m.GetSnapshot())
 	_, cosigned := n.findCosigner(m.GetFrom(), hash, body.signatures)
 	stampIsSigned := body.hash != digest{}
-	return (cosigned || n.isSoleVoter(m.GetFrom())) && (stampIsSigned || n.isBelievable(body.stamp))
+	trusted := cosigned || n.isSoleVoter(m.GetFrom()) || !stampIsSigned && n.takesOldSnapshotOnVouch(m.GetFrom())
+	return trusted && (stampIsSigned || n.isBelievable(body.stamp))
+}
+
+// takesOldSnapshotOnVouch reports whether the operator's word stands in for the second signature that releases before
+// the chain did not store. It does if this keeper's whole log is from that time too, and no third keeper that it hears knows more.
+func (n *Node) takesOldSnapshotOnVouch(sender uint64) bool {
+	end, _ := n.chain.at(n.chain.last())
+	knowsMore := func(l *link) bool { return l.id != sender && n.live(l) && l.report.snapshot.index > n.hard.GetCommit() }
+	return n.self.standing == vouched && !end.isChained() && !slices.ContainsFunc(n.links, knowsMore)
 }
 
 func (n *Node) acceptSnapshot(s *pb.Snapshot) {

@@ -85,6 +85,12 @@ func (f *flight) due(now Moment) bool {
 	return now.Applied >= f.overdueAt
 }
 
+func (f *flight) giveUp() {
+	for _, done := range f.done {
+		done(ledger.Result{Err: errGivenUp})
+	}
+}
+
 // leadership tells one leader's time in office from any other.
 type leadership struct{ leader, term uint64 }
 
@@ -207,6 +213,11 @@ func (o *outbox) pack(items []item, now time.Duration) error {
 		if f.data, err = o.encode(batch); err != nil {
 			return err
 		}
+		// The others would drop it, and a leader that had it in its log could commit nothing more.
+		if ledger.CheckProposal(f.data) != nil {
+			f.giveUp()
+			continue
+		}
 		o.mu.Lock()
 		o.flights = append(o.flights, f)
 		o.mu.Unlock()
@@ -225,9 +236,7 @@ func (o *outbox) sweep(now time.Duration) []*flight {
 	o.flights = slices.Delete(o.flights, 0, live)
 	o.mu.Unlock()
 	for _, f := range flights[:live] {
-		for _, done := range f.done {
-			done(ledger.Result{Err: errGivenUp})
-		}
+		f.giveUp()
 	}
 	return flights[live:]
 }

@@ -33,6 +33,8 @@ const (
 	contactsPath = "/contacts/1"
 	// rosterPath gives the last roster that the operator has ordered.
 	rosterPath = "/roster/1"
+	// rosterInForcePath gives the one in force, which during a change still has the keeper that leaves.
+	rosterInForcePath = "/roster-in-force/1"
 )
 
 // Replica is the part of the replicated log that knows and changes its members.
@@ -75,6 +77,8 @@ type Group struct {
 	adopted atomic.Pointer[pb.Roster]
 	// prepared is the last waiting roster for which the key folder has a handover that gives a share.
 	prepared atomic.Pointer[pb.Roster]
+	// signed is the latest roster of the operator's that another keeper has shown, while this one is not up to date.
+	signed atomic.Pointer[pb.Roster]
 
 	// mu guards the address book, which is the rest.
 	mu sync.Mutex
@@ -95,6 +99,7 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 	peerMux.HandleFunc("GET "+handoverPath, g.serveHandover)
 	peerMux.HandleFunc("GET "+contactsPath, g.serveContacts)
 	peerMux.HandleFunc("GET "+rosterPath, g.serveRoster)
+	peerMux.HandleFunc("GET "+rosterInForcePath, g.serveRosterInForce)
 	peerMux.HandleFunc("GET "+awaitsVotePath, g.serveAwaitsVote)
 	return g
 }
@@ -181,6 +186,19 @@ func (g *Group) serveRoster(w http.ResponseWriter, _ *http.Request) {
 	peer.Answer(w, g.Latest.State().Ordered(), nil)
 }
 
+func (g *Group) serveRosterInForce(w http.ResponseWriter, _ *http.Request) {
+	peer.Answer(w, g.Latest.State().Roster, nil)
+}
+
+// LaterVoters returns the keepers of a signed roster that is later than the one in force here, if this keeper is among them.
+func (g *Group) LaterVoters() []uint64 {
+	signed := g.signed.Load()
+	if signed.GetGeneration() <= g.Latest.State().Roster.GetGeneration() || protocol.FindKeeper(signed.GetKeepers(), g.ID) == nil {
+		return nil
+	}
+	return setup.IDs(signed.GetKeepers())
+}
+
 // AskForSuccessions returns the most replacements of the operator's key that another keeper knows, unless this one is up to date.
 func (g *Group) AskForSuccessions(ctx context.Context) (longest []*pb.Succession) {
 	if g.Health.UpToDate() {
@@ -204,9 +222,11 @@ func (g *Group) AskForSuccessions(ctx context.Context) (longest []*pb.Succession
 func (g *Group) askForContacts(ctx context.Context) {
 	for wake.Sleep(ctx, askInterval, nil) {
 		var heard []*pb.Keeper
+		var signed *pb.Roster
 		if !g.Health.UpToDate() {
-			heard = g.hearOfKeepers(ctx)
+			heard, signed = g.hearOfKeepers(ctx)
 		}
+		g.signed.Store(signed)
 		g.mu.Lock()
 		g.learn(heard)
 		g.heard = setup.IDs(heard)
@@ -214,22 +234,27 @@ func (g *Group) askForContacts(ctx context.Context) {
 	}
 }
 
-// hearOfKeepers returns the keepers that the operator has signed for, or that two contacts talk to.
+// hearOfKeepers returns the keepers that the operator has signed for, or that two contacts talk to, and the latest signed roster.
 // One contact's word is not enough: it could invent keepers, which would then second all that it says.
-func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper) {
-	var rosters []*pb.Roster
-	var rostersErr error
+func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper, signed *pb.Roster) {
+	var rosters, inForce []*pb.Roster
+	var rostersErr, inForceErr error
 	var asking sync.WaitGroup
 	asking.Go(func() { rosters, rostersErr = askPeers[pb.Roster](ctx, g, g.contacts(), rosterPath) })
+	asking.Go(func() { inForce, inForceErr = askPeers[pb.Roster](ctx, g, g.contacts(), rosterInForcePath) })
 	lists, listsErr := askPeers[pb.Roster](ctx, g, g.contacts(), contactsPath)
 	asking.Wait()
-	if err := errors.Join(rostersErr, listsErr); err != nil {
+	if err := errors.Join(rostersErr, inForceErr, listsErr); err != nil {
 		g.Logger.Debug("not every keeper gave its contacts", "reason", err)
 	}
-	for _, roster := range rosters {
+	for _, roster := range slices.Concat(rosters, inForce) {
 		byPresentKey := protocol.Extends(roster.GetSuccessions(), g.successions())
-		if byPresentKey && protocol.CheckRoster(g.Network, roster) == nil {
-			heard = append(heard, roster.GetKeepers()...)
+		if !byPresentKey || protocol.CheckRoster(g.Network, roster) != nil {
+			continue
+		}
+		heard = append(heard, roster.GetKeepers()...)
+		if roster.GetGeneration() > signed.GetGeneration() {
+			signed = roster
 		}
 	}
 	for i, list := range lists {
@@ -243,7 +268,7 @@ func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper) {
 			}
 		}
 	}
-	return heard
+	return heard, signed
 }
 
 // askPeers asks the other keepers at once, and returns the answers that come in time, and why others did not.

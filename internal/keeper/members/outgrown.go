@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -70,7 +71,7 @@ func (g *Group) Introduced(i peer.Introduction) {
 		return
 	}
 	shown := new(pb.Roster)
-	if proto.Unmarshal(i.Message, shown) != nil || shown.GetGeneration() <= own.GetGeneration() || !protocol.Extends(shown.GetSuccessions(), own.GetSuccessions()) {
+	if bounded.Small.Unmarshal(i.Message, shown) != nil || shown.GetGeneration() <= own.GetGeneration() || !protocol.Extends(shown.GetSuccessions(), own.GetSuccessions()) {
 		return
 	}
 	keyOf := func(id uint64) ed25519.PublicKey { return protocol.FindKeeper(shown.GetKeepers(), id).GetKey() }

@@ -76,7 +76,9 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 		err         error
 	}
 	all, live := m.Others()
-	asked := slices.DeleteFunc(all, func(id uint64) bool { return id == donor || from.hasFailed(id) && !slices.Contains(live, id) })
+	asked := slices.DeleteFunc(all, func(id uint64) bool {
+		return id == donor || from.hasHung(id) || from.hasFailed(id) && !slices.Contains(live, id)
+	})
 	words := make(chan word, len(asked))
 	for _, id := range asked {
 		go func() {
@@ -87,6 +89,8 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 	holders := map[string]uint64{fingerprint: donor}
 	for range asked {
 		switch w := <-words; {
+		case errors.Is(w.err, context.DeadlineExceeded):
+			from.noteHang(w.keeper)
 		case w.err != nil:
 			from.noteFailure(w.keeper)
 		case holders[w.fingerprint] == 0:

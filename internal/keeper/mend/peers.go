@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 const (
@@ -78,5 +79,5 @@ func (m *Mender) askHints(ctx context.Context, keeper, number uint64) (*epochs.H
 		keeper = live[rand.N(len(live))]
 	}
 	hints := new(epochs.Hints)
-	return hints, peer.GetUpTo(ctx, m.Peers(), keeper, fmt.Sprint(hintsPath, number), hints, maxHintsBytes)
+	return hints, peer.GetUpTo(ctx, m.Peers(), keeper, fmt.Sprint(hintsPath, number), hints, maxHintsBytes, bounded.Checkpoint)
 }

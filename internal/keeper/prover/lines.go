@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -57,7 +58,7 @@ func (p *Prover) readLines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.
 func (p *Prover) LinesPeerHandler(w http.ResponseWriter, r *http.Request) {
 	request := new(pb.ProveLinesRequest)
 	encoded, err := base64.RawURLEncoding.DecodeString(r.FormValue("request"))
-	if err != nil || proto.Unmarshal(encoded, request) != nil {
+	if err != nil || bounded.Small.Unmarshal(encoded, request) != nil {
 		http.Error(w, "request must be a ProveLinesRequest in base64", http.StatusBadRequest)
 		return
 	}

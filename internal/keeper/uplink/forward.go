@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/panics"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -308,7 +309,7 @@ func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, err
 
 // decodeRequest drops unknown fields, which no signature covers and which would otherwise let anyone pad the log.
 func decodeRequest(data []byte, request proto.Message) error {
-	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, request); err != nil {
+	if err := bounded.Post.UnmarshalKnown(data, request); err != nil {
 		return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", err)
 	}
 	return nil

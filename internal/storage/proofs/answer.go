@@ -32,7 +32,8 @@ func (s *Store) Deliver(from uint64, data []byte) {
 	}
 	switch m.kind {
 	case kindKeep, kindFound:
-		if allIntact(m.body) {
+		admitted := from == s.config.ID || len(m.body) == 0 || s.window.admit(from, m.epoch)
+		if admitted && allIntact(m.body) {
 			m.splitOpenings()
 			s.writes.push(delivery{from: from, message: m}, len(data))
 		}

@@ -66,6 +66,7 @@ type Store struct {
 	writes  queue[delivery]
 	reads   queue[func() error]
 
+	window  window
 	links   links
 	saver   saver
 	fetcher fetcher
@@ -86,6 +87,7 @@ func Open(config Config) (*Store, error) {
 		reads:    queue[func() error]{ready: make(chan struct{}, 1)},
 		archived: archivedProofs{archive: config.Archive},
 	}
+	s.window.far = map[uint64][]uint64{}
 	s.links = links{self: config.ID, send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
 	s.saver.self, s.saver.network, s.saver.links = config.ID, config.Signer.Network, &s.links
 	s.fetcher.self, s.fetcher.links, s.fetcher.files = config.ID, &s.links, s.files

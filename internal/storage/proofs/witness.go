@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -93,7 +94,7 @@ func pairOpenings(m message) (openings []*pb.Opening, paired bool) {
 		}
 		proofs = proofs[size:]
 		o, digest := new(pb.Opening), record(proof).digest()
-		if proto.Unmarshal(encoded.content(), o) != nil || o.GetEpoch() != m.epoch || !bytes.Equal(o.GetProofDigest(), digest[:]) {
+		if bounded.Small.Unmarshal(encoded.content(), o) != nil || o.GetEpoch() != m.epoch || !bytes.Equal(o.GetProofDigest(), digest[:]) {
 			return nil, false
 		}
 		o.Proof = record(proof).content()

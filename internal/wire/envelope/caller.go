@@ -3,8 +3,11 @@ package envelope
 import (
 	"context"
 
+	"connectrpc.com/connect"
+
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -176,4 +179,11 @@ func (c Caller) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*p
 // NextFacts returns the next message of StreamFacts. It is empty if no fact is made within FactsWait.
 func (c Caller) NextFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.StreamFactsResponse, error) {
 	return call[pb.StreamFactsResponse](ctx, c, api.RecordServiceStreamFactsProcedure, r)
+}
+
+// ClientOptions bound what a server can make a Connect client read, unpack and decode.
+func ClientOptions(maxBytes int) connect.ClientOption {
+	return connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxBytes), connect.WithCodec(bounded.Codec{Room: bounded.Answer}),
+	)
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -68,12 +69,12 @@ func NewAnswer(response proto.Message, err error) *pb.Answer {
 func Read(answer *pb.Answer, attestation *pb.Attestation, response proto.Message) error {
 	if answer.GetRefused() {
 		refusal := new(pb.Refusal)
-		if err := proto.Unmarshal(answer.GetContent(), refusal); err != nil {
+		if err := bounded.Small.Unmarshal(answer.GetContent(), refusal); err != nil {
 			return err
 		}
 		return refusal
 	}
-	if err := proto.Unmarshal(answer.GetContent(), response); err != nil {
+	if err := bounded.Answer.Unmarshal(answer.GetContent(), response); err != nil {
 		return err
 	}
 	watched, isWatch := response.(*pb.WatchResponse)
@@ -81,7 +82,7 @@ func Read(answer *pb.Answer, attestation *pb.Attestation, response proto.Message
 		return nil
 	}
 	watched.Epoch, watched.Now = new(pb.Epoch), attestation.GetNow()
-	return proto.Unmarshal(attestation.GetEpoch(), watched.GetEpoch())
+	return bounded.Small.Unmarshal(attestation.GetEpoch(), watched.GetEpoch())
 }
 
 // Leaf binds an answer to every byte of its question.

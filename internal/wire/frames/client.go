@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/stack"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -94,10 +95,10 @@ func (r reply) decode(response proto.Message) error {
 	}
 	defer r.body.Release()
 	if r.kind == Answer {
-		return proto.Unmarshal(r.body.Bytes, response)
+		return bounded.Answer.Unmarshal(r.body.Bytes, response)
 	}
 	refusal := new(pb.Refusal)
-	if err := proto.Unmarshal(r.body.Bytes, refusal); err != nil {
+	if err := bounded.Small.Unmarshal(r.body.Bytes, refusal); err != nil {
 		return err
 	}
 	return refusal

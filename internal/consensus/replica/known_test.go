@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
+)
+
+func TestKnownIssueALeaderMakesLookUpsStale(t *testing.T) {
+	c := running(t, 5)
+	c.run(time.Second)
+	victim := c.keepers[5]
+	stale := victim.applied
+	c.divert = func(m Message) bool {
+		if m.To == 5 && m.raft.GetType() == pb.MsgReadIndexResp {
+			m.raft.Index = &stale
+			m.signed = repeatRead(m.raft)
+			c.flying = append(c.flying, flight{m, c.nowMs})
+			return true
+		}
+		return m.To == 5 && m.raft.GetType() == pb.MsgApp
+	}
+	c.propose(1, "x")
+	if !c.keepers[2].journal.has("x") {
+		t.Fatal("nothing was committed")
+	}
+	round := must(victim.Read())
+	c.run(100 * time.Millisecond)
+	knownbug.Want(t, victim.reads.done < round || victim.journal.has("x"), "a sound follower's read lacks an entry that was committed before it")
+}

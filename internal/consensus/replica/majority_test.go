@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/storage/wal"
+)
+
+// The guards against one faulty keeper must not stop a sound majority.
+
+func (c *cluster) changeTo(voters []uint64) {
+	c.Helper()
+	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: voters}))) })
+}
+
+// fromBeforeTheChain returns three stopped keepers, of which some have "x" in a snapshot that nobody has signed.
+func fromBeforeTheChain(t *testing.T, states map[uint64]string) *cluster {
+	c := newCluster(t, 3, 1)
+	c.stop(c.ids...)
+	entry := &pb.Entry{Index: new(uint64(bootstrapIndex + 1)), Term: new(uint64(2)), Data: frame(formatProposal, epochMs-20, []byte("x"))}
+	for id, state := range states {
+		log := must(wal.Open(c.keepers[id].disk, wal.Options{}))
+		must(0, log.Append(&pb.HardState{Term: entry.Term, Commit: entry.Index}, []*pb.Entry{entry}))
+		snapshot := newSnapshot(entry.GetIndex(), 2, &pb.ConfState{Voters: c.ids}, frame(formatUnsignedSnapshot, epochMs, []byte(state)))
+		must(0, log.Compact(snapshot, entry.GetIndex()))
+		must(0, log.Sync())
+	}
+	return c
+}
+
+func TestAVouchedMajorityPassesOnASnapshotFromBeforeTheChain(t *testing.T) {
+	c := fromBeforeTheChain(t, map[uint64]string{1: "x\n"})
+	c.start(1, 3)
+	c.wipe(2)
+	must(0, c.keepers[1].Vouch())
+	must(0, c.keepers[3].Vouch())
+	c.expectSurvival()
+}
+
+func TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore(t *testing.T) {
+	c := fromBeforeTheChain(t, map[uint64]string{1: "forged\n", 2: "x\n"})
+	c.divert = func(m Message) bool { return m.raft.GetType() == pb.MsgPreVote && m.From != 1 }
+	c.start(c.ids...)
+	for _, id := range c.ids {
+		must(0, c.keepers[id].Vouch())
+	}
+	c.until("the snapshot to be refused", func() bool { return c.keepers[3].snapshots.unsigned != nil })
+	c.run(20 * time.Second)
+	if c.keepers[3].journal.has("forged") {
+		t.Error("keeper 3 took the snapshot")
+	}
+}
+
+func TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects(t *testing.T) {
+	c := running(t, 4)
+	c.partition([]uint64{3})
+	c.keepers[3].paused = true
+	c.run(2 * time.Second)
+	c.changeTo(idsUpTo(3))
+	c.propose(1, "x")
+	c.stop(1, 4)
+	c.sides, c.keepers[3].paused = nil, false
+	c.keepers[3].cfg.LaterVoters = func() []uint64 { return idsUpTo(3) }
+	c.expectSurvival()
+}
+
+func TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged(t *testing.T) {
+	c, pair := running(t, 5), []uint64{4, 5}
+	k := c.keepers[4]
+	k.cfg.LaterVoters = func() []uint64 { return pair }
+	if k.isQuorum(func(id uint64) bool { return slices.Contains(pair, id) }) {
+		t.Error("two keepers of five are a quorum")
+	}
+}
+
+func TestOneWrongClockAtARestartMovesNothingAfterGrowth(t *testing.T) {
+	c := running(t, 1)
+	c.ids, c.keepers[2] = idsUpTo(2), &member{}
+	c.wipe(2)
+	c.changeTo(c.ids)
+	c.commit(1)
+	c.keepers[1].skewMs = time.Hour.Milliseconds()
+	c.start(1)
+	c.keepers[1].Now() // a Runner asks before anything is applied
+	c.run(5 * time.Second)
+	c.propose(1, "x")
+	c.keepers[1].skewMs = 0
+	c.settle()
+	c.expectTrueStamp(1)
+}

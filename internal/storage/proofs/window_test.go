@@ -1,0 +1,35 @@
+package proofs
+
+import (
+	"crypto/sha256"
+	"testing"
+)
+
+func TestOneFaultyKeeperOpensFewFilesAndHoldsUpNoProof(t *testing.T) {
+	c, proof := newCluster(t, 3), []byte{1}
+	victim := c.machines[1]
+	// It is behind, so sound proofs are outside its window too.
+	victim.store.Expect(0, 2)
+	for far := range uint64(1000) {
+		victim.store.Deliver(3, encode(kindKeep, far, 1000+far, []unsaved{{digest: sha256.Sum256(proof), proof: proof}}))
+	}
+	c.wait(hop)
+	if files := must(must(victim.disk.Sub("openings")).List()); len(files) != maxFarEpochs {
+		t.Errorf("keeper 2 has %d files", len(files))
+	}
+	c.machines[2].store = nil
+	c.save(10, c.machines[0])
+	if held := c.holds(victim); held != 10 {
+		t.Errorf("keeper 2 holds %d of 10 sound proofs", held)
+	}
+}
+
+func TestAKeeperThatKeepsFallingBehindGoesOnTakingProofs(t *testing.T) {
+	store := newCluster(t, 2).machines[0].store
+	for open := uint64(1); open < 1000; open++ {
+		store.Expect(open-1, open+1)
+		if !store.window.admit(2, open+maxFarEpochs) {
+			t.Fatalf("it refuses them in epoch %d", open)
+		}
+	}
+}

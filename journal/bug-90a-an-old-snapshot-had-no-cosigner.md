@@ -1,0 +1,11 @@
+# A vouched majority could not pass on an old snapshot
+
+**Found by** a model tester, at 42241152.
+
+**How it showed.** After an upgrade with one keeper behind and one disk lost, nothing committed.
+
+**Cause.** A snapshot needs a second signature, and releases before version 5 stored none.
+
+**Fix.** A keeper that is vouched for, and whose whole log is from such a release, takes such a snapshot unless a third keeper that it hears knows more. In that one case it trusts the leader as the earlier release did.
+
+**Tests.** `TestAVouchedMajorityPassesOnASnapshotFromBeforeTheChain`, `TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore`.
