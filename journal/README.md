@@ -583,3 +583,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A refill waited for ever for a keeper whose disk hung](bug-new-a-refill-waited-for-a-hung-disk.md) |
 | new | [Some orders were reported done on one keeper's word, and a guard ignored the pool](bug-new-orders-on-one-keepers-word.md) |
 | new | [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) |
+
+[Unfinished fixes](unfinished/README.md) are kept as patches.
