@@ -10,4 +10,4 @@
 
 Still open: a keeper can fill the others' disks (`TestKnownIssueOneKeeperFillsDisks`). The rows of archive files from other keepers are not yet decoded within a room.
 
-**Tests.** `TestNoListOfAnyMessageOutgrowsItsRoom`, `TestTheLargestSoundMessagesFit`, `TestAMessageOfEmptyEntriesIsNotDecoded`, `TestASignedAnswerOfEmptyPartsIsNotDecoded`. The case `entries_of_one_keeper_kill_all_others` waits for the entries to be logged, so `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` replaces it.
+**Tests.** `TestNoListOfAnyMessageOutgrowsItsRoom`, `TestTheLargestSoundMessagesFit`, `TestAMessageOfEmptyEntriesIsNotDecoded`, `TestASignedAnswerOfEmptyPartsIsNotDecoded`. The case `entries_of_one_keeper_kill_all_others` waits for the entries to be logged, so it no longer finishes. A model that did not write `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` found that less strict: it sends one small batch, and bounds no memory. A full replacement is still owed.
