@@ -144,7 +144,7 @@ func TestOneFaultyKeeperOpensNoClaimAlone(t *testing.T) {
 
 func TestOneFaultyKeepersVersionOrStampHaltsNobody(t *testing.T) {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-	for _, version := range []uint32{0, protocol.Version1, protocol.Version - 1, protocol.Version + 1} {
+	for _, version := range []uint32{0, protocol.Version1, protocol.Version4, protocol.Version + 1} {
 		batch := &pb.Batch{Version: version, Keeper: faultyKeeper}
 		accept(t, ledger.Result{Err: ledgertest.SignBatch(n.Operator.Network, nil, batch)})
 		wantSkipped(t, n, batch, 0)

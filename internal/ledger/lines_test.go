@@ -49,7 +49,7 @@ func TestAnUpgradedEpochHasTheLinesOfOrdersFromBeforeTheUpgrade(t *testing.T) {
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("in", &pb.Transfer{Host: key[:], Name: host.Name, Credit: 5}))
 	accept(t, order("out", &pb.Transfer{Host: key[:], Debit: 2}))
-	*version = protocol.Version
+	*version = protocol.Version5
 	n.Upgrade(nil)
 	accept(t, n.Order(&pb.Order{Id: "more", Transfers: []*pb.Transfer{{Host: key[:], Credit: 1}}}))
 

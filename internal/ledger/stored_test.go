@@ -141,7 +141,7 @@ func underRules1(t *testing.T) (n *ledgertest.Net, version *uint32) {
 	n.Genesis.Version = protocol.Version1
 	n.Join(n.Network)
 	n.OnEntry = func(e *pb.Entry) {
-		if *version < protocol.Version {
+		if *version < protocol.Version5 {
 			e.Batch.Version, e.Batch.Signature = *version, nil
 		}
 	}

@@ -101,7 +101,7 @@ func TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies(t *testing.T) {
 				was.checkRestarted(t, n.Open(), books)
 			}
 			if !protocol.KeptWaiting(n.Open().Summary()) && n.Open().Summary().GetDueAt() < n.Now+10*window {
-				equal(t, "the next rules", protocol.RulesOf(n.Settle().Summary()), protocol.Version)
+				equal(t, "the next rules", protocol.RulesOf(n.Settle().Summary()), protocol.Version5)
 			}
 		}
 	})
@@ -134,7 +134,7 @@ func sameMessage[M proto.Message](a, b M) bool { return proto.Equal(a, b) }
 
 func (was stoppedEpoch) checkClosedOut(t *testing.T, e ledger.Record) {
 	if !slices.EqualFunc(e.Facts()[:len(was.Facts())], was.Facts(), sameMessage) || !proto.Equal(e.Summary().GetSeal(), was.Summary().GetSeal()) ||
-		e.After().GetVersion() != protocol.Version {
+		e.After().GetVersion() != protocol.Version5 {
 		t.Fatalf("the epoch was {%v}, and ends as {%v}", was.Summary(), e.Summary())
 	}
 	for position := range e.Hosts() {
@@ -215,7 +215,7 @@ func TestAGoodbyeOutlastsAnUpgradeAndNothingCountsWhileItLasts(t *testing.T) {
 	}
 	*version = protocol.Version2
 	accept(t, n.Log(goodbye(0))[0])
-	for _, *version = range []uint32{protocol.Version, protocol.Version4, protocol.Version} {
+	for _, *version = range []uint32{protocol.Version5, protocol.Version4, protocol.Version5} {
 		n.Log(goodbye(1))
 	}
 	n.Upgrade(nil)
@@ -226,7 +226,7 @@ func TestAGoodbyeOutlastsAnUpgradeAndNothingCountsWhileItLasts(t *testing.T) {
 
 func TestAClosingCountsOnlyWithAllItsParts(t *testing.T) {
 	n, version := underRules1(t)
-	*version = protocol.Version
+	*version = protocol.Version5
 	host := n.Hosts[0].Public()
 	logPart := func(keeper uint64, part uint32) {
 		recall := &pb.Recall{Earnings: []*pb.RecalledEarnings{{Host: host, Amount: 100 << part}}}
@@ -262,7 +262,7 @@ func TestAnUpgradeVoidsTheOrdersThatEarlierRulesRefused(t *testing.T) {
 	refused := orderCommand(n.Operator.Order(&pb.Order{Id: "refund", Epoch: 1, Transfers: []*pb.Transfer{{Host: key, Debit: 5}}}))
 	*version = protocol.Version3
 	wantRefusal(t, n.Log(refused)[0], unfunded)
-	*version = protocol.Version
+	*version = protocol.Version5
 	n.Upgrade(nil)
 	credit(t, n, key, 5)
 	wantVoid(t, n, refused)

@@ -175,7 +175,7 @@ func (n *network) vouch(id uint64) {
 func (n *network) awaitUpgrade() {
 	n.t.Helper()
 	n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
-		return protocol.RulesOf(s.GetEpoch()) == protocol.Version
+		return protocol.RulesOf(s.GetEpoch()) == protocol.Version5
 	})
 }
 

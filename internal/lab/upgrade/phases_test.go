@@ -44,7 +44,7 @@ func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*te
 }
 
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
-	eachFormatBefore(t, protocol.Version, func(t *testing.T, format uint32) {
+	eachFormatBefore(t, protocol.Version5, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for fixture := range phases {
@@ -70,7 +70,7 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	// The epoch may have settled by now.
 	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
 	closedOut := s.epoch.GetSeal() != nil
-	if protocol.FormatOf(upgraded) != protocol.Version || (upgraded.GetClosedOutAt() != 0) != closedOut {
+	if protocol.FormatOf(upgraded) != protocol.Version5 || (upgraded.GetClosedOutAt() != 0) != closedOut {
 		t.Errorf("the open epoch kept its rules: %v", upgraded)
 	}
 	if closedOut && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
@@ -118,9 +118,9 @@ func (n *network) expectCleanAudits(s stopped, format uint32, last uint64, prove
 		for _, e := range cleanAudit(t, n.saveExports(last, withOpenings), options).Epochs {
 			rules := format
 			if e.Number >= openEpoch {
-				rules = protocol.Version
+				rules = protocol.Version5
 			}
-			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version) {
+			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version5) {
 				t.Errorf("the audit reports %+v", e)
 			}
 			if e.ProvenLines == 0 {
@@ -182,7 +182,7 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		fixtures := []string{"sealed", "validation", "escalation"}
-		if format == protocol.Version {
+		if format == protocol.Version5 {
 			fixtures = append(fixtures, "challenge", "voting", "undecided") // no other test opens these yet
 		}
 		for _, fixture := range fixtures {

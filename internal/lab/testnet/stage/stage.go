@@ -42,9 +42,6 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 	if len(relays) != s.Relays {
 		return nil, fmt.Errorf("the scenario has %d relays, but %d were given", s.Relays, len(relays))
 	}
-	if s.UpgradeFrom != "" && protocol.Version == protocol.Version5 {
-		return nil, errors.New("upgrade_from needs a program with later rules than 5, since no earlier release runs beside those")
-	}
 	if empty, err := disk.IsEmpty(dir); err != nil {
 		return nil, err
 	} else if !empty {
