@@ -38,3 +38,6 @@ func UsageAfter(usage []*pb.Usage, key []byte, now int64, rows uint64) []*pb.Usa
 	}
 	return append(after, latest)
 }
+
+// NextHour returns the first whole hour after a time.
+func NextHour(now int64) int64 { return (now/hourMs + 1) * hourMs }

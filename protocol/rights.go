@@ -106,7 +106,7 @@ func CheckGrant(key []byte, g *pb.Grant, now int64, rights ...pb.Right) error {
 // GrantEnded reports whether a grant has ended by a time.
 func GrantEnded(g *pb.Grant, now int64) bool { return g.GetUntil() != 0 && now >= g.GetUntil() }
 
-// Spent returns what counts against a grant's limit at a time: what it has moved in that hour and the 24 before.
+// Spent returns what counts against a grant's limit at a time: what it has moved in each hour whose last order is under a day old.
 func Spent(g *pb.Grant, now int64) (sum uint64) {
 	for _, s := range recentSpending(g, now) {
 		sum = cappedSum(sum, s.GetAmount())
@@ -130,7 +130,9 @@ func SpendingAfter(g *pb.Grant, now int64, amount uint64) []*pb.Spending {
 }
 
 func recentSpending(g *pb.Grant, now int64) []*pb.Spending {
-	return slices.DeleteFunc(slices.Clone(g.GetSpent()), func(s *pb.Spending) bool { return overADayAgo(s.GetHour(), now) })
+	return slices.DeleteFunc(slices.Clone(g.GetSpent()), func(s *pb.Spending) bool {
+		return overADayAgo(s.GetHour(), now) || s.GetLastAt() != 0 && now-s.GetLastAt() >= hoursADay*hourMs
+	})
 }
 
 func overADayAgo(hour uint64, now int64) bool { return cappedSum(hour, hoursADay) < uint64(now/hourMs) }

@@ -20,6 +20,8 @@ func (v *View) Rules() uint32 { return v.rules() }
 
 func (s *state) rules() uint32 { return max(s.summary.GetVersion(), protocol.Version5) }
 
+func (s *state) hasRules6() bool { return s.rules() >= protocol.Version6 }
+
 // ReadyKeepers returns the keepers of the roster in force whose last word is that they know the next rules.
 func (v *View) ReadyKeepers() []uint64 { return v.readiness.keepers }
 

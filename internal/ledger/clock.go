@@ -54,6 +54,8 @@ const (
 	hearingTicks = 5
 	// Outages start an epoch's work again at most this often.
 	mostRestarts = 3
+	// Hosts need no more than the work phase's last quarter to come back and claim, if that is at least this long.
+	shortestReturnMs = 10_000
 )
 
 // TickMs returns the smallest time that matters beside an epoch's windows.
@@ -112,13 +114,20 @@ func (l *Ledger) serve(run span) {
 		l.clock.restarts++
 		l.restartWork()
 		return
-	case outage.since < outage.until:
+	case outage.since < outage.until && !l.sparesWork(outage, next):
 		l.makeUpFor(outage, next) // guard: make-up-outage
 	}
 	e.ServedUntil = run.until
 	if l.phase() == pb.Phase_PHASE_WORK && run.until >= l.clock.due[theSeal] {
 		l.seal()
 	}
+}
+
+// sparesWork reports whether an outage fell where hosts need no keeper: after the challenge, and well before the seal.
+// Time that was added for it would only pay a machine's second key.
+func (s *state) sparesWork(outage span, next milestone) bool {
+	leftMs := s.clock.due[theSeal] - outage.until
+	return s.hasRules6() && next == theSeal && outage.since > s.clock.windowAt && leftMs >= max(s.params().GetWorkMs()/4, shortestReturnMs)
 }
 
 // makeUpFor gives hosts back the time of an outage, and leaves them time to return before the next milestone.
@@ -150,6 +159,19 @@ func (s *state) spoilsWork(outage span) bool {
 
 // NextTick returns the record time at which the log needs an entry of any kind, if it needs one.
 func (v *View) NextTick() (stamp int64, wanted bool) {
+	stamp, wanted = v.nextTickOfEpoch()
+	for _, at := range []int64{v.pulseAt, v.barsEndAt} {
+		if at != 0 && (!wanted || at < stamp) {
+			stamp, wanted = at, true
+		}
+	}
+	return stamp, wanted
+}
+
+// hasCome reports whether record time has reached a time. 0 stands for never.
+func (s *state) hasCome(at int64) bool { return at != 0 && s.now >= at }
+
+func (v *View) nextTickOfEpoch() (stamp int64, wanted bool) {
 	if v.upgrading {
 		return v.now, v.stopped == nil // the tick stops the epoch
 	}

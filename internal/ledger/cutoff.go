@@ -45,7 +45,7 @@ func ownersSubjects(o *pb.OwnerOrder) []string {
 	return []string{ownerSubject(o.GetOwner())}
 }
 
-// dated is an order of the operator's or of an owner's.
+// dated is an order of the operator's or of an owner's, or an enrolment.
 type dated interface {
 	GetEpoch() uint64
 	GetSeenIndex() uint64
@@ -84,8 +84,17 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.GetRecovery() != nil {
 		subjects = append(subjects, recoverySubject)
 	}
-	if o.CloseBackups != nil {
+	if o.CloseBackups != nil || o.ForgetBackup != nil && s.hasRules6() {
 		subjects = append(subjects, backupsSubject)
+	}
+	if !s.hasRules6() {
+		return subjects
+	}
+	if len(o.GetPaymentsKey()) > 0 {
+		subjects = append(subjects, keySubject(o.GetPaymentsKey()))
+	}
+	for _, key := range slices.Concat(o.GetFreeze(), o.GetThaw()) {
+		subjects = append(subjects, fmt.Sprintf("frozen %x", key))
 	}
 	return subjects
 }
@@ -122,7 +131,10 @@ func (s *state) subjectsDisturbedBy(o *pb.Order) (subjects []string) {
 	if len(o.GetRecovery().GetCountersigner()) > 0 {
 		subjects = append(subjects, operatorSubject)
 	}
-	if len(o.GetFreeze()) > 0 {
+	if o.PaymentsKey != nil && len(s.paymentsKey) > 0 && s.hasRules6() {
+		subjects = append(subjects, keySubject(s.paymentsKey))
+	}
+	if len(o.GetFreeze()) > 0 && !s.hasRules6() {
 		subjects = append(subjects, frozenSubject)
 	}
 	if o.GetSetsParams() > 0 {
@@ -150,17 +162,20 @@ func (s *state) needLive(o dated, subjects ...string) error {
 	for _, subject := range append(subjects, allOrders) {
 		c := s.cutoffsBySubject.get(subject)
 		if cmp.Or(cmp.Compare(o.GetEpoch(), c.GetEpoch()), cmp.Compare(o.GetSeenIndex(), c.GetIndex())) < 0 {
-			return errVoid(o, c)
+			return s.errVoid(o, c)
 		}
 	}
 	return nil
 }
 
-func errVoid(o dated, c *pb.Cutoff) error {
+func (s *state) errVoid(o dated, c *pb.Cutoff) error {
 	cause, remedy := fmt.Sprintf("an order on %q was refused or carried out", c.GetSubject()), "give it again if you still want it"
 	switch {
 	case c.GetIndex() == 0:
 		cause, remedy = "too many of its owner's orders were refused", fmt.Sprintf("give it again in epoch %d", c.GetEpoch())
+		if s.barsEndAt != 0 {
+			remedy += ", or from " + timeText(s.barsEndAt)
+		}
 	case o.GetSeenIndex() == 0:
 		remedy = "it names no seen_index, so upgrade the program that made it, or give it again in the next epoch"
 	}
@@ -173,6 +188,8 @@ func errVoid(o dated, c *pb.Cutoff) error {
 		cause = "another order set one of its settings"
 	case strings.HasPrefix(c.GetSubject(), "quota "):
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as its key has run out of its quota of rows; %s", remedy)
+	case strings.HasPrefix(c.GetSubject(), enrolmentPrefix):
+		cause = "this host's enrolment was refused, or its token was given,"
 	case strings.HasPrefix(c.GetSubject(), "opened "):
 		cause = "its owner's account may have been opened"
 	}
@@ -194,6 +211,25 @@ func (l *Ledger) cutOff(subjects ...string) {
 	}
 }
 
+// bar voids all orders on a subject, even those yet to be signed, so that no further refusal needs an entry.
+// That ends with the epoch or with the hour, since a held epoch may never end.
+func (l *Ledger) bar(subject string) {
+	l.addCutoff(&pb.Cutoff{Subject: subject, Epoch: l.number() + 1})
+	if l.hasRules6() {
+		l.barsEndAt = protocol.NextHour(l.now)
+	}
+}
+
+// endBars leaves void only what has been signed so far.
+func (l *Ledger) endBars() {
+	for _, c := range l.lastingCutoffs(l.number() + 1) {
+		if c.GetEpoch() > l.number() {
+			l.cutOff(c.GetSubject())
+		}
+	}
+	l.barsEndAt = 0
+}
+
 func (l *Ledger) addCutoff(c *pb.Cutoff) {
 	l.cutoffs = append(l.cutoffs, c)
 	l.cutoffsBySubject.add(c.GetSubject(), c)
@@ -202,6 +238,7 @@ func (l *Ledger) addCutoff(c *pb.Cutoff) {
 // lastingCutoffs returns each subject's last cutoff, unless all the orders that it voids are too old for an epoch anyway.
 func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 	return slices.DeleteFunc(slices.Clone(l.cutoffs), func(c *pb.Cutoff) bool {
-		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch)
+		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch) ||
+			strings.HasPrefix(c.GetSubject(), enrolmentPrefix) && enrolmentExpired(c.GetEpoch(), epoch)
 	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -29,21 +30,25 @@ func (s *state) planEnrolment(e *pb.Enrolment) (change, error) {
 	if err := s.needRecent("enrolment", e.GetEpoch()); err != nil {
 		return nil, err
 	}
+	dead := s.needLiveEnrolment(e)
 	token := owner.findToken(e.GetToken())
 	switch {
+	case dead != nil && pb.ReasonOf(dead) != pb.Reason_REASON_CONFLICT:
+		return nil, dead
+	// Any key could fill the log with the next two. The order that gives the token voids the enrolment instead.
 	case token == nil:
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the owner has no such token: it is used up, has ended, is revoked or was never sent")
 	case s.hasEnded(token):
 		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "the token has ended")
-	case machine != nil:
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x has an account, and a token enrols only new keys", e.GetHost())
-	case len(owner.readTies().machines) >= protocol.MaxMachines:
-		return nil, errTooManyMachines
 	}
 	adoption := &pb.OwnerOrder{Machine: e.GetHost(), Consent: new(pb.Consent), Name: e.GetName(), Allowance: new(token.GetAllowance())}
 	fee := s.params().GetFee()
-	if err := cmp.Or(s.checkMachineName(adoption, owner, nil), checkCovers(owner, token.GetAllowance(), fee)); err != nil {
-		return nil, err
+	refusal := cmp.Or(checkEnrollable(owner, machine), s.checkMachineName(adoption, owner, nil), checkCovers(owner, token.GetAllowance(), fee))
+	switch {
+	case dead != nil:
+		return nil, whyRefused(dead, refusal)
+	case refusal != nil:
+		return s.refuseEnrolment(e, owner, refusal)
 	}
 	return func(l *Ledger) {
 		l.bank.transferring.Lock()
@@ -54,6 +59,54 @@ func (s *state) planEnrolment(e *pb.Enrolment) (change, error) {
 		owner.putToken(left)
 		l.carryOutForMachine(adoption, owner, fee)
 	}, nil
+}
+
+func checkEnrollable(owner, machine *account) error {
+	switch {
+	case machine != nil:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "key %x has an account, and a token enrols only new keys", machine.key[:])
+	case len(owner.readTies().machines) >= protocol.MaxMachines:
+		return errTooManyMachines
+	}
+	return nil
+}
+
+const enrolmentPrefix = "enrolment "
+
+// enrolmentSubject takes the key of a host or of a token.
+func enrolmentSubject(owner, key []byte) string {
+	return fmt.Sprintf("%s%x %x", enrolmentPrefix, owner, key)
+}
+
+// enrolmentExpired gives an enrolment its own epoch and the next, so that checkpoints need not keep its cutoffs for long.
+func enrolmentExpired(then, now uint64) bool { return then+1 < now }
+
+func (s *state) needLiveEnrolment(e *pb.Enrolment) error {
+	own := enrolmentSubject(e.GetOwner(), e.GetHost())
+	switch {
+	case !s.hasRules6():
+		return nil
+	case enrolmentExpired(e.GetEpoch(), s.number()):
+		return s.needEpoch(e.GetEpoch())
+	case e.GetSeenIndex() == 0:
+		return s.needLive(e, own) // it would be older than any token of its epoch
+	}
+	return s.needLive(e, own, enrolmentSubject(e.GetOwner(), e.GetToken()))
+}
+
+// refuseEnrolment logs a refusal, which makes it final. Once an owner's spare refusals are used up, the answer is no longer
+// final. To bar the token instead would let one machine with a wrong name keep the whole fleet out.
+func (s *state) refuseEnrolment(e *pb.Enrolment, owner *account, refusal error) (change, error) {
+	switch {
+	case !s.hasRules6():
+		return nil, refusal
+	case owner.readTies().enrolmentsRefused >= spareRefusals:
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "the enrolment may count only later: %v", refusal)
+	}
+	return func(l *Ledger) {
+		owner.changeTies(func(t *ties) { t.enrolmentsRefused++ })
+		l.cutOff(enrolmentSubject(e.GetOwner(), e.GetHost()))
+	}, refusal
 }
 
 func tokenByKey(t *pb.Token, key []byte) int { return bytes.Compare(t.GetKey(), key) }

@@ -73,7 +73,7 @@ func (s *state) checkFleetOrder(o *pb.OwnerOrder, owner *account) error {
 		}
 		missing += min(lack(machine.message(machine.read()), c.GetAllowance()), ^missing)
 	}
-	return cmp.Or(s.needPayoutDelay(o.GetAddress()), checkRoomFor(o.GetToken(), owner), checkCovers(owner, missing, s.ownersFee(o, owner)))
+	return cmp.Or(s.needPayoutDelay(o.GetAddress(), o.GetWithdrawal()), checkRoomFor(o.GetToken(), owner), checkCovers(owner, missing, s.ownersFee(o, owner)))
 }
 
 func (s *state) feeOfChanges(count int) uint64 {
@@ -93,6 +93,9 @@ func (l *Ledger) carryOutForFleet(o *pb.OwnerOrder, owner *account, fee uint64) 
 	})
 	if o.GetToken() != nil {
 		owner.putToken(o.GetToken())
+	}
+	if o.GetToken().GetMachines() > 0 && l.hasRules6() {
+		l.cutOff(enrolmentSubject(o.GetOwner(), o.GetToken().GetKey()))
 	}
 	for _, c := range o.GetChanges() {
 		machine := l.bank.of(c.GetMachine())

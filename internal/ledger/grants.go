@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -80,17 +81,36 @@ func (s *state) grantsAfter(o *pb.Order) []*pb.Grant {
 	})
 	for _, g := range o.GetGrants() {
 		if len(g.GetRights()) > 0 {
-			spent := s.grantOf(g.GetKey()).GetSpent()
+			spent := cmp.Or(protocol.FindGrant(s.formerGrants, nil, g.GetKey()), s.grantOf(g.GetKey())).GetSpent()
 			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent})
 		}
 	}
-	slices.SortFunc(grants, func(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
+	slices.SortFunc(grants, grantsByKey)
 	return grants
+}
+
+func grantsByKey(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) }
+
+// replaceGrants keeps the spending of each key that loses its grant, since a limit is the key's and outlasts a revocation.
+func (l *Ledger) replaceGrants(next []*pb.Grant) {
+	var former []*pb.Grant
+	for _, g := range slices.Concat(l.grants, l.formerGrants) {
+		if l.hasRules6() && len(g.GetSpent()) > 0 && protocol.FindGrant(next, nil, g.GetKey()) == nil {
+			former = append(former, &pb.Grant{Key: g.GetKey(), Spent: g.GetSpent()})
+		}
+	}
+	slices.SortFunc(former, grantsByKey)
+	l.grants, l.formerGrants = next, former
+}
+
+// lastingFormerGrants returns those whose spending still counts.
+func (s *state) lastingFormerGrants() []*pb.Grant {
+	return slices.DeleteFunc(slices.Clone(s.formerGrants), func(g *pb.Grant) bool { return protocol.Spent(g, s.now) == 0 })
 }
 
 // setGrants leaves each key with one grant at most.
 func (l *Ledger) setGrants(o *pb.Order) {
-	l.grants = l.grantsAfter(o)
+	l.replaceGrants(l.grantsAfter(o))
 	if o.PaymentsKey != nil {
 		l.paymentsKey = o.GetPaymentsKey()
 	}
@@ -116,6 +136,9 @@ func (l *Ledger) spend(grant *pb.Grant, o *pb.Order, short []uint32) {
 	}
 	after := proto.CloneOf(grant)
 	after.Spent = protocol.SpendingAfter(grant, l.now, amount)
+	if l.hasRules6() {
+		after.Spent[len(after.GetSpent())-1].LastAt = l.now
+	}
 	l.grants = slices.Clone(l.grants)
 	l.grants[at] = after // guard: grant-spent
 }

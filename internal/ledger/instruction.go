@@ -48,7 +48,7 @@ func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this key has given all %d instructions that it may in epoch %d; "+
 			"if they were not yours, run `assay host close`", h.instructions, s.number())
 	}
-	if err := s.needPayoutDelay(i.GetAddress()); err != nil {
+	if err := s.needPayoutDelay(i.GetAddress(), i.GetWithdrawal()); err != nil {
 		return nil, err
 	}
 	return func(l *Ledger) { l.instruct(a, i, hash) }, nil

@@ -150,7 +150,14 @@ func (l *Ledger) apply(entry *Reading) (Applied, error) {
 	if entry.court != l.court {
 		entry = l.View().ReadUnchecked(entry.Entry) // it was read before the seed
 	}
+	before := l.now
 	l.advance(entry.GetStamp())
+	if l.hasCome(l.barsEndAt) {
+		l.endBars()
+	}
+	if l.hasCome(l.pulseAt) {
+		l.stretchDelays(before)
+	}
 	l.recovery = l.withNextKey(l.recovery)
 	applied := Applied{Results: l.run(entry)}
 	l.hear(entry.GetBatch(), applied.Results)

@@ -34,6 +34,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkGrants(o), s.checkLimit(grant, o, short))
 	useQuota, overQuota := s.planQuota(grant, o)
 	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId())}, s.signersSubjects(grant), sets, subjectsReliedOnBy(o))...)
+	disturbs := s.subjectsDisturbedBy(o)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
 		return nil, checkRepeat(o, past)
@@ -54,7 +55,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		l.carryOut(o, done)
 		l.spend(grant, o, short)
 		l.cutOff(sets...)
-		l.cutOff(l.subjectsDisturbedBy(o)...)
+		l.cutOff(disturbs...)
 	}, nil
 }
 
@@ -101,6 +102,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.setGrants(o)
 	if o.GetRecovery() != nil {
 		l.recovery = l.appointed(l.recovery, o.GetRecovery())
+		l.watchDelay(l.recovery)
 	}
 	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)

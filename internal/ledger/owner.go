@@ -137,7 +137,7 @@ func (t *ties) checkRepeat(nonce uint64, hash []byte) error {
 	return nil
 }
 
-// cutOffOwner voids all that an owner has signed so far, and after its last spare refusal all that it signs in this epoch.
+// cutOffOwner voids all that an owner has signed so far, and bars it after its last spare refusal.
 func (l *Ledger) cutOffOwner(owner *account) {
 	owner.changeTies(func(t *ties) { t.ordersRefused++ })
 	subject := ownerSubject(owner.key[:])
@@ -145,7 +145,7 @@ func (l *Ledger) cutOffOwner(owner *account) {
 		l.cutOff(subject)
 		return
 	}
-	l.addCutoff(&pb.Cutoff{Subject: subject, Epoch: l.number() + 1})
+	l.bar(subject)
 }
 
 // needRecent refuses something that was signed in a later epoch, or too long ago.
@@ -176,6 +176,8 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 		return wrongKey("key %x has been a host's, and an owner needs a key that no machine has had", o.GetOwner())
 	case machine.read().payee.GetFrozen():
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the operator has frozen host %x, so its funds cannot pass to an owner", o.GetMachine())
+	case machine.read().payee.GetClosed() && s.hasRules6():
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "host %x has closed its account, so its funds cannot pass to an owner", o.GetMachine())
 	case len(owners.machines) >= protocol.MaxMachines:
 		return errTooManyMachines
 	}

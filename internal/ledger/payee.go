@@ -50,16 +50,21 @@ func (s *state) countedMs() uint64 {
 // newWaitMs returns a wait that begins now. The settlement will count the whole epoch off it, so it has the part that is over.
 func (s *state) newWaitMs() uint64 { return s.payoutDelayMs + s.countedMs() }
 
-// holdCredit keeps a credit from leaving as cash for a while. A machine's funds leave only through its owner, so that is held instead.
+// holdCredit keeps a credit from leaving as cash for a while.
 func (l *Ledger) holdCredit(a *account, amount uint64) {
 	if amount == 0 || l.payoutDelayMs == 0 { // guard: hold-credit
 		return
 	}
+	l.cashier(a).changePayee(func(p *pb.Payee) { addHeld(p, amount, l.newWaitMs()) })
+}
+
+// cashier returns the account through which an account's funds leave as cash, ready to be changed. That is a machine's owner.
+func (l *Ledger) cashier(a *account) *account {
 	if owner := a.readTies().owner; len(owner) > 0 {
 		a = l.bank.of(owner)
 		l.remember(a)
 	}
-	a.changePayee(func(p *pb.Payee) { addHeld(p, amount, l.newWaitMs()) })
+	return a
 }
 
 func addHeld(p *pb.Payee, amount, waitMs uint64) {
@@ -111,18 +116,15 @@ func dueAt(h *holding, address string) (amount uint64, what string) {
 	return amount, fmt.Sprintf("due at the address %q", address)
 }
 
-// payeeAfter returns an account's payee once a transfer is carried out. What a payout takes beyond the earnings serves the withdrawal.
-func payeeAfter(h *holding, t *pb.Transfer) *pb.Payee {
-	if t.GetAddress() == "" || t.GetDebit() <= h.earnings { // guard: serve-withdrawal
-		return h.payee
-	}
-	return editedPayee(h.payee, func(p *pb.Payee) { p.Withdrawal -= min(p.GetWithdrawal(), t.GetDebit()-h.earnings) })
-}
-
-// needPayoutDelay refuses a new address in a network whose operator does not pay by them.
-func (s *state) needPayoutDelay(address string) error {
-	if address != "" && s.payoutDelayMs == 0 {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")
+// needPayoutDelay refuses a new address or a withdrawal in a network whose operator does not pay by them.
+func (s *state) needPayoutDelay(address string, withdrawal uint64) error {
+	const text = "this network takes no %s until its operator has run `assay payouts delay`"
+	switch {
+	case s.payoutDelayMs > 0:
+	case address != "":
+		return pb.Refuse(pb.Reason_REASON_LIMIT, text, "payout address")
+	case withdrawal > 0 && s.hasRules6():
+		return pb.Refuse(pb.Reason_REASON_LIMIT, text, "withdrawal")
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	payoutDelaySubject = "payout delay"
-	// frozenSubject is cut off by an order that freezes, and voids only those that thaw.
+	// frozenSubject is cut off by an order that freezes under rules 5, and voids only those that thaw. Later rules have one for each account.
 	frozenSubject = "frozen"
 )
 

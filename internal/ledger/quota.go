@@ -26,8 +26,7 @@ func (s *state) rowsOf(o *pb.Order) uint64 {
 	return uint64(rows)
 }
 
-// planQuota returns the change that counts an order. If the order does not fit, the change
-// voids all that its key signs in the open epoch, so that no further refusal needs an entry.
+// planQuota returns the change that counts an order. If the order does not fit, the change bars its key.
 func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	if grant == nil {
 		return func(*Ledger) {}, nil
@@ -35,8 +34,7 @@ func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	key := grant.GetKey()
 	rows, used := s.rowsOf(o), protocol.QuotaUsed(s.usage, key, s.now)
 	if used > protocol.QuotaRows-rows {
-		void := &pb.Cutoff{Subject: quotaSubject(key), Epoch: s.number() + 1}
-		return func(l *Ledger) { l.addCutoff(void) }, pb.Refuse(pb.Reason_REASON_LIMIT,
+		return func(l *Ledger) { l.bar(quotaSubject(key)) }, pb.Refuse(pb.Reason_REASON_LIMIT,
 			"key %x may order %d rows a day and has ordered %d, so not %d more; use another key, or a later epoch", key, protocol.QuotaRows, used, rows)
 	}
 	return func(l *Ledger) { l.usage = protocol.UsageAfter(l.usage, key, l.now, rows) }, nil

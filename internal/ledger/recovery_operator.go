@@ -12,6 +12,9 @@ import (
 // Recovery returns the operator's recovery key and what waits for its delay, or nil if there is no such key.
 func (v *View) Recovery() *pb.Recovery { return v.recovery }
 
+// CheckOperatorUnfrozen refuses all that the operator's key signs outside the log, while a recovery key takes its place.
+func (v *View) CheckOperatorUnfrozen() error { return v.checkFrozen(v.recovery, nil) }
+
 func checkOperatorsStepShape(o *pb.Order) error {
 	step := o.GetRecovery()
 	if step == nil {
@@ -58,8 +61,10 @@ func (s *state) planTakeover(o *pb.Order) (change, error) {
 	return func(l *Ledger) {
 		l.bank.orders.add(Summarize(o, &pb.PastOrder{Epoch: l.number()}, l.now))
 		l.recovery = l.takenOver(l.recovery)
+		l.watchDelay(l.recovery)
 		if revokes {
-			l.grants, l.paymentsKey = nil, nil
+			l.replaceGrants(nil)
+			l.paymentsKey = nil
 		}
 	}, nil
 }

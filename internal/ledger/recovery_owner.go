@@ -42,6 +42,7 @@ func (l *Ledger) freezeOwner(owner *account) {
 	defer l.bank.transferring.Unlock()
 	l.remember(owner)
 	owner.changeTies(func(t *ties) { t.recovery = l.takenOver(t.recovery) })
+	l.watchDelay(owner.readTies().recovery)
 	owner.forgetWishes()
 }
 
@@ -61,6 +62,7 @@ func (l *Ledger) appointForOwner(owner *account, step *pb.RecoveryStep) {
 		l.cutOff(ownerSubject(owner.key[:])) // what was refused of the frozen key stays so
 	}
 	owner.changeTies(func(t *ties) { t.recovery = l.appointed(t.recovery, step) })
+	l.watchDelay(owner.readTies().recovery)
 }
 
 // settleRecovery carries out, in the next checkpoint's account, what has waited for its delay.

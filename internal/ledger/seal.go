@@ -110,7 +110,7 @@ func (s *state) sealClass(name string, class entrants) *pb.SealedClass {
 	// A key that works at the minimum score takes four epochs to count, so keys that come and go make no class large.
 	var established uint32
 	for row := first; row < first+rows && established < params.GetSmallBelow(); row++ {
-		if s.table.Row(row).Weight >= params.GetMinScore()/2 {
+		if s.table.Row(row).Weight >= s.minScoreOfTable(name)/2 {
 			established++
 		}
 	}
@@ -119,6 +119,18 @@ func (s *state) sealClass(name string, class entrants) *pb.SealedClass {
 		Claims: uint32(len(class.known) + len(class.newcomers)), KnownClaims: uint32(len(class.known)),
 		Small: rows == 0 || established < params.GetSmallBelow(),
 	}
+}
+
+// minScoreOfTable returns a class's minimum score in the units of its weights, which change only at the settlement.
+func (s *state) minScoreOfTable(class string) uint64 {
+	origin := s.origin
+	if class != protocol.MainClass {
+		origin = protocol.FindClass(s.before.GetClasses(), class).GetTableOrigin()
+	}
+	if origin.GetParams() == nil || !s.hasRules6() {
+		return s.paramsOf(class).GetMinScore()
+	}
+	return origin.GetParams().GetMinScore()
 }
 
 // bidder is a claim in the contest for places.

@@ -63,7 +63,8 @@ func (l *Ledger) settle() (Record, error) {
 // keeps reports whether an account goes into the next epoch. Those with nothing left are forgotten, so that throwaway identities do not pile up.
 func (s *state) keeps(next *pb.Account) bool {
 	return next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), s.number()+1) ||
-		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen() || next.GetPayee().GetClosed()
+		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen() || next.GetPayee().GetClosed() ||
+		next.GetPayee().GetAddress() != "" && s.hasRules6() // a payment that bounces must find its address
 }
 
 // endOf returns how a member's claim has ended, or 0 if it has none.

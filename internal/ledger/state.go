@@ -44,6 +44,12 @@ type state struct {
 	grants   []*pb.Grant
 	usage    []*pb.Usage
 	recovery *pb.Recovery
+	// formerGrants keeps what keys had spent when they lost their grants. It is replaced whole.
+	formerGrants []*pb.Grant
+	// pulseAt is when the log must next show that it runs, or 0 if no recovery waits.
+	pulseAt int64
+	// barsEndAt is when the barred subjects are free again, or 0 if there are none.
+	barsEndAt int64
 	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
 	backups    []*pb.Backup
 	orderIndex uint64
@@ -88,6 +94,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups, l.backupsClosed = from.GetNextRoster(), from.GetBackups(), from.GetBackupsClosed()
 	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
+	l.formerGrants = from.GetFormerGrants()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses, l.origin = from.GetClasses(), from.GetTableOrigin()
 	l.summary = &pb.Epoch{
@@ -98,6 +105,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	}
 	l.bookOpeningFunds()
 	l.setParams(from.GetParams())
+	l.stretchDelays(l.now)
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.beginIfDue()
 	return nil

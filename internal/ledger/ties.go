@@ -24,8 +24,8 @@ type ties struct {
 	lastOrders [][]byte
 	// tokens is in order of key, and is replaced whole.
 	tokens []*pb.Token
-	// ordersRefused counts those of the open epoch too, also for an account that has not become an owner.
-	ordersRefused int
+	// These count those of the open epoch too, also for an account that has not become an owner.
+	ordersRefused, enrolmentsRefused int
 }
 
 func (t *ties) lastOrder() []byte {

@@ -23,9 +23,10 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		l.remember(a)
 		a.change(func(h *holding) {
 			h.name = cmp.Or(h.name, t.GetName())
-			h.payee = payeeAfter(h, t)
+			h.payee = l.payeeAfter(h, o, t)
 			h.earnings = earningsAfter(h.earnings, o, t)
 		})
+		l.noteDeposit(a, o, t)
 		l.bookTransfer(a, t, o.GetId())
 		l.holdCredit(a, t.GetCredit())
 		if t.GetName() != "" {
@@ -49,7 +50,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 		covered := t.GetDebit()-min(t.GetDebit(), t.GetCredit()) <= free
 		_, leftOut := slices.BinarySearch(o.GetLeaveOut(), uint32(i))
 		if a := s.bank.of(t.GetHost()); !leftOut && (covered || !o.GetSkipShort()) {
-			if err := protocol.CheckNamesMachine(t, a.message(a.read())); err != nil {
+			if err := cmp.Or(protocol.CheckNamesMachine(t, a.message(a.read())), s.checkMarked(o, t)); err != nil {
 				return nil, err
 			}
 		}
@@ -71,7 +72,7 @@ func (s *state) checkTransfers(o *pb.Order, mayName bool) (short []uint32, _ err
 			h.name, named[name] = name, true
 		}
 		h.balance, room = h.balance+t.GetCredit()-t.GetDebit(), room-t.GetCredit()+t.GetDebit()
-		h.payee = payeeAfter(&h, t)
+		h.payee = s.payeeAfter(&h, o, t)
 		h.earnings = earningsAfter(h.earnings, o, t)
 		drafts[key] = h
 	}

@@ -3,6 +3,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -30,6 +31,8 @@ type Config struct {
 	Weights []uint64
 	// Module, if set, is the first puzzle.
 	Module []byte
+	// Rules is the version that it is founded under, if that is not the newest.
+	Rules uint32
 	// Tune changes the settings that Params returns.
 	Tune func(*pb.Params)
 }
@@ -118,7 +121,7 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
-	n.Genesis.Module = c.Module
+	n.Genesis.Module, n.Genesis.Version = c.Module, cmp.Or(c.Rules, protocol.Version)
 	n.Start(c.Name)
 	return n
 }

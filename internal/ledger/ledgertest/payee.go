@@ -29,5 +29,8 @@ func Token(label string, machines uint32, allowance uint64, until int64) *pb.Tok
 // EnrolmentCommand returns a host's enrolment by the token that a label stands for.
 func (o *Owner) EnrolmentCommand(h *Host, token, name string) *pb.Command {
 	e := &pb.Enrolment{Epoch: o.net.Open().Number(), Owner: o.Public(), Name: name}
+	if o.net.Open().Rules() >= protocol.Version6 {
+		e.SeenIndex = o.net.Open().Index()
+	}
 	return &pb.Command{Kind: &pb.Command_Enrolment{Enrolment: h.Enrolment(e, Key(token))}}
 }

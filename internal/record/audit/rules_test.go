@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -29,7 +30,7 @@ func TestAnExportIsHeldToTheRulesThatItNames(t *testing.T) {
 		t.Errorf("the report is %+v", e)
 	}
 	f.network.Version = protocol.Version1
-	expect(t, Options{}, []*file{f}, "version 1", "rules 5")
+	expect(t, Options{}, []*file{f}, "version 1", fmt.Sprint("rules ", protocol.Version))
 }
 
 func TestARecountMarksVotesAgainstTheOutputs(t *testing.T) {

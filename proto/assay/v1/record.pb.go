@@ -2194,7 +2194,9 @@ type Checkpoint struct {
 	// No keeper's word adds a backup to the list.
 	BackupsClosed bool `protobuf:"varint,162,opt,name=backups_closed,json=backupsClosed,proto3" json:"backups_closed,omitempty"`
 	// What granted keys have lately added to the record.
-	Usage         []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
+	Usage []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
+	// The key and the recent spending of each grant that was taken away, in ascending order of key.
+	FormerGrants  []*Grant `protobuf:"bytes,60001,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2421,6 +2423,13 @@ func (x *Checkpoint) GetBackupsClosed() bool {
 func (x *Checkpoint) GetUsage() []*Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetFormerGrants() []*Grant {
+	if x != nil {
+		return x.FormerGrants
 	}
 	return nil
 }
@@ -4335,8 +4344,10 @@ func (x *Grant) GetSpent() []*Spending {
 type Spending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Record time, in whole hours.
-	Hour          uint64 `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
-	Amount        uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Hour   uint64 `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	Amount uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The stamp of that hour's last order. The amount counts for 24 hours from then, or else from the hour's end.
+	LastAt        int64 `protobuf:"varint,60001,opt,name=last_at,json=lastAt,proto3" json:"last_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4381,6 +4392,13 @@ func (x *Spending) GetHour() uint64 {
 func (x *Spending) GetAmount() uint64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Spending) GetLastAt() int64 {
+	if x != nil {
+		return x.LastAt
 	}
 	return 0
 }
@@ -5203,6 +5221,8 @@ type Enrolment struct {
 	Token []byte `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// As in OwnerOrder.
 	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// As in Order. Rules 5 take no enrolment that has it.
+	SeenIndex uint64 `protobuf:"varint,60001,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	// The host's, and the token's.
 	Signature      []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
 	TokenSignature []byte `protobuf:"bytes,1001,opt,name=token_signature,json=tokenSignature,proto3" json:"token_signature,omitempty"`
@@ -5275,6 +5295,13 @@ func (x *Enrolment) GetName() string {
 	return ""
 }
 
+func (x *Enrolment) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
+	}
+	return 0
+}
+
 func (x *Enrolment) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
@@ -5306,8 +5333,10 @@ type Payee struct {
 	Frozen bool `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// The hash of its last instruction, other than one to close.
 	LastInstruction []byte `protobuf:"bytes,8,opt,name=last_instruction,json=lastInstruction,proto3" json:"last_instruction,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its last deposit, or a machine's, until that is taken back. A debit of just this amount must say whether it does so.
+	LastCredit    uint64 `protobuf:"varint,60001,opt,name=last_credit,json=lastCredit,proto3" json:"last_credit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payee) Reset() {
@@ -5394,6 +5423,13 @@ func (x *Payee) GetLastInstruction() []byte {
 		return x.LastInstruction
 	}
 	return nil
+}
+
+func (x *Payee) GetLastCredit() uint64 {
+	if x != nil {
+		return x.LastCredit
+	}
+	return 0
 }
 
 // A credit that the operator may not have matched with the bank yet.
@@ -7948,7 +7984,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xa7\b\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xdf\b\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -7983,7 +8019,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12*\n" +
 	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\x12&\n" +
 	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\x12&\n" +
-	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\"r\n" +
+	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x126\n" +
+	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\"r\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
@@ -8159,10 +8196,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06rights\x18\x02 \x03(\x0e2\x0f.assay.v1.RightR\x06rights\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12(\n" +
-	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\"6\n" +
+	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\"Q\n" +
 	"\bSpending\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x04R\x04hour\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"A\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x19\n" +
+	"\alast_at\x18\xe1\xd4\x03 \x01(\x03R\x06lastAt\"A\n" +
 	"\x05Usage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\x04R\x04hour\x12\x12\n" +
@@ -8238,15 +8276,17 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bmachines\x18\x02 \x01(\rR\bmachines\x12\x1c\n" +
 	"\tallowance\x18\x03 \x01(\x04R\tallowance\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xbe\x01\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xdf\x01\n" +
 	"\tEnrolment\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\fR\x05token\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1d\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1f\n" +
+	"\n" +
+	"seen_index\x18\xe1\xd4\x03 \x01(\x04R\tseenIndex\x12\x1d\n" +
 	"\tsignature\x18\xe8\a \x01(\fR\tsignature\x12(\n" +
-	"\x0ftoken_signature\x18\xe9\a \x01(\fR\x0etokenSignature\"\x85\x02\n" +
+	"\x0ftoken_signature\x18\xe9\a \x01(\fR\x0etokenSignature\"\xa8\x02\n" +
 	"\x05Payee\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fnext_address\x18\x02 \x01(\tR\vnextAddress\x12 \n" +
@@ -8258,7 +8298,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04held\x18\x05 \x03(\v2\x0e.assay.v1.HeldR\x04held\x12\x16\n" +
 	"\x06closed\x18\x06 \x01(\bR\x06closed\x12\x16\n" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12)\n" +
-	"\x10last_instruction\x18\b \x01(\fR\x0flastInstruction\"7\n" +
+	"\x10last_instruction\x18\b \x01(\fR\x0flastInstruction\x12!\n" +
+	"\vlast_credit\x18\xe1\xd4\x03 \x01(\x04R\n" +
+	"lastCredit\"7\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xe5\x01\n" +
@@ -8733,79 +8775,80 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	49, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
 	24, // 25: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
 	47, // 26: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	29, // 27: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 28: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 29: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	51, // 30: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 31: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	41, // 32: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	19, // 33: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	16, // 34: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 35: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	51, // 36: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	43, // 37: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	45, // 38: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	50, // 39: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 40: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	46, // 41: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	48, // 42: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	48, // 43: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	48, // 44: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	52, // 45: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	21, // 46: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	53, // 47: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	50, // 48: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	56, // 49: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	55, // 50: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	59, // 51: assay.v1.Payee.held:type_name -> assay.v1.Held
-	27, // 52: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	28, // 53: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	30, // 54: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	33, // 55: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	40, // 56: assay.v1.Command.share:type_name -> assay.v1.Share
-	42, // 57: assay.v1.Command.order:type_name -> assay.v1.Order
-	31, // 58: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	34, // 59: assay.v1.Command.call:type_name -> assay.v1.Call
-	36, // 60: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	54, // 61: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	35, // 62: assay.v1.Command.join:type_name -> assay.v1.Join
-	38, // 63: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	37, // 64: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	26, // 65: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	60, // 66: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	57, // 67: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	44, // 68: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	61, // 69: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	62, // 70: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	63, // 71: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	65, // 72: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,  // 73: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 74: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 75: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	33, // 76: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	67, // 77: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	67, // 78: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	67, // 79: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	39, // 80: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 81: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	29, // 82: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	69, // 83: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	68, // 84: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	70, // 85: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	16, // 86: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,  // 87: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,  // 88: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 89: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	66, // 90: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	72, // 91: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 92: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	73, // 93: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,  // 94: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	95, // [95:95] is the sub-list for method output_type
-	95, // [95:95] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	45, // 27: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	29, // 28: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,  // 29: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,  // 30: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	51, // 31: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 32: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	41, // 33: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	19, // 34: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	16, // 35: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 36: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	51, // 37: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	43, // 38: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	45, // 39: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	50, // 40: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 41: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	46, // 42: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	48, // 43: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	48, // 44: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	48, // 45: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	52, // 46: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	21, // 47: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	53, // 48: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	50, // 49: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	56, // 50: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	55, // 51: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	59, // 52: assay.v1.Payee.held:type_name -> assay.v1.Held
+	27, // 53: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	28, // 54: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	30, // 55: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	33, // 56: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	40, // 57: assay.v1.Command.share:type_name -> assay.v1.Share
+	42, // 58: assay.v1.Command.order:type_name -> assay.v1.Order
+	31, // 59: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	34, // 60: assay.v1.Command.call:type_name -> assay.v1.Call
+	36, // 61: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	54, // 62: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	35, // 63: assay.v1.Command.join:type_name -> assay.v1.Join
+	38, // 64: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	37, // 65: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	26, // 66: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	60, // 67: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	57, // 68: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	44, // 69: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	61, // 70: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	62, // 71: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	63, // 72: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	65, // 73: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,  // 74: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 75: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 76: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	33, // 77: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	67, // 78: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	67, // 79: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	67, // 80: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	39, // 81: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 82: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	29, // 83: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	69, // 84: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	68, // 85: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	70, // 86: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	16, // 87: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,  // 88: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,  // 89: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 90: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	66, // 91: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	72, // 92: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 93: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	73, // 94: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,  // 95: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A debit of the deposit either pays it out or takes a credit back. It undoes the last credit if it has just that amount
+// and is marked as a deposit. Any other is taken for cash, so it serves a withdrawal and frees nothing early.
+
+// beyond returns what is left of an amount once a part is taken, or 0.
+func beyond(amount, part uint64) uint64 { return amount - min(amount, part) }
+
+func matchesLastCredit(p *pb.Payee, t *pb.Transfer) bool {
+	return t.GetDebit() > 0 && t.GetDebit() == p.GetLastCredit() && t.GetCredit() == 0 && t.GetAddress() == ""
+}
+
+// checkMarked refuses a debit that would take earnings, though it may be meant to undo a credit.
+func (s *state) checkMarked(o *pb.Order, t *pb.Transfer) error {
+	a := s.bank.of(t.GetHost())
+	h := a.read()
+	if o.GetEarnings() || o.GetDeposit() || o.GetSkipShort() || h.earnings == 0 || !matchesLastCredit(h.payee, t) ||
+		beyond(protocol.Total(a.message(h)), h.earnings) < t.GetDebit() {
+		return nil
+	}
+	return pb.Refuse(pb.Reason_REASON_CONFLICT, "the last credit of key %x was %d too, and this debit would take its earnings first; "+
+		"set deposit if it undoes the credit, or earnings if it pays earnings", t.GetHost(), t.GetDebit())
+}
+
+// payeeAfter returns an account's payee once a transfer is carried out. What it pays out of the deposit serves the withdrawal.
+func (s *state) payeeAfter(h *holding, o *pb.Order, t *pb.Transfer) *pb.Payee {
+	served := beyond(t.GetDebit(), h.earnings)
+	switch {
+	case t.GetAddress() != "":
+	case !s.hasRules6(), o.GetEarnings(), o.GetDeposit() && matchesLastCredit(h.payee, t):
+		served = 0
+	case o.GetDeposit():
+		served = t.GetDebit()
+	}
+	if served == 0 { // guard: serve-withdrawal
+		return h.payee
+	}
+	return editedPayee(h.payee, func(p *pb.Payee) { p.Withdrawal = beyond(p.GetWithdrawal(), served) })
+}
+
+// noteDeposit keeps the last credit, and ends the hold on credits that a transfer takes back. It comes before the balance changes.
+func (l *Ledger) noteDeposit(a *account, o *pb.Order, t *pb.Transfer) {
+	if !l.hasRules6() {
+		return
+	}
+	if o.GetDeposit() && t.GetDebit() > 0 {
+		l.takeBack(a, t)
+	}
+	if !o.GetEarnings() && t.GetCredit() > 0 {
+		l.cashier(a).changePayee(func(p *pb.Payee) { p.LastCredit = t.GetCredit() })
+	}
+}
+
+func (l *Ledger) takeBack(a *account, t *pb.Transfer) {
+	cashier := l.cashier(a)
+	h := cashier.read()
+	if cashier != a {
+		h.balance += a.read().balance
+	}
+	cleared := beyond(beyond(h.balance, h.earnings), protocol.HeldCredits(h.payee))
+	cashier.changePayee(func(p *pb.Payee) {
+		if matchesLastCredit(p, t) {
+			p.LastCredit, cleared = 0, 0
+		}
+		releaseHeld(p, beyond(t.GetDebit(), cleared))
+	})
+}
+
+// releaseHeld takes the oldest holds first, so that no later credit clears early.
+func releaseHeld(p *pb.Payee, amount uint64) {
+	for _, held := range p.GetHeld() {
+		held.Amount, amount = beyond(held.GetAmount(), amount), beyond(amount, held.GetAmount())
+	}
+	p.Held = slices.DeleteFunc(p.Held, func(held *pb.Held) bool { return held.GetAmount() == 0 })
+}
