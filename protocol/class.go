@@ -20,8 +20,11 @@ const (
 	MainClassName = "main"
 	// MaxClasses bounds the others.
 	MaxClasses = 16
-	// DefaultSmallBelow is the small_below of a class or a network that starts with no hosts.
-	DefaultSmallBelow = 256
+	// DefaultSmallBelow is the small_below of a class or a network that starts with no hosts. Keys are free, so no count
+	// of them shows that owners are spread. Such a class stays small until the operator lowers this.
+	DefaultSmallBelow = MaxClaims
+	// AdvisedSmallBelow is what to lower it to.
+	AdvisedSmallBelow = 256
 )
 
 var className = regexp.MustCompile(`^[a-z0-9-]{1,32}$`)

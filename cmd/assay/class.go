@@ -18,7 +18,7 @@ import (
 )
 
 // With these places, every class that a network may have fits beside a default main one. A trial's claims are free, and keepers run all their samples.
-const classPlaces, trialPlaces = 50_000, protocol.DefaultSmallBelow
+const classPlaces, trialPlaces = 50_000, protocol.AdvisedSmallBelow
 
 func init() { root.AddCommand(classCommand()) }
 

@@ -73,8 +73,8 @@ func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testin
 			t.Errorf("an order of the thief's gives %v", err)
 		}
 	}
-	c.Advance(2 * shortestUsualDelay)
 	c.Until("the takeover is due", func() bool {
+		c.Advance(shortestUsualDelay / 30) // one long step would be an outage, which does not count
 		_, err := c.Client.ConfirmTakeover(ctx, new(pb.ConfirmTakeoverRequest))
 		return err == nil
 	})

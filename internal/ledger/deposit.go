@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -51,14 +52,15 @@ func (l *Ledger) noteDeposit(a *account, o *pb.Order, t *pb.Transfer) {
 		return
 	}
 	if o.GetDeposit() && t.GetDebit() > 0 {
-		l.takeBack(a, t)
+		l.takeBack(a, t, bytes.Equal(l.signerOf(o), l.operatorKey()))
 	}
 	if !o.GetEarnings() && t.GetCredit() > 0 {
 		l.cashier(a).changePayee(func(p *pb.Payee) { p.LastCredit = t.GetCredit() })
 	}
 }
 
-func (l *Ledger) takeBack(a *account, t *pb.Transfer) {
+// takeBack lets only the operator end a hold, since holds are there to catch the thief of a granted key.
+func (l *Ledger) takeBack(a *account, t *pb.Transfer, byOperator bool) {
 	cashier := l.cashier(a)
 	h := cashier.read()
 	if cashier != a {
@@ -69,7 +71,9 @@ func (l *Ledger) takeBack(a *account, t *pb.Transfer) {
 		if matchesLastCredit(p, t) {
 			p.LastCredit, cleared = 0, 0
 		}
-		releaseHeld(p, beyond(t.GetDebit(), cleared))
+		if byOperator {
+			releaseHeld(p, beyond(t.GetDebit(), cleared))
+		}
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -115,7 +117,7 @@ func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
 	accept(t, g.Order(&pb.Order{Id: "delay", PayoutDelayMs: payoutDelayMs}))
 	accept(t, g.Post(g.order(g.owner, &pb.OwnerOrder{Address: "thief", Withdrawal: new(uint64(1)), Token: ledgertest.Token("thief", 1, 1, math.MaxInt64)})))
 	accept(t, g.Post(g.takeover()))
-	if a := g.AccountOf(g.owner.Public()); a.GetPayee() != nil || len(a.GetTokens()) > 0 {
+	if a := g.AccountOf(g.owner.Public()); !proto.Equal(a.GetPayee(), &pb.Payee{LastCredit: ledgertest.Funds}) || len(a.GetTokens()) > 0 {
 		t.Errorf("the account is %v", a)
 	}
 }

@@ -21,7 +21,7 @@ func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
 	tr := newTrial(t, ledgertest.Config{})
 	accept(t, tr.claimant.Claim(score, score))
 	usual := tr.epoch().Summary().GetSealAt()
-	tr.RunTo(tr.Now + 6000)
+	tr.RunTo(usual - window/4)
 	for range 10 {
 		tr.Outage(8000)
 		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
@@ -127,10 +127,10 @@ func TestOneFaultyKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 		for turn := range len(others) + 1 {
 			for _, outageMs := range []int64{0, window / 2} {
 				n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-				n.Now += window / 4
+				n.Now += window / 3
 				n.Beat()
 				from := n.Now
-				n.Now += 3 * window / 4
+				n.Now += 2 * window / 3
 				beat(n, from+outageMs, others[:turn]...)
 				n.LogAs(liar, ledgertest.Heartbeat(from+window/2-outageMs, 1<<62))
 				beat(n, from+outageMs, others[turn:]...)

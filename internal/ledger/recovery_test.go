@@ -130,7 +130,7 @@ func TestARecoveryKeyWinsWhateverAThiefDoesWithTheOperatorsKey(t *testing.T) {
 			}
 			g.Settle()
 			wantRefusal(t, g.Post(g.recovered()), pb.Reason_REASON_TOO_EARLY)
-			g.Outage(recoveryDelayMs)
+			passRunning(g.Net, recoveryDelayMs)
 			now := g.Open()
 			if !proto.Equal(now.Roster(), frozen.Roster()) || len(now.Roster().GetKeepers()) < 4 || len(now.Grants())+len(now.PaymentsKey()) > 0 {
 				t.Errorf("the thief is left with roster %v and grants %v", now.Roster(), now.Grants())
@@ -160,7 +160,7 @@ func TestBothKeysTogetherEndATakeoverForGood(t *testing.T) {
 
 	// Keepers may have given their word once the delay is over, so it is then too late.
 	accept(t, g.Post(g.takeover(true)))
-	g.Outage(recoveryDelayMs)
+	passRunning(g.Net, recoveryDelayMs)
 	wantRefusal(t, g.Post(g.appointment(nil, &g.recovery)), wrongKey)
 }
 
@@ -183,7 +183,7 @@ func TestALostRecoveryKeyIsReplacedAfterItsDelay(t *testing.T) {
 	accept(t, g.Post(g.appointment(g.recovery.SigningKey(), nil)))
 	early := g.takeover(false)
 	wantRefusal(t, g.Post(early), wrongKey)
-	g.Outage(recoveryDelayMs)
+	passRunning(g.Net, recoveryDelayMs)
 	wantRefusal(t, g.Post(lost), wrongKey)
 	wantRefusal(t, g.Post(early), pb.Reason_REASON_CONFLICT)
 	accept(t, g.Post(g.takeover(false)))
@@ -196,7 +196,7 @@ func TestGuardedKeepersChangeOnceInADelayAndOnlyWithTheirShares(t *testing.T) {
 	wantRefusal(t, g.Post(orderBy(g.Net, g.Operator, junk)), pb.Reason_REASON_BAD_SIGNATURE)
 	accept(t, g.removeLastKeeper(true))
 	wantRefusal(t, g.removeLastKeeper(true), pb.Reason_REASON_LIMIT)
-	g.Outage(recoveryDelayMs)
+	passRunning(g.Net, recoveryDelayMs)
 	accept(t, g.removeLastKeeper(true))
 	accept(t, g.Post(g.appointment(g.recovery.SigningKey(), &g.recovery)))
 	accept(t, g.removeLastKeeper(true))
@@ -279,7 +279,7 @@ func TestAnOwnersRecoveryKeyWinsAgainstAThiefWhoUsesUpItsOrders(t *testing.T) {
 	for _, cmd := range []*pb.Command{early, g.funding(g.owner, 5), g.appointment(nil, &g.owner)} {
 		wantRefusal(t, g.Post(cmd), wrongKey)
 	}
-	g.Outage(recoveryDelayMs)
+	passRunning(g.Net, recoveryDelayMs)
 	g.Settle()
 	wantRefusal(t, g.Post(early), pb.Reason_REASON_CONFLICT)
 	wantRefusal(t, g.Post(g.funding(g.owner, 5)), wrongKey)
@@ -295,7 +295,7 @@ func TestAnOwnerWithBothKeysBeatsAThiefOfItsRecoveryKey(t *testing.T) {
 	g.Settle()
 	accept(t, g.Post(g.appointment(g.NewHost("next").Public(), &g.recovery)))
 	wantRefusal(t, g.Post(g.takeover()), wrongKey)
-	g.Outage(recoveryDelayMs)
+	passRunning(g.Net, recoveryDelayMs)
 	g.Settle()
 	accept(t, g.Post(g.funding(g.owner, 7)))
 }

@@ -22,7 +22,9 @@ func TestALowerDelayCutsEveryWaitToItselfAndNoFurther(t *testing.T) {
 
 	b.RunTo(b.Now + 50_000)
 	accept(t, b.order(&pb.Order{PayoutDelayMs: payoutDelayMs}))
-	accept(t, b.order(&pb.Order{Deposit: true, Transfers: []*pb.Transfer{{Host: h.Public(), Debit: planted}}}))
+	clerk := inOperatorsName(b.Net, "clerk") // whose debit leaves the hold
+	grantTo(t, b.Net, clerk, protocol.NoLimit, pb.Right_RIGHT_DEBIT)
+	accept(t, b.Post(orderBy(b.Net, clerk, &pb.Order{Deposit: true, Transfers: []*pb.Transfer{{Host: h.Public(), Debit: planted}}})))
 	b.throughDelay(func() {
 		b.wantDue(h.Public(), 0)
 		equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), "home")

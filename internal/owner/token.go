@@ -39,16 +39,19 @@ func ParseToken(text []byte) (Token, error) {
 
 // Enrol makes a host a machine of the token's owner. A name is optional, and goes after the owner's. It is safe to repeat.
 func (t Token) Enrol(ctx context.Context, c *client.Client, host protocol.Signer, name string) error {
-	owner, err := Find(ctx, c, hex.EncodeToString(t.Owner))
+	d, err := NewDrafter(ctx, c, hex.EncodeToString(t.Owner))
 	if err != nil {
 		return err
 	}
-	open, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))
-	if err != nil {
-		return err
+	open := d.now.GetEpoch()
+	enrolment := &pb.Enrolment{Epoch: open.GetNumber(), Owner: t.Owner, Name: machineName(d.owner, name)}
+	if protocol.RulesOf(open) >= protocol.Version6 {
+		enrolment.SeenIndex = d.now.GetIndex()
 	}
-	enrolment := &pb.Enrolment{Epoch: open.GetEpoch().GetNumber(), Owner: t.Owner, Name: machineName(owner, name)}
 	_, err = c.PostEnrolment(ctx, &pb.PostEnrolmentRequest{Enrolment: host.Enrolment(enrolment, t.Secret)})
+	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_EARLY {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%v", err) // that answer is not final
+	}
 	return err
 }
 

@@ -21,13 +21,22 @@ type Renewer struct {
 	Successions func() []*pb.Succession
 	// AskOthers, if set, returns the longest chain of replacements that other servers know.
 	AskOthers func(context.Context) []*pb.Succession
-	Logger    *slog.Logger
+	// CheckUnfrozen, if set, fails while the server knows that a recovery has frozen the operator's key.
+	CheckUnfrozen func() error
+	Logger        *slog.Logger
 }
 
 // CheckOperator refuses a signature that is not by the operator's latest key. It needs no quorum: a server
 // that was down while the key was replaced learns of that from the caller's chain, or from the other servers.
 func (s Renewer) CheckOperator(ctx context.Context, offered []*pb.Succession, hash, signature []byte) error {
 	known := protocol.Longest(s.Successions(), s.Network.GetSuccessions())
+	// Only a recovery ends the freeze. The frozen key can sign any other succession itself.
+	recovered := protocol.Extends(offered, known) && protocol.Recoveries(offered) > protocol.Recoveries(s.Successions())
+	if s.CheckUnfrozen != nil && !recovered {
+		if err := s.CheckUnfrozen(); err != nil {
+			return err
+		}
+	}
 	// The first check keeps strangers from making it ask.
 	if err := s.checkAfter(known, offered, hash, signature); err != nil || s.AskOthers == nil {
 		return err

@@ -4,9 +4,10 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { Activation } from "./activation.js";
 import { isBlsKey, threshold } from "./bls.js";
 import { MAIN, checkClasses, withShared, type MachineClass } from "./classes.js";
+import { ENROLMENT } from "./cutoffs.js";
 import { demand } from "./errors.js";
 import { EMPTY, MAX_INT64, hex, least, same } from "./frame.js";
-import { checkGrants } from "./grants.js";
+import { checkGrants, noteFormerGrants, stillCounts } from "./grants.js";
 import { chainFact, checkpointHash, holdersHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { isModuleOf, type Puzzle } from "./puzzle.js";
@@ -79,6 +80,7 @@ export class Books {
   paymentsKey: Uint8Array;
   /** By key in hex. */
   grants: Map<string, pb.Grant>;
+  readonly formerGrants: Map<string, pb.Grant>;
   usage: pb.Usage[];
   /** The operator's. */
   recovery: pb.Recovery | undefined;
@@ -138,6 +140,7 @@ export class Books {
     this.paymentsKey = start.paymentsKey;
     this.nextClasses = start.classes;
     this.grants = new Map(start.grants.map((grant) => [hex(grant.key), grant]));
+    this.formerGrants = new Map(start.formerGrants.map((grant) => [hex(grant.key), grant]));
     this.usage = start.usage;
     this.recovery = start.recovery;
     this.payoutDelayMs = start.payoutDelayMs;
@@ -178,6 +181,7 @@ export class Books {
   }
 
   revokeAll(): void {
+    noteFormerGrants(this, new Map());
     this.grants.clear();
     this.paymentsKey = EMPTY;
   }
@@ -239,7 +243,12 @@ export class Books {
   close(origins: ReadonlyMap<string, pb.TableOrigin>): pb.Checkpoint {
     const epoch = this.epoch + 1n;
     const holds = (a: pb.Account) =>
-      a.balance > 0n || a.bond > 0n || a.weight > 0n || a.payee?.frozen || a.payee?.closed;
+      a.balance > 0n ||
+      a.bond > 0n ||
+      a.weight > 0n ||
+      a.payee?.frozen ||
+      a.payee?.closed ||
+      (this.rules >= 6 && a.payee?.address);
     const markedHost = (a: pb.Account) => this.rules >= 4 && a.weightedEpoch > 0n && hasMark(a.key);
     const accounts = [...this.accounts.values()]
       .filter((a) => holds(a) || isKnown(a, epoch) || a.owner.length > 0 || a.nonce > 0n || markedHost(a))
@@ -269,6 +278,9 @@ export class Books {
         tableOrigin: origins.get(name),
       })),
       grants: [...this.grants.values()].sort((a, b) => Buffer.compare(a.key, b.key)),
+      formerGrants: [...this.formerGrants.values()]
+        .filter(({ spent }) => spent.some((s) => stillCounts(s, this.now)))
+        .sort((a, b) => Buffer.compare(a.key, b.key)),
       usage: this.usage,
       recovery: this.recovery,
       payoutDelayMs: this.payoutDelayMs,
@@ -277,7 +289,9 @@ export class Books {
       factCount: this.start.factCount + BigInt(this.facts.length),
       factsHash: this.facts.reduce((chain, fact) => chainFact(this.networkId, chain, fact), this.start.factsHash),
       orders,
-      cutoffs: [...this.cutoffs.values()].filter(lasts),
+      cutoffs: [...this.cutoffs.values()].filter((c) =>
+        c.subject.startsWith(ENROLMENT) ? c.epoch === this.epoch : lasts(c),
+      ),
       backups: [...this.backups.values()].sort((a, b) => Number(a.id - b.id)),
       backupsClosed: this.backupsClosed,
       previousHash: this.startHash,

@@ -2,7 +2,7 @@
 import type { DescField, DescMessage, Message } from "@bufbuild/protobuf";
 import { isReflectList, isReflectMessage, reflect, type ReflectMessage } from "@bufbuild/protobuf/reflect";
 import { BadInput, demand } from "./errors.js";
-import { FIRST_ADDITION } from "./more.js";
+import { FIELDS_A_VERSION, FIRST_ADDITION } from "./more.js";
 
 /** The first version that has additions. */
 const ADDITIONS_VERSION = 5;
@@ -16,7 +16,7 @@ const NUMBERS: Record<string, string> = {
   Ballot: "1-11 60",
   Batch: "1-6",
   Call: "1-3",
-  Checkpoint: "1-15 40 60-61 70 90 140 160-163 180 200-201",
+  Checkpoint: "1-15 40 60-61 70 90 140 160-163 180 200-201 60001",
   Claim: "1-6 60 140 200",
   ClaimRecord: "1-19",
   Class: "1-3 1000",
@@ -26,7 +26,7 @@ const NUMBERS: Record<string, string> = {
   Consent: "1-4 80-81",
   Counts: "1-16 140",
   Cutoff: "1-3",
-  Enrolment: "1-5 1000-1001",
+  Enrolment: "1-5 1000-1001 60001",
   Entry: "1-3",
   Epoch: "1-34 80 140 150-152 200-201 210",
   Fact: "1-11 140",
@@ -47,7 +47,7 @@ const NUMBERS: Record<string, string> = {
   OwnerOrder: "1-10 160 180-183 1060",
   Params: "1-13 140-141 150-152",
   PastOrder: "1-3 60",
-  Payee: "1-8",
+  Payee: "1-8 60001",
   Payout: "1-17 150-151",
   Readiness: "1-3",
   Recall: "1-2",
@@ -64,7 +64,7 @@ const NUMBERS: Record<string, string> = {
   SealedClass: "1-6",
   Seat: "1-2",
   Share: "1-7",
-  Spending: "1-2",
+  Spending: "1-2 60001",
   Succession: "1-3 1060-1061",
   TableOrigin: "1-2 150",
   Token: "1-4",
@@ -93,7 +93,10 @@ export function checkFields(version: number, schema: DescMessage, message: Messa
   visitFields(reflect(schema, message), (field) => {
     if (!isKnownField(field)) throw unknownPart(nameOf(field));
     if (field.number >= FIRST_ADDITION)
-      demand(version >= ADDITIONS_VERSION, `version ${version} has no ${nameOf(field)}`);
+      demand(
+        version >= Math.max(ADDITIONS_VERSION, Math.floor(field.number / FIELDS_A_VERSION)),
+        `version ${version} has no ${nameOf(field)}`,
+      );
   });
 }
 

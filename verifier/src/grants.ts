@@ -46,16 +46,32 @@ export function rightsOf({ grants, now }: Books, key: Uint8Array): pb.Right[] {
   return grant && (grant.until === 0n || grant.until > now) ? grant.rights : [];
 }
 
+export function stillCounts({ hour, lastAt }: pb.Spending, now: bigint): boolean {
+  return hour >= now / HOUR_MS - LIMIT_HOURS && (lastAt === 0n || now - lastAt < LIMIT_HOURS * HOUR_MS);
+}
+
+/** Keeps the spending of each key that the next grants lack. */
+export function noteFormerGrants({ rules, grants, formerGrants }: Books, next: Map<string, pb.Grant>): void {
+  if (rules < 6) return;
+  for (const [name, { key, spent }] of grants)
+    if (spent.length > 0) formerGrants.set(name, create(pb.GrantSchema, { key, spent }));
+  for (const name of next.keys()) formerGrants.delete(name);
+}
+
 /** What a grant has spent after a further amount, unless that is past its limit. */
-export function spentAfter({ spent, limit }: pb.Grant, now: bigint, amount: bigint): pb.Spending[] | undefined {
+export function spentAfter(
+  { spent, limit }: pb.Grant,
+  { now, rules }: Books,
+  amount: bigint,
+): pb.Spending[] | undefined {
   if (amount === 0n) return spent;
   const hour = now / HOUR_MS;
-  const recent = spent.filter((s) => s.hour >= hour - LIMIT_HOURS);
+  const recent = spent.filter((s) => stillCounts(s, now));
   if (least(amount + sum(recent, (s) => s.amount), MAX_UINT64) > limit) return undefined;
   const earlier = recent.find((s) => s.hour === hour)?.amount ?? 0n;
   return [
     ...recent.filter((s) => s.hour < hour),
-    create(pb.SpendingSchema, { hour, amount: least(earlier + amount, MAX_UINT64) }),
+    create(pb.SpendingSchema, { hour, amount: least(earlier + amount, MAX_UINT64), lastAt: rules >= 6 ? now : 0n }),
   ];
 }
 
@@ -68,7 +84,7 @@ export function keysAfter(books: Books, order: pb.Order): Pick<Books, "grants" |
     const key = hex(grant.key);
     if (same(grant.key, paymentsKey)) paymentsKey = EMPTY;
     if (grant.rights.length === 0) grants.delete(key);
-    else grants.set(key, { ...grant, spent: books.grants.get(key)?.spent ?? [] });
+    else grants.set(key, { ...grant, spent: (books.grants.get(key) ?? books.formerGrants.get(key))?.spent ?? [] });
   }
   return grants.size <= MAX_GRANTS ? { grants, paymentsKey } : undefined;
 }

@@ -5,6 +5,7 @@ import { H, type Field } from "./frame.js";
 
 export const FIRST_ADDITION = 100;
 const FIRST_UNHASHED = 1000;
+export const FIELDS_A_VERSION = 10_000;
 
 /** Messages of one type. An absent one still takes its place in the row. */
 type Run = [DescMessage, readonly (Message | undefined)[]];
@@ -29,7 +30,7 @@ export function whole(schema: DescMessage, message: Message): Uint8Array {
 }
 
 function hashedFields({ fields }: DescMessage): DescField[] {
-  return fields.filter(({ number }) => number < FIRST_UNHASHED).sort((a, b) => a.number - b.number);
+  return fields.filter(({ number }) => number % FIELDS_A_VERSION < FIRST_UNHASHED).sort((a, b) => a.number - b.number);
 }
 
 function numbered(message: ReflectMessage, fields: DescField[]): Field[][] {

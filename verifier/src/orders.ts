@@ -8,7 +8,7 @@ import { MAIN, classesAfter, fit } from "./classes.js";
 import { cutOff, isLive, keySubject, openedSubject, quotaSubject } from "./cutoffs.js";
 import { demand, within } from "./errors.js";
 import { hex, least, same, sum } from "./frame.js";
-import { checkGrants, keysAfter, spentAfter } from "./grants.js";
+import { checkGrants, keysAfter, noteFormerGrants, spentAfter } from "./grants.js";
 import * as hashes from "./hashes.js";
 import { signedByAny } from "./joint.js";
 import {
@@ -22,7 +22,7 @@ import {
 } from "./keys.js";
 import { checkAdditions, checkOrder, checkOrderKeys, checkOrderRows } from "./limits.js";
 import { inRange } from "./money.js";
-import { changePayee, clearOf, dueTo, holdCredit, payeeOf } from "./payees.js";
+import { changePayee, clearOf, dueTo, holdCredit, matches, needsMark, payeeOf, takeBack } from "./payees.js";
 import { isModuleOf } from "./puzzle.js";
 import { useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
@@ -119,23 +119,23 @@ function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant
   if (grant) {
     const spent = spentAfter(
       grant,
-      books.now,
+      books,
       sum(made, ({ credit, debit }) => credit + debit),
     );
     if (!spent) return false;
     keys.grants.set(hex(grant.key), { ...grant, spent });
   }
 
+  noteFormerGrants(books, keys.grants);
   Object.assign(books, settings, keys);
   books.payoutDelayMs = order.payoutDelayMs || books.payoutDelayMs;
   for (const [key, account] of changed) {
     if (!books.accounts.has(key)) cutOff(books, openedSubject(account.key));
     books.accounts.set(key, account);
   }
-  for (const { host, credit, debit } of made) {
+  for (const { credit, debit } of made) {
     books.totals.credited += credit;
     books.totals.debited += debit;
-    holdCredit(books, books.account(host), credit);
   }
   for (const key of order.freeze) changePayee(books.account(key), { frozen: true });
   for (const key of order.thaw) changePayee(books.account(key), { frozen: false });
@@ -168,17 +168,27 @@ export function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex:
 function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
   const { transfers, skipShort, leaveOut, earnings, deposit } = order;
   const namesMachines = order.namesMachines || books.rules >= 5;
+  const byOperator = same(signingKey(books.rules, books.network.operatorKey, order), operatorKey(books.network, books.roster));
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));
   let { room } = books;
-  for (const [place, { host, name, credit, debit, address }] of transfers.entries()) {
+  const draftOf = (key: Uint8Array) => ({
+    ...(changed.get(hex(key)) ?? books.accounts.get(hex(key)) ?? create(pb.AccountSchema, { key })),
+  });
+  for (const [place, transfer] of transfers.entries()) {
+    const { host, name, credit, debit, address } = transfer;
     const key = hex(host);
-    const account = { ...(changed.get(key) ?? books.accounts.get(key) ?? create(pb.AccountSchema, { key: host })) };
+    const account = draftOf(host);
     const uncovered = address
       ? !order.alreadyPaid && debit > (dueTo(account, address) ?? -1n)
       : earnings && debit > credit + clearOf(account);
-    const withdrawn = address ? debit - least(debit, account.earnings) : 0n;
+    const serves = address || (books.rules >= 6 && !earnings && !(deposit && matches(account, transfer)));
+    const withdrawn = serves ? debit - (deposit ? 0n : least(debit, account.earnings)) : 0n;
+    const cashier = account.owner.length > 0 ? draftOf(account.owner) : account;
+    if (books.rules >= 6 && deposit) takeBack(cashier, account, transfer, byOperator);
+    if (books.rules >= 6 && !earnings && credit > 0n) changePayee(cashier, { lastCredit: credit });
+    holdCredit(books, cashier, credit, order.payoutDelayMs || books.payoutDelayMs);
     if (withdrawn > 0n) changePayee(account, { withdrawal: inRange(payeeOf(account).withdrawal - withdrawn) });
     account.balance += credit - debit;
     const freeEarnings = least(account.earnings, account.balance - credit + debit);
@@ -189,6 +199,7 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
       short.push(place);
       continue;
     }
+    if (!earnings && !deposit && !skipShort && needsMark(books.accounts.get(key), transfer)) return undefined;
     const named = name !== "" && name === books.accounts.get(key)?.name;
     if (namesMachines && credit > 0n && account.owner.length > 0 && !named) return undefined;
     room -= credit;
@@ -199,7 +210,7 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
       account.name = name;
       names.add(name);
     }
-    changed.set(key, account);
+    changed.set(key, account).set(hex(cashier.key), cashier);
   }
   return { changed, short };
 }

@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { hasMark, type Books } from "./books.js";
 import type { Pool } from "./claims.js";
-import { cutOff, isLive, openedSubject, ownerSubject } from "./cutoffs.js";
+import { cutOff, enrolmentSubject, isLive, openedSubject, ownerSubject } from "./cutoffs.js";
 import { isUsableKey, signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { EMPTY, MAX_INT64, greatest, hex, isRising, least, same, sum } from "./frame.js";
@@ -95,6 +95,8 @@ export class Owners {
   private readonly firstNonces = new Map<string, bigint>();
   /** How many of each owner's orders have set its cutoff in this epoch, by subject. */
   private readonly refusals = new Map<string, number>();
+  /** By owner in hex. */
+  private readonly refusedEnrolments = new Map<string, number>();
 
   constructor(
     private readonly books: Books,
@@ -125,14 +127,22 @@ export class Owners {
     else cutOff(books, subject, books.epoch + 1n, 0n);
   }
 
-  enrol({ epoch, host, owner: ownerKey, token: tokenKey, name }: pb.Enrolment): void {
+  enrol({ epoch, seenIndex, host, owner: ownerKey, token: tokenKey, name }: pb.Enrolment): void {
     const { books } = this;
     const owner = books.accounts.get(hex(ownerKey));
     const token = owner?.tokens.find(({ key, until }) => same(key, tokenKey) && until >= books.now);
-    if (!owner || !token || !books.isRecent(epoch) || books.accounts.has(hex(host))) return;
+    if (!owner || !token || !books.isRecent(epoch)) return;
+    const own = enrolmentSubject(ownerKey, host);
+    const subjects = seenIndex > 0n ? [own, enrolmentSubject(ownerKey, tokenKey)] : [own];
+    if (books.rules >= 6 && (epoch + 1n < books.epoch || !isLive(books, { epoch, seenIndex }, subjects))) return;
     const [machine, change] = [this.accountOf(host), { machine: host, newSigner: EMPTY, allowance: token.allowance }];
-    if (this.machinesOf(ownerKey) >= MAX_MACHINES || !this.mayName(name, owner, machine)) return;
-    if (!this.canPay(owner, books.params.fee, [change])) return;
+    const fits = !books.accounts.has(hex(host)) && this.machinesOf(ownerKey) < MAX_MACHINES;
+    if (!fits || !this.mayName(name, owner, machine) || !this.canPay(owner, books.params.fee, [change])) {
+      const refusals = (this.refusedEnrolments.get(hex(ownerKey)) ?? 0) + 1;
+      this.refusedEnrolments.set(hex(ownerKey), refusals);
+      if (books.rules >= 6 && refusals <= MAX_REFUSALS) cutOff(books, own);
+      return;
+    }
     machine.name = name;
     this.adopt(owner, machine);
     this.payFor(owner, books.params.fee, [change], false);
@@ -161,6 +171,7 @@ export class Owners {
     if (order.address !== "") changePayee(owner, { ...NO_CHANGE, address: order.address });
     if (order.withdrawal !== undefined) changePayee(owner, { withdrawal: least(order.withdrawal, MAX_INT64) });
     if (order.token) owner.tokens = tokensWith(owner, order.token);
+    if (order.token?.machines && books.rules >= 6) cutOff(books, enrolmentSubject(owner.key, order.token.key));
     if (order.recovery && owner.recovery?.takeoverAt) cutOff(books, ownerSubject(owner.key));
     if (order.recovery) appoint(books, owner, order.recovery);
     this.payFor(owner, fee, changes, inWorkPhase);
@@ -228,7 +239,7 @@ export class Owners {
   private maySet({ recovery, address, withdrawal, token, changes }: pb.OwnerOrder, owner: pb.Account): boolean {
     if (recovery) return owner.nonce > 0n && mayAppoint(owner, recovery, [owner.key, owner.signer]);
     if (owner.nonce === 0n && !(hasMark(owner.key) && this.mayOwn(owner))) return false;
-    if (address !== "" && this.books.payoutDelayMs === 0n) return false;
+    if ((address !== "" || (this.books.rules >= 6 && withdrawal)) && this.books.payoutDelayMs === 0n) return false;
     if (owner.payee?.closed && (address !== "" || withdrawal !== undefined)) return false;
     if (token && tokensWith(owner, token).length > MAX_TOKENS) return false;
     return changes.every(({ machine }) => same(this.accountOf(machine).owner, owner.key));
@@ -250,6 +261,7 @@ export class Owners {
   private mayCommand({ consent }: pb.OwnerOrder, owner: pb.Account, machine: pb.Account): boolean {
     if (!consent) return same(machine.owner, owner.key);
     const free = machine.owner.length === 0 && machine.nonce === 0n && !machine.payee?.frozen;
+    if (this.books.rules >= 6 && machine.payee?.closed) return false;
     const { rules, accounts } = this.books;
     const harmless = !accounts.has(hex(machine.key)) && (owner.nonce > 0n || hasMark(owner.key));
     const approved = rules < 4 || harmless || mayApprove(this.books, consent.approver);

@@ -41,10 +41,33 @@ function countedMs({ start, now }: Books): bigint {
 
 const newWait = (books: Books) => books.payoutDelayMs + countedMs(books);
 
-export function holdCredit(books: Books, account: pb.Account, amount: bigint): void {
-  if (books.payoutDelayMs === 0n || amount === 0n) return;
-  const holder = account.owner.length > 0 ? books.account(account.owner) : account;
-  hold(holder, create(pb.HeldSchema, { amount, waitMs: newWait(books) }));
+export function holdCredit(books: Books, cashier: pb.Account, amount: bigint, delayMs: bigint): void {
+  if (delayMs > 0n && amount > 0n) hold(cashier, create(pb.HeldSchema, { amount, waitMs: delayMs + countedMs(books) }));
+}
+
+export function matches(account: pb.Account, { credit, debit, address }: pb.Transfer): boolean {
+  return debit > 0n && debit === payeeOf(account).lastCredit && credit === 0n && address === "";
+}
+
+/** Whether a debit must say if it undoes a credit or pays earnings. */
+export function needsMark(account: pb.Account | undefined, transfer: pb.Transfer): boolean {
+  if (!account?.earnings || !matches(account, transfer)) return false;
+  return account.balance + account.bond + account.staked - account.earnings >= transfer.debit;
+}
+
+/** Lowers what a cashier holds, for a debit of an account's deposit that is about to be made. */
+export function takeBack(cashier: pb.Account, account: pb.Account, transfer: pb.Transfer, byOperator: boolean): void {
+  const { held, lastCredit } = payeeOf(cashier);
+  const undoes = matches(cashier, transfer);
+  const balance = cashier.balance + (cashier === account ? 0n : account.balance);
+  const old = undoes ? 0n : greatest(balance - cashier.earnings - sum(held, ({ amount }) => amount), 0n);
+  let rest = byOperator ? greatest(transfer.debit - old, 0n) : 0n;
+  const left = held.flatMap((credit) => {
+    const taken = least(credit.amount, rest);
+    rest -= taken;
+    return taken < credit.amount ? { ...credit, amount: credit.amount - taken } : [];
+  });
+  changePayee(cashier, { held: left, lastCredit: undoes ? 0n : lastCredit });
 }
 
 export function hold(account: pb.Account, credit: pb.Held): void {
@@ -96,7 +119,7 @@ export class Instructions {
     if (close) return changePayee(account, { ...NO_CHANGE, closed: true, withdrawal: 0n });
     const [payee, given] = [payeeOf(account), this.given.get(hex(host)) ?? 0];
     if (payee.closed || !same(follows, payee.lastInstruction) || given >= MAX_INSTRUCTIONS) return;
-    if (address && books.payoutDelayMs === 0n) return;
+    if ((address || (books.rules >= 6 && withdrawal)) && books.payoutDelayMs === 0n) return;
 
     this.given.set(hex(host), given + 1);
     changePayee(account, { lastInstruction: instructionHash(books.networkId, instruction) });

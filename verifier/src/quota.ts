@@ -25,3 +25,9 @@ export function useQuota(books: Books, key: Uint8Array, { transfers, leases, fre
   books.usage = [...recent.filter((item) => !merged.includes(item)), latest];
   return true;
 }
+
+/** In the first entry of an hour, brings the cutoffs of the next epoch back to the present. */
+export function endBars(books: Books, lastStamp: bigint): void {
+  if (books.rules < 6 || lastStamp / HOUR_MS === books.now / HOUR_MS) return;
+  for (const { subject, epoch } of [...books.cutoffs.values()]) if (epoch > books.epoch) cutOff(books, subject);
+}

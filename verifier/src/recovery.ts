@@ -4,13 +4,15 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { cutOff, ownerSubject } from "./cutoffs.js";
 import { demand } from "./errors.js";
-import { EMPTY, same } from "./frame.js";
+import { EMPTY, greatest, same } from "./frame.js";
 import { countersignedHash } from "./hashes.js";
 import { signedByAny } from "./joint.js";
 import { LONGEST_DELAY_MS } from "./limits.js";
 
 const VERSION = 5;
 const SHORTEST_DELAY_MS = 1000n;
+const SHORTEST_GAP_MS = 5000n;
+const GAPS_A_DELAY = 64n;
 const HEADER_FIELDS = ["id", "owner", "nonce", "epoch", "seen_index", "signer", "signature"];
 
 /** The books for the operator, or an owner's account. */
@@ -108,4 +110,17 @@ export function noteSuccession(books: Books, key: Uint8Array): void {
 /** Whether the delay since the last change of keepers is over. */
 export function mayChangeKeepers({ recovery, now }: Books): boolean {
   return !recovery?.key || !recovery.keepersAt || now >= recovery.keepersAt + recovery.key.delayMs;
+}
+
+/** Moves the ends of delays for the time in which the log stood still. */
+export function stretchDelays(books: Books, lastStamp: bigint): void {
+  if (books.rules < 6 || books.now - lastStamp <= SHORTEST_GAP_MS) return;
+  const holders: Holder[] = [books, ...books.accounts.values()];
+  for (const holder of holders) {
+    const { recovery } = holder;
+    if (!recovery?.key) continue;
+    const counted = lastStamp + greatest(recovery.key.delayMs / GAPS_A_DELAY, SHORTEST_GAP_MS);
+    const moved = (end: bigint) => (end > counted && books.now > counted ? end + books.now - counted : end);
+    holder.recovery = { ...recovery, takeoverAt: moved(recovery.takeoverAt), nextAt: moved(recovery.nextAt) };
+  }
 }

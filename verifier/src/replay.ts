@@ -21,7 +21,8 @@ import { checkProof, isWide } from "./openings.js";
 import { carryOut, checkSignedOrder, recall } from "./orders.js";
 import { Owners, checkEnrolment, checkOwnerOrder } from "./owners.js";
 import { Instructions, checkInstruction } from "./payees.js";
-import { ripen } from "./recovery.js";
+import { endBars } from "./quota.js";
+import { ripen, stretchDelays } from "./recovery.js";
 import { join } from "./rosters.js";
 import { checkBallot as checkOldBallot } from "./rules2/ballots.js";
 import { Court as OldCourt } from "./rules2/court.js";
@@ -113,6 +114,8 @@ export class Replay {
     books.now = stamp;
     if (this.version >= 5 && books.rules === 4) this.closeOut ??= this.stop();
     else this.advance(since);
+    endBars(books, since);
+    stretchDelays(books, since);
     ripen(books, books);
     const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
@@ -343,7 +346,7 @@ export class Replay {
     if (goodbye.pauseUntil > 0n) pause(books, goodbye);
     else if (
       takesPart &&
-      !books.leaving.has(hex(host)) &&
+      (!books.leaving.has(hex(host)) || (books.rules >= 6 && !goodbye.moves)) &&
       (!goodbye.moves || mayMove(books, claim ?? account, goodbye.to))
     )
       books.leaving.set(hex(host), goodbye);

@@ -11,9 +11,10 @@ import * as hashes from "./hashes.js";
 const NO_ROW = -1;
 
 /** Whether a class has no committees. */
-export function isSmall(table: Table, { name, params }: MachineClass): boolean {
+export function isSmall(table: Table, { name, params, origin }: MachineClass, rules: number): boolean {
+  const { minScore } = (rules >= 6 && origin.params) || params;
   const rows = table.rows.filter((row) => row.class === name);
-  return rows.length === 0 || rows.filter(({ weight }) => weight >= params.minScore / 2n).length < params.smallBelow;
+  return rows.length === 0 || rows.filter(({ weight }) => weight >= minScore / 2n).length < params.smallBelow;
 }
 
 /** The seal without its seed. */
@@ -30,7 +31,7 @@ export function snapshotOf(
       claims: selection.claims.filter((claim) => claim.class === own.name).length,
       knownClaims: selection.known.get(own.name),
       totalWeight: table.stretch(own.name).total,
-      small: isSmall(table, own),
+      small: isSmall(table, own, books.rules),
     }),
   );
   const { paramsHash, claims, knownClaims, totalWeight, small } = at(sealed, 0);
@@ -56,7 +57,7 @@ export class Draws {
     round: number,
     private readonly slots: number,
   ) {
-    for (const { name } of classes.filter((own) => !isSmall(table, own))) {
+    for (const { name } of classes.filter((own) => !isSmall(table, own, rules))) {
       const isOwn = (item: { class: string }) => item.class === name;
       const firstClaim = claims.findIndex(isOwn);
       const draw = new Draw(table.stretch(name), sealId, round, claims.filter(isOwn).length, slots, firstClaim);

@@ -11,6 +11,7 @@ type Row = [subject: string, has: unknown, sets?: unknown];
 export function subjectsOf(books: Books, order: Order): { heeded: string[]; set: string[] } {
   const { paymentsKey, setsParams, roster, upgrade, recovery } = order;
   const mainParams = order.params && !order.class;
+  const rules6 = books.rules >= 6;
   const rows: Row[] = [
     ["payments key", paymentsKey],
     ["params", mainParams, mainParams && !setsParams],
@@ -23,12 +24,14 @@ export function subjectsOf(books: Books, order: Order): { heeded: string[]; set:
     [KEEPERS, roster, false],
     ["operator key", (roster?.successions.length ?? 0) > books.roster.successions.length],
     ...order.grants.map(({ key }): Row => [keySubject(key), true]),
-    [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, false],
     ["recovery", recovery],
     ["operator key", recovery?.countersigner.length],
-    ["backups", order.closeBackups !== undefined],
+    ["backups", order.closeBackups !== undefined || (rules6 && order.forgetBackup !== undefined)],
+    [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, rules6 && paymentsKey?.length],
+    ...[...order.freeze, ...order.thaw].map((key): Row => [`frozen ${hex(key)}`, rules6]),
     ["rules", false, upgrade?.version === books.rules],
-    ["frozen", order.thaw.length, order.freeze.length],
+    ["frozen", order.thaw.length, !rules6 && order.freeze.length],
+    [keySubject(books.paymentsKey), false, rules6 && paymentsKey && books.paymentsKey.length],
     ["some params", mainParams && (!setsParams || order.atOnce), setsParams],
     ["debit", order.recall?.earnings.length, books.rules === 4 && hasPlainDebit(order)],
     ["loss", order.recall?.earnings.length, false],

@@ -11,7 +11,7 @@ export function countsOf({ books, table, selection, deadlines }: Sealed, hosts: 
   const claims = hosts.flatMap(({ claim }) => claim ?? []);
   const sum = (value: (claim: pb.ClaimRecord) => number | boolean) => claims.reduce((n, c) => n + Number(value(c)), 0);
   const facts = (outcome: pb.Outcome) => books.facts.filter((fact) => fact.outcome === outcome).length;
-  const small = books.classes.filter((own) => isSmall(table, own)).map(({ name }) => name);
+  const small = books.classes.filter((own) => isSmall(table, own, books.rules)).map(({ name }) => name);
   return create(pb.CountsSchema, {
     claims: claims.length,
     opened: sum(({ openedAt }) => openedAt > 0n),

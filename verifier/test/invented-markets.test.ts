@@ -57,7 +57,7 @@ test("the audit agrees on invented markets, which set every addition", () => {
     const start =
       seed % 4 === 0
         ? { version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }
-        : { version: 5 };
+        : { version: seed % 4 === 1 ? 5 : 6 };
     agree({ seed, ...start, pruned: false, keys: true, market: true }, join(folder, String(seed)), note);
   }
   assert.deepEqual([...missed], []);

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -90,7 +91,7 @@ func (s *Service) checkReservation(ctx context.Context, r *pb.OfferRelaysRequest
 	if err != nil {
 		return err
 	}
-	return protocol.CheckReservation(s.Network, view.Roster().GetSuccessions(), r.GetReserve(), r.GetSignature())
+	return cmp.Or(protocol.CheckReservation(s.Network, view.Roster().GetSuccessions(), r.GetReserve(), r.GetSignature()), view.CheckOperatorUnfrozen())
 }
 
 // adopt follows a list that the operator or a relay brings, if it is later than this keeper's.
@@ -149,7 +150,7 @@ func (s *Service) checkRelays(ctx context.Context, list *pb.RelayList) error {
 	if len(offered) != len(inForce) || !protocol.Extends(offered, inForce) {
 		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the list of relays is not signed by the operator's key in force")
 	}
-	return nil
+	return view.CheckOperatorUnfrozen()
 }
 
 // RelaysAfter returns the list of relays if it is later than a generation.

@@ -34,6 +34,8 @@ func (k *keyholders) signer(label string) protocol.Signer {
 func (k *keyholders) draw() (signer string, _ *pb.Order) {
 	recovery := k.signer("recovery").SigningKey()
 	switch draw := k.rand.IntN(20); {
+	case k.calm:
+		return "operator", &pb.Order{Recovery: &pb.RecoveryStep{Appoint: new(pb.RecoveryKey), Countersigner: recovery}}
 	case draw < 3:
 		grant := &pb.Grant{Key: k.signer("clerk").SigningKey(), Limit: k.rand.Uint64N(60), Until: k.trueMs() + k.rand.Int64N(3000)}
 		if k.chance(0.7) {
@@ -68,7 +70,9 @@ func (k *keyholders) sign(seen *ledger.View) ledger.Verified {
 
 func (k *keyholders) act() {
 	running := k.running()
-	if k.calm || len(running) == 0 {
+	// A frozen key activates no rules, so in the calm both keys end a takeover that holds up an upgrade.
+	holdsUpRules := k.rollout.pending && k.auditor.ledger.View().Recovery().GetTakeoverAt() != 0
+	if k.calm && !holdsUpRules || len(running) == 0 {
 		return
 	}
 	fresh := k.sign(pick(k.world, running...).core.View())

@@ -56,7 +56,7 @@ type classGame struct {
 func PlayClasses(tb testing.TB, strategy ClassStrategy, epochs int) ClassResult {
 	keys := classMachines
 	if strategy.Splits {
-		keys = protocol.DefaultSmallBelow
+		keys = protocol.AdvisedSmallBelow
 	}
 	tune := Setting{Hosts: productionHosts}.tune
 	g := &classGame{strategy: strategy}
@@ -67,7 +67,7 @@ func PlayClasses(tb testing.TB, strategy ClassStrategy, epochs int) ClassResult 
 	added := g.SetClass(OtherClass, nil, func(p *pb.Params) {
 		tune(p)
 		p.Cost, p.RewardPerUnit, p.BondPerUnit = otherClassCost, otherClassCost*p.GetRewardPerUnit(), otherClassCost*p.GetBondPerUnit()
-		p.Fee, p.SmallBelow = protocol.DefaultFee(p), protocol.DefaultSmallBelow
+		p.Fee, p.SmallBelow = protocol.DefaultFee(p), protocol.AdvisedSmallBelow
 	})
 	if added.Err != nil {
 		tb.Fatal(added.Err)

@@ -1,0 +1,62 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func (b *bazaar) debit(o *pb.Order, key []byte, amount uint64) error {
+	o.Transfers = []*pb.Transfer{{Host: key, Debit: amount}}
+	return b.order(o).Err
+}
+
+func TestADebitByHandServesAWithdrawal(t *testing.T) {
+	b := newBazaar(t)
+	h := b.homed()
+	earnings := b.AccountOf(h.Public()).GetEarnings()
+	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(1000))}))
+	must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), 300))
+	must(t, b.debit(new(pb.Order), h.Public(), earnings+200))
+	b.wantDue(h.Public(), 500)
+}
+
+func TestUndoingACreditLeavesTheAccountAsItWas(t *testing.T) {
+	b := newBazaar(t)
+	h := b.homed()
+	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(1000))}))
+	due := protocol.Due(b.AccountOf(h.Public()))
+	const slip = 5 * ledgertest.Funds
+	b.credit(h.Public(), slip)
+	equal(t, "the answer to an unmarked debit", pb.ReasonOf(b.debit(new(pb.Order), h.Public(), slip)), conflict)
+	must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), slip))
+	b.wantDue(h.Public(), due)
+}
+
+func TestRefundingAnOldDepositClearsNoCreditEarly(t *testing.T) {
+	b := newBazaar(t)
+	key := b.Hosts[0].Public()
+	b.credit(key, 5000)
+	must(t, b.debit(&pb.Order{Deposit: true}, key, b.AccountOf(key).GetBalance()-4000))
+	equal(t, "what is held", protocol.HeldCredits(b.AccountOf(key).GetPayee()), 4000)
+}
+
+func TestAWithdrawalNeedsAPayoutDelay(t *testing.T) {
+	n, o := ownerWithToken(t, 1)
+	wantRefusal(t, n.Hosts[0].Instruct(&pb.Instruction{Withdrawal: new(uint64(1))}), pb.Reason_REASON_LIMIT)
+	wantRefusal(t, o.Give(&pb.OwnerOrder{Withdrawal: new(uint64(1))}), pb.Reason_REASON_LIMIT)
+	accept(t, n.Hosts[0].Instruct(&pb.Instruction{Withdrawal: new(uint64(0))}))
+}
+
+func TestAnEmptiedAccountKeepsItsAddress(t *testing.T) {
+	b := newBazaar(t)
+	h := b.NewHost("customer")
+	b.credit(h.Public(), 100)
+	accept(t, h.Instruct(&pb.Instruction{Address: new("home"), Withdrawal: new(uint64(100))}))
+	b.throughDelay(func() {})
+	accept(t, b.pay(h.Public(), "home", 100))
+	b.Settle()
+	equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), "home")
+}

@@ -1,0 +1,44 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// paceOfTwoKeys returns what a machine of 100 units a second gets, if it spends the time that an outage adds under a second key.
+func paceOfTwoKeys(t *testing.T, rules uint32, fromMs, untilMs int64) (pace uint64) {
+	n := ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: []uint64{window / 10, 0}})
+	began := n.Open().Summary().GetWorkAt()
+	n.RunTo(began + fromMs)
+	n.Outage(untilMs - fromMs)
+	n.RunTo(began + window - 2000)
+	accept(t, n.Hosts[0].Claim(window/10, window/10))
+	keys := n.Hosts[:1]
+	if addedMs := n.Open().Summary().GetOutageMs(); addedMs > 0 {
+		keys = n.Hosts
+		n.RunTo(began + window - 2000 + addedMs)
+		accept(t, n.Hosts[1].Claim(uint64(addedMs/10), uint64(addedMs/10)))
+	}
+	n.Seal()
+	for _, h := range keys {
+		accept(t, h.Open())
+	}
+	settled := n.Settle()
+	for _, h := range keys {
+		pace += h.In(settled).GetPayout().GetPace()
+	}
+	return pace
+}
+
+func TestAnOutageWellBeforeTheSealPaysNoSecondKey(t *testing.T) {
+	equal(t, "rules 5 pay more", paceOfTwoKeys(t, protocol.Version5, 10_000, 40_000) > window/10, true)
+	equal(t, "the pace", paceOfTwoKeys(t, protocol.Version6, 10_000, 40_000), window/10)
+}
+
+func TestKnownIssueAnOutageNearTheSealPaysASecondKey(t *testing.T) {
+	pace := paceOfTwoKeys(t, protocol.Version, 20_000, 50_000)
+	knownbug.Want(t, pace <= window/10, "two keys have a pace of %d, and one has %d", pace, window/10)
+}

@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// holdNext leaves a network in a held epoch, in which only what the rules ask for reaches the log.
+func holdNext(t *testing.T, n *ledgertest.Net) {
+	t.Helper()
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{HoldEpoch: new(n.Open().Number() + 1)})))
+	n.Settle()
+}
+
+// passRunning lets time pass in a log that gets an entry each hour.
+func passRunning(n *ledgertest.Net, ms int64) {
+	for end := n.Now + ms; n.Now < end; n.Log() {
+		n.Now = min(n.Now+anHourMs, end)
+	}
+}
+
+func TestAStalledGrantBringsNoPaymentsKeyBack(t *testing.T) {
+	n := smallNet(t)
+	clerk := inOperatorsName(n, "clerk")
+	for _, key := range [][]byte{clerk.SigningKey(), {}} {
+		stalled := orderBy(n, n.Operator, &pb.Order{Grants: []*pb.Grant{{Key: clerk.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_DEBIT}}}})
+		accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PaymentsKey: key})))
+		wantVoid(t, n, stalled)
+	}
+}
+
+func TestSpendingOutlastsARevocationAndCountsForJustADay(t *testing.T) {
+	n := smallNet(t)
+	clerk := inOperatorsName(n, "clerk")
+	grantTo(t, n, clerk, 100, pb.Right_RIGHT_DEPOSIT)
+	accept(t, n.Post(orderBy(n, clerk, depositOf(n, 100))))
+	dayEnd := n.Now + 24*anHourMs
+	grantTo(t, n, clerk, 0)
+	holdNext(t, n)
+	grantTo(t, n, clerk, 100, pb.Right_RIGHT_DEPOSIT)
+	n.Now = dayEnd - 1
+	wantRefusal(t, n.Post(orderBy(n, clerk, depositOf(n, 1))), pb.Reason_REASON_LIMIT)
+	n.Now = dayEnd
+	accept(t, n.Post(orderBy(n, clerk, depositOf(n, 100))))
+}
+
+func TestAQuotaReturnsUnderAHold(t *testing.T) {
+	t.Parallel()
+	n := smallNet(t)
+	clerk := inOperatorsName(n, "clerk")
+	grantTo(t, n, clerk, 100, pb.Right_RIGHT_DEBIT)
+	holdNext(t, n)
+	leaveRoomFor(t, n, clerk, 0)
+	debit := func() *pb.Command { return orderBy(n, clerk, debitsOf(n.Hosts[0].Public(), 1)) }
+	wantRefusal(t, n.Post(debit()), pb.Reason_REASON_LIMIT)
+	refused := debit()
+	wantRefusal(t, n.Post(refused), pb.Reason_REASON_LIMIT)
+	_, wanted := n.NextTick()
+	equal(t, "the log is to end the bar", wanted, true)
+	passRunning(n, 25*anHourMs)
+	wantRefusal(t, n.Post(refused), conflict)
+	accept(t, n.Post(debit()))
+}
+
+func TestATakeoverRipensOnlyWhileTheLogRuns(t *testing.T) {
+	for _, outageMs := range []int64{0, recoveryDelayMs} {
+		g := newGuardedNet(t)
+		holdNext(t, g.Net)
+		accept(t, g.Post(g.takeover(false)))
+		due := g.Now + recoveryDelayMs
+		g.GoTo(g.Now + outageMs)
+		g.RunTo(due)
+		equal(t, "the takeover is on time", g.Open().Recovery().GetTakeoverAt() == due, outageMs == 0)
+		equal(t, "the veto counts", g.Post(g.appointment(nil, &g.recovery)).Changes, outageMs > 0)
+	}
+}
+
+func TestNoOtherDelayRipensInAnOutage(t *testing.T) {
+	g := newGuardedNet(t)
+	accept(t, g.Post(g.appointment(nil, nil)))
+	g.Outage(recoveryDelayMs)
+	accept(t, g.Post(g.takeover(false)))
+
+	o := newGuardedOwner(t)
+	takeover := o.takeover()
+	accept(t, o.Post(takeover))
+	o.Settle()
+	o.Outage(recoveryDelayMs)
+	o.Settle()
+	equal(t, "bytes of the owner's new key", len(o.AccountOf(takeover.GetOwnerOrder().GetOwner()).GetSigner()), 0)
+}
+
+func TestKnownIssueAFrozenKeysSuccessionVerifies(t *testing.T) {
+	g := newGuardedNet(t)
+	accept(t, g.Post(g.takeover(false)))
+	unlogged := g.Operator.HandOver(g.Open().Roster(), inOperatorsName(g.Net, "thief"))
+	wantRefusal(t, g.Post(orderBy(g.Net, g.Operator, &pb.Order{Roster: unlogged})), pb.Reason_REASON_WRONG_KEY)
+	knownbug.Want(t, protocol.CheckRoster(g.Network, unlogged) != nil, "a client that is shown the thief's roster finds it sound")
+}

@@ -1,0 +1,29 @@
+# A revocation was undone or forgotten, and a takeover ripened in an outage
+
+Model testers found these on real processes. All fixes but the last need rules 6. The tests are in `internal/ledger/revocation_test.go`, but for the last.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A stalled `keys grant K` let K debit after `keys revoke-payments`. | The payments key had a cutoff of its own, and did not set its key's. | Any order that gives or takes a key's rights sets `key KEY`. | `TestAStalledGrantBringsNoPaymentsKeyBack` |
+| A key that was revoked and granted again moved its limit twice in a minute. | Spending went with the grant. | `former_grants` keeps it, also through a takeover. | `TestSpendingOutlastsARevocationAndCountsForJustADay` |
+| Every second daily payout was refused. | Spending counted for up to 25 hours. | It counts for 24 from its hour's last order. | the same |
+| Under a hold, a key that had used up its quota stayed void for good. | Only the next epoch ended the bar. So it was for an owner with 16 refusals. | The next hour ends it too. | `TestAQuotaReturnsUnderAHold` |
+| An operator vetoed a takeover throughout an outage, and lost the network. | The delay ran on record time. | A gap between entries counts for at most a 64th of the delay, or 5 s. That holds for owners and for a next recovery key too. | `TestATakeoverRipensOnlyWhileTheLogRuns`, `TestNoOtherDelayRipensInAnOutage` |
+| A frozen key listed one dead relay, and all pay stopped. | Calls outside the log looked only at successions. | Keepers refuse its lists, reservations, proposals, renewals and vouches. | `TestAFrozenKeyListsNoRelayAndRenewsNoCertificate` |
+
+## Designs that lost
+
+None of these was built.
+
+- **Store the payments key as a grant.** `keys revoke-payments` must still know which key it names, so the field would stay. The two now share one check of rights, one cutoff and one quota.
+- **Count a delay on the service clock.** A held network has no heartbeats, and a thief can order a hold. So the log gets a pulse of 128 entries for each delay.
+
+## Cost
+
+A takeover comes later by the length of each outage. A barred key can log one more refusal an hour. While a takeover waits, nobody can renew a keeper's certificate or vouch for a disk.
+
+## Left
+
+- A frozen key can sign a succession that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix needs the keepers' signature on every succession, which today's clients do not ask for. It was not tried.
+- A relay still renews its own certificate for a frozen key, and a keeper takes a list of relays from another keeper, which may be faulty.
+- The pause between two changes of keepers still runs on record time.

@@ -1,0 +1,24 @@
+# Refused and older orders counted later
+
+Model testers stalled a first try on a link, and let it through after its repeat. Each kind of order that version 5 added had chosen its own cutoffs, and some had none. Under rules 6 an order cuts off each thing that it sets, and a refusal cuts off its own earlier tries. The tests are in `internal/ledger/stalled_test.go`.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| An old freeze undid a thaw. | Both set one subject for each account. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder` |
+| An old `backups forget` took a sound backup off a closed list. | It sets `backups`. | the same |
+| Nine of nine refused enrolments took the owner's funds later. | An enrolment is dated. Its refusal is logged, or else the order that gives its token voids it. | `TestARefusedEnrolmentNeverCounts` |
+| A closed account was adopted, and paid to another address. | That is refused. | `TestAClosedAccountIsNotAdopted` |
+| A goodbye after a move was taken for a repeat. | It replaces the move. | `TestAGoodbyeAfterAMoveReturnsAMachinesFunds` |
+
+A token's holder can make any number of keys, so only 16 of an owner's refused enrolments are logged in an epoch. Further ones get an answer that is not final. Barring the token, as an owner's orders are barred, would let one machine with a wrong name keep a fleet out (`TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut`).
+
+## Cost
+
+An enrolment counts for two epochs, where it did for 1,440. One from a program of version 5 has no date, so after a refusal it must wait for the next epoch, and a later token does not void it. Checkpoints keep a cutoff for each account that was frozen or thawed.
+
+## Left
+
+`TestKnownIssueSomeRefusalsAreNotFinal` shows both.
+
+- **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. The command could give that refusal another exit code, but scripts and tests rely on 2 for a revoked key.
+- **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. It needs a date, as an enrolment has. That was not tried.

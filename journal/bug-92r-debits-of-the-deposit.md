@@ -1,0 +1,19 @@
+# A debit by hand left a withdrawal or a hold behind
+
+Model testers found these while they played a market's staff. The rules knew only a payout to an address as cash, and nothing as the undoing of a credit. Each fix needs rules 6. The tests are in `internal/ledger/deposit_test.go`.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A withdrawal that was paid by hand was paid again. | Every debit of the deposit serves it, unless it undoes the last credit. | `TestADebitByHandServesAWithdrawal` |
+| With no payout delay, a withdrawal stopped its host and was never paid. | It is refused, as an address is. | `TestAWithdrawalNeedsAPayoutDelay` |
+| An undone credit went on holding the host's earnings. | The operator's `deposit` debit ends the hold. | `TestUndoingACreditLeavesTheAccountAsItWas` |
+| An unmarked debit, sent to the API to undo a credit, wiped earnings. | An account keeps its last credit, and a debit of just that must be marked. | the same |
+| A bounced last payment had no address to go to. | An address keeps its account. | `TestAnEmptiedAccountKeepsItsAddress` |
+
+## What failed
+
+The first plan had every `deposit` debit lower the hold by its amount. The refund of an old deposit would then clear a false credit early. So only a debit of just the last credit does, and any other takes the cleared deposit first (`TestRefundingAnOldDepositClearsNoCreditEarly`). The first build let a granted key end a hold, and `TestNoGrantedKeyShortensAHold` caught that.
+
+## Cost and limits
+
+Every credited account has a payee in checkpoints, and one with an address is kept for good. A program that pays earnings by unmarked debits is refused when the amount happens to be the last credit's. The record cannot tell a refund of just the last credit from its undoing. An unmarked debit of another amount still takes earnings first, and a granted key's undoing leaves the hold.

@@ -1,0 +1,19 @@
+# Cheats did better than the stated odds and costs
+
+Model testers showed the first three on real processes. The tournament had shown the last two.
+
+**A change of units took a large class's committees for an epoch.** The seal compared old weights with the new minimum score. Rules 6 take the minimum score under which the weights were measured (`TestAChangeOfUnitsLeavesALargeClassItsCommittees`).
+
+**One owner with 256 keys captured a new class,** and 7 of its 256 claims passed with a tenth of padding. Keys are free, so no count of them shows that owners are spread. By default a class, or a network that starts empty, now stays small until the operator lowers `--small-below` (`TestNoNumberOfKeysGivesANewClassCommittees`). Until then keepers run all 128 samples of each of its claims. Existing classes keep their setting.
+
+**An outage paid one machine under two keys,** 124% after 18 s in a phase of 40. Work needs no keeper, so under rules 6 an outage that ends before the last quarter, and 10 s before the seal, adds no time (`TestAnOutageWellBeforeTheSealPaysNoSecondKey`). A host then has at least that long to come back, where it had up to 30 s.
+
+## What stays
+
+Nobody but their author has checked these arguments yet.
+
+**An outage near the seal still pays a second key** (`TestKnownIssueAnOutageNearTheSealPaysASecondKey`). Hosts that could not claim need added time. A key that claimed on time and another that claims a little at the end look just like a host that stopped and a slow one. Any rule that pays both of those in full pays the machine twice. [Pacing all by the whole phase](overtime.md) was built, and cost honest hosts their pay.
+
+**A bug that keepers' and validators' fast engine share passes padding,** on units that a claimant can choose (`TestKnownIssueASharedEngineBugPassesPadding`). Only a second engine sees it, so `k` samples in two engines give odds of `r^k`. The stated 3.0e-5 at a tenth of padding needs 110 of the 128. [All 128 were tried](one-engine.md): verdicts took 60 s for 5, and keepers ran over 90% of the samples. So a fix exists, but it ends the use of committees. Such padding loses money on average. The step to version 6 changed the tournament's seeds, and a lucky cartel of 49.9% then reached 57.1% of the weight for a time, against 54.1% by honest play.
+
+**Under a pool, a flood keeps the rate from falling** (`TestKnownIssueAFloodKeepsAPoolsRateUp`). A cap means that more work lowers the rate. The record of a flood that keeps new work out equals that of a network to which none came, so no rule can pay the two differently. [Two other rules were modelled](reward-pool.md), and both still gave over 101% in a growing network.
