@@ -147,9 +147,6 @@ func (g *grantsGame) note(a *attempt) {
 	g.moved[key] = append(g.moved[key], movement{g.Now, a.amount})
 	for _, grant := range a.GetOrder().GetGrants() {
 		g.grants[string(grant.GetKey())] = grant
-		if len(grant.GetRights()) == 0 {
-			delete(g.moved, string(grant.GetKey()))
-		}
 	}
 }
 

@@ -35,7 +35,7 @@ export class Court {
     const numbers = books.params.escalationSlots === 0 || inheritedVotes ? [1] : [1, 2];
     this.rounds = numbers.map((number) => {
       const round = new Round(seal.id, number);
-      return { round, draw: new Draws(books.classes, table, selection.claims, seal.id, number, round.slots) };
+      return { round, draw: new Draws(books, table, selection.claims, seal.id, number, round.slots) };
     });
     const { round, draw } = at(this.rounds, 0);
     this.trials = selection.claims.map(

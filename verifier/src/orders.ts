@@ -168,7 +168,10 @@ export function recall(books: Books, { earnings, orders }: pb.Recall, seenIndex:
 function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
   const { transfers, skipShort, leaveOut, earnings, deposit } = order;
   const namesMachines = order.namesMachines || books.rules >= 5;
-  const byOperator = same(signingKey(books.rules, books.network.operatorKey, order), operatorKey(books.network, books.roster));
+  const byOperator = same(
+    signingKey(books.rules, books.network.operatorKey, order),
+    operatorKey(books.network, books.roster),
+  );
   const short: number[] = [];
   const changed = new Map<string, pb.Account>();
   const names = new Set([...books.accounts.values()].map((account) => account.name));

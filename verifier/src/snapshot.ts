@@ -50,7 +50,7 @@ export class Draws {
   private readonly byClass = new Map<string, { draw: Draw; firstClaim: number; firstRow: number }>();
 
   constructor(
-    classes: MachineClass[],
+    { classes, rules }: Pick<Books, "classes" | "rules">,
     table: Table,
     private readonly claims: pb.Claim[],
     sealId: Uint8Array,

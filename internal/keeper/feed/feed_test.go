@@ -93,7 +93,7 @@ func playBusyEpoch(r record, random *rand.Rand) {
 			transfer := func() *pb.Transfer {
 				return &pb.Transfer{Host: r.Hosts[random.IntN(len(r.Hosts))].Public(), Credit: random.Uint64N(9), Debit: 1 + random.Uint64N(9)}
 			}
-			get(0, r.Order(&pb.Order{Id: fmt.Sprint(random.Uint64()), Transfers: []*pb.Transfer{transfer(), transfer()}}).Err)
+			get(0, r.Order(&pb.Order{Id: fmt.Sprint(random.Uint64()), Transfers: []*pb.Transfer{transfer(), transfer()}, SkipShort: true}).Err)
 		}
 	}
 	orders()
