@@ -14,111 +14,266 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// secondOpinion is how many keepers make an answer more than one faulty keeper's word.
-const secondOpinion = 2
+const (
+	// secondOpinion is how many keepers make an answer more than one faulty keeper's word.
+	secondOpinion = 2
+	// tiebreakWait is how long two answers that differ in moving numbers wait for a third.
+	tiebreakWait = 500 * time.Millisecond
+	// loneWait is how long the other keepers have to answer before one counts as the only one that can.
+	loneWait = 3 * time.Second
+	// keptOpinions is how many of a keeper's answers to a look-up can be matched. Keepers that are unequally far never read at one moment.
+	keptOpinions = 3
+)
 
 // agreement is a question to which several keepers must give the same answer. journal/payouts-on-four-keepers.md has the reasons.
 type agreement[T any] struct {
 	ask func(context.Context, *Client) (T, error)
-	// gist returns the part of an answer that must be the same. All final refusals are alike.
+	// gist returns the part of an answer that must be the same.
 	gist func(T) string
-	// keepers is how many must give an answer. A refusal moves nothing, so it takes secondOpinion at most.
-	keepers int
-	// changes is set if a keeper that has answered may answer otherwise later.
-	changes bool
+	// blend, if set, makes one answer of several with the same gist. It reports whether no one keeper can have skewed that.
+	blend func([]T) (_ T, firm bool)
+	// needs returns how many of a roster's keepers must give an answer. The default is secondOpinion, which is also enough for any refusal.
+	needs func(keepers int) int
+	// lookUp is set if a keeper may answer otherwise later, and if refusals must have the same reason. All final refusals of a post are alike.
+	lookUp bool
+	// lone, if set, reports whether to take the word of the only keeper that answers.
+	lone func(ctx context.Context, keeper uint64, answer T) bool
 }
 
 // confirm makes a look-up until two keepers give answers with the same gist.
 func confirm[R, T any](ctx context.Context, c *Client, lookUp func(*Client, context.Context, R) (T, error), request R, gist func(T) string) (T, error) {
 	ask := func(ctx context.Context, keeper *Client) (T, error) { return lookUp(keeper, ctx, request) }
-	return agreement[T]{ask: ask, gist: gist, keepers: secondOpinion, changes: true}.reach(ctx, c)
+	return agreement[T]{ask: ask, gist: gist, lookUp: true}.reach(ctx, c)
 }
 
-// opinion is what one keeper has said. Its gist is empty unless that is an answer.
+// opinion is what one keeper has said.
 type opinion[T any] struct {
 	keeper uint64
 	answer T
 	gist   string
 	err    error
+	// last is set if the keeper is not asked again.
+	last bool
 }
 
-func (o opinion[T]) isFinal() bool { return o.err == nil || isFinalRefusal(o.err) }
+func (o opinion[T]) counts() bool { return o.err == nil || isKeepersRefusal(o.err) }
+
+func (o opinion[T]) isLike(other opinion[T]) bool {
+	return o.counts() && other.counts() && (o.err == nil) == (other.err == nil) && o.gist == other.gist
+}
+
+// isKeepersRefusal reports whether a keeper has turned down the request itself.
+func isKeepersRefusal(err error) bool {
+	return pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED && !Retryable(err)
+}
 
 func isFinalRefusal(err error) bool {
-	reason := pb.ReasonOf(err)
-	return reason != pb.Reason_REASON_UNSPECIFIED && reason != pb.Reason_REASON_TOO_EARLY && !Retryable(err)
+	return isKeepersRefusal(err) && pb.ReasonOf(err) != pb.Reason_REASON_TOO_EARLY
 }
 
-// isAlone reports whether only one keeper can answer the client.
-func (c *Client) isAlone() bool { return c.only != 0 || c.named != 0 || len(c.Keepers()) == 1 }
+// namesKeeper reports whether the caller has chosen the keeper that is to answer.
+func (c *Client) namesKeeper() bool { return c.only != 0 || c.named != 0 }
 
-// reach asks every keeper, and returns the first answer or refusal that enough of them give.
-func (a agreement[T]) reach(ctx context.Context, c *Client) (none T, _ error) {
-	if c.isAlone() {
-		return a.ask(ctx, c)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	keepers, opinions := c.Keepers(), make(chan opinion[T])
-	a.keepers = min(a.keepers, len(keepers))
-	var asking sync.WaitGroup
-	for _, k := range keepers {
-		asking.Go(func() { a.keepAsking(ctx, c, k.GetId(), opinions) })
-	}
-	go func() {
-		asking.Wait()
-		close(opinions)
-	}()
-	latest := map[uint64]opinion[T]{}
-	for o := range opinions {
-		latest[o.keeper] = o
-		if a.isAgreed(o, latest) {
-			return o.answer, o.err
+// isAlone reports whether only one keeper can answer the client.
+func (c *Client) isAlone() bool { return c.namesKeeper() || len(c.witnesses()) == 1 }
+
+// afterOne is reach after the same call to any one keeper. That finds servers which the network file lacks, and has a post logged only once.
+func (a agreement[T]) afterOne(ctx context.Context, c *Client) (first, agreed opinion[T]) {
+	if !c.fileOnly {
+		first.answer, first.err = a.ask(ctx, c)
+		if c.isAlone() || !first.counts() {
+			return first, first
 		}
 	}
-	if ctx.Err() != nil {
-		return none, ctx.Err()
+	agreed.answer, agreed.err = a.canvass(ctx, c)
+	return first, agreed
+}
+
+// reach asks every keeper, and returns the first answer or refusal that enough of them give.
+func (a agreement[T]) reach(ctx context.Context, c *Client) (T, error) {
+	if !c.isAlone() {
+		return a.canvass(ctx, c)
 	}
-	return none, a.tooFew(latest)
+	_, agreed := a.afterOne(ctx, c) // the answer may show that the keeper is alone no longer
+	return agreed.answer, agreed.err
+}
+
+// tally is an agreement under way.
+type tally[T any] struct {
+	agreement[T]
+	patience time.Duration
+	opinions chan opinion[T]
+	// heard has the latest opinions of each keeper that is asked, newest first. Of those keepers, asking may still give another.
+	heard  map[uint64][]opinion[T]
+	asking int
+	askers sync.WaitGroup
+}
+
+func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) {
+	if err := c.confirmRoster(ctx); err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	t := &tally[T]{agreement: a, patience: c.options.Patience, opinions: make(chan opinion[T]), heard: map[uint64][]opinion[T]{}}
+	defer t.askers.Wait() // the caller may then change its request
+	defer cancel()
+	stillInForce, lonely := c.seekKeepersInForce(ctx), time.Tick(loneWait)
+	var inForce []*pb.Keeper
+	var tiebreakOver <-chan time.Time
+	for {
+		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
+		t.askAll(ctx, listed, c.witness)
+		agreed, found, firm := t.outcome(listed, inForce)
+		switch {
+		case found && (firm || t.allHeard()):
+			return agreed.answer, agreed.err
+		case found && tiebreakOver == nil:
+			tiebreakOver = time.After(tiebreakWait)
+		case t.asking == 0 && ctx.Err() == nil:
+			return none, t.tooFew(len(listed))
+		}
+		select {
+		case o := <-t.opinions:
+			t.note(o)
+		case <-changed:
+		case inForce = <-stillInForce:
+			t.askAll(ctx, inForce, func(k *pb.Keeper) *Client { return c.atLeaver(ctx, k) })
+		case <-tiebreakOver:
+			if found {
+				return agreed.answer, agreed.err
+			}
+			tiebreakOver = nil
+		case <-lonely:
+			if o, taken := t.loneWord(ctx); taken {
+				return o.answer, o.err
+			}
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+}
+
+// askAll begins to ask those of some keepers that are not asked yet.
+func (t *tally[T]) askAll(ctx context.Context, keepers []*pb.Keeper, reach func(*pb.Keeper) *Client) {
+	for _, k := range keepers {
+		if _, asked := t.heard[k.GetId()]; !asked {
+			t.heard[k.GetId()] = nil
+			t.asking++
+			t.askers.Go(func() { t.keepAsking(ctx, k, reach) })
+		}
+	}
 }
 
 // keepAsking asks one keeper until ctx ends, or the client's patience does.
-func (a agreement[T]) keepAsking(ctx context.Context, c *Client, keeper uint64, opinions chan<- opinion[T]) {
-	giveUpAt := time.Now().Add(c.options.Patience)
+func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func(*pb.Keeper) *Client) {
+	giveUpAt := time.Now().Add(t.patience)
 	for pauses := retry.Doubling(hedge.LeastDelay, time.Second); ; {
-		o := opinion[T]{keeper: keeper}
-		o.answer, o.err = a.ask(ctx, c.Via(keeper))
+		o := opinion[T]{keeper: keeper.GetId()}
+		o.answer, o.err = t.ask(ctx, reach(keeper))
 		if o.err == nil {
-			o.gist = a.gist(o.answer)
+			o.gist = t.gist(o.answer)
+		} else if t.lookUp || !isFinalRefusal(o.err) {
+			o.gist = pb.ReasonOf(o.err).String()
 		}
+		o.last = o.err == nil && !t.lookUp || time.Now().After(giveUpAt)
 		select {
-		case opinions <- o:
+		case t.opinions <- o:
 		case <-ctx.Done():
 			return
 		}
-		if o.err == nil && !a.changes || time.Now().After(giveUpAt) || retry.Wait(ctx, pauses.NextBackOff(), o.err) != nil {
+		if o.last || retry.Wait(ctx, pauses.NextBackOff(), boundedPause(o.err, t.patience)) != nil {
 			return
 		}
 	}
 }
 
-func (a agreement[T]) isAgreed(o opinion[T], all map[uint64]opinion[T]) bool {
-	alike := 0
-	for _, other := range all {
-		if other.isFinal() && (other.err == nil) == (o.err == nil) && other.gist == o.gist {
-			alike++
+// boundedPause returns a refusal that asks for no longer a pause than the client's patience, or one keeper could hold a call for ever.
+func boundedPause(err error, patience time.Duration) error {
+	if err == nil {
+		return nil
+	}
+	return &pb.Refusal{RetryAfterMs: min(refusalOf(err).GetRetryAfterMs(), patience.Milliseconds())}
+}
+
+func (t *tally[T]) note(o opinion[T]) {
+	var earlier []opinion[T]
+	if t.lookUp {
+		earlier = t.heard[o.keeper][:min(len(t.heard[o.keeper]), keptOpinions-1)]
+	}
+	t.heard[o.keeper] = append([]opinion[T]{o}, earlier...)
+	if o.last {
+		t.asking--
+	}
+}
+
+func (t *tally[T]) allHeard() bool {
+	for _, opinions := range t.heard {
+		if len(opinions) == 0 {
+			return false
 		}
 	}
-	return o.isFinal() && (alike >= a.keepers || o.err != nil && alike >= secondOpinion)
+	return true
+}
+
+func (t *tally[T]) needed(keepers int, refusal error) int {
+	if t.needs == nil || refusal != nil {
+		return min(secondOpinion, keepers)
+	}
+	return min(t.needs(keepers), keepers)
+}
+
+// outcome returns what enough keepers of any one roster have said.
+func (t *tally[T]) outcome(rosters ...[]*pb.Keeper) (agreed opinion[T], found, firm bool) {
+	for _, keepers := range rosters {
+		for _, k := range keepers {
+			for _, o := range t.heard[k.GetId()] {
+				alike := t.answersLike(o, keepers)
+				if len(alike) < t.needed(len(keepers), o.err) {
+					continue
+				}
+				if o.err != nil || t.blend == nil {
+					return o, true, true
+				}
+				agreed, found = o, true
+				agreed.answer, firm = t.blend(alike)
+				if firm {
+					return agreed, true, true
+				}
+			}
+		}
+	}
+	return agreed, found, false
+}
+
+// answersLike returns one answer for each of some keepers that shares an opinion.
+func (t *tally[T]) answersLike(o opinion[T], keepers []*pb.Keeper) (answers []T) {
+	for _, k := range keepers {
+		if at := slices.IndexFunc(t.heard[k.GetId()], o.isLike); at >= 0 {
+			answers = append(answers, t.heard[k.GetId()][at].answer)
+		}
+	}
+	return answers
+}
+
+// loneWord returns the opinion of the only keeper that has one, if the question allows that.
+func (t *tally[T]) loneWord(ctx context.Context) (only opinion[T], taken bool) {
+	speakers := 0
+	for _, opinions := range t.heard {
+		if at := slices.IndexFunc(opinions, opinion[T].counts); at >= 0 {
+			only = opinions[at]
+			speakers++
+		}
+	}
+	return only, t.lone != nil && speakers == 1 && only.err == nil && t.lone(ctx, only.keeper, only.answer)
 }
 
 // tooFew says what each keeper has said.
-func (a agreement[T]) tooFew(all map[uint64]opinion[T]) error {
+func (t *tally[T]) tooFew(keepers int) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d keepers must give the same answer", a.keepers)
+	fmt.Fprintf(&text, "%d keepers must give the same answer", t.needed(keepers, nil))
 	var gists []string
-	for _, keeper := range slices.Sorted(maps.Keys(all)) {
-		o := all[keeper]
+	for _, keeper := range slices.Sorted(maps.Keys(t.heard)) {
+		o := t.heard[keeper][0]
 		if o.err != nil {
 			fmt.Fprintf(&text, "\nkeeper %d: %v", keeper, o.err)
 			continue

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,9 +16,23 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, request) })
 }
 
-// call sends a request until an endpoint answers. Each may hold it for waitMs before it is late.
-// Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.
+// call returns an answer on the word of as many keepers as the table of words asks for.
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
+	send func(context.Context, *endpoint) (R, error)) (R, error) {
+	if !c.needsSecondKeeper(request) {
+		return callOne(ctx, c, request, waitMs, send)
+	}
+	ask := func(ctx context.Context, keeper *Client) (R, error) {
+		return callOne(ctx, keeper, request, waitMs, send)
+	}
+	// A repeated post is answered from the keeper's own record. If the first answer was false, it is also carried out.
+	_, agreed := wholeAnswers(ask, !strings.HasPrefix(callOf(request), "Post")).afterOne(ctx, c)
+	return agreed.answer, agreed.err
+}
+
+// callOne sends a request until an endpoint answers. Each may hold it for waitMs before it is late.
+// Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.
+func callOne[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
 	wait := time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond // no server holds it for longer
 	if ctx.Value(urgent{}) != nil && c.only == 0 && c.named == 0 {

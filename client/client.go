@@ -49,6 +49,8 @@ type Options struct {
 	// DebitKeepers is how many keepers must have a debit before PostOrder returns. The default is protocol.DebitKeepers: four of five.
 	// Lower it to pay while more keepers are down. A leader that signs two histories could then have the same funds paid twice.
 	DebitKeepers int
+	// Unconfirmed is told if a hold or a release rests on one keeper's word, since no other could be reached.
+	Unconfirmed func(keeper uint64)
 }
 
 // Attempt is one request to one keeper, or one message of a stream.
@@ -74,6 +76,10 @@ type Client struct {
 	named uint64
 	// byFile is set if that one keeper may be any of the network file's, whatever the roster says.
 	byFile bool
+	// pinned, if set, is that one keeper's endpoint.
+	pinned *endpoint
+	// wary is set by Wary, and fileOnly by OfTheFile.
+	wary, fileOnly bool
 }
 
 // Open returns a client for the network file at path.
@@ -126,7 +132,11 @@ func (c *cluster) client(options Options) *Client {
 // to the given keeper alone, and never through a relay. A keeper that is being
 // replaced can be named once a status or the settings have shown it.
 func (c *Client) At(keeper uint64) *Client {
-	return &Client{cluster: c.cluster, options: c.options, route: c.route, signed: c.signed, only: keeper}
+	at := &Client{cluster: c.cluster, options: c.options, route: c.route, signed: c.signed, only: keeper}
+	if c.fileOnly {
+		at.pinned = c.cluster.listed.find(keeper)
+	}
+	return at
 }
 
 // PatientlyAt is At, but tries that keeper again for as long as Options.Patience says.

@@ -39,6 +39,8 @@ type cluster struct {
 	leaving  leavers
 	// listed is the members of the network file.
 	listed *members
+	// founders is the roster of the genesis, if the client was given that.
+	founders atomic.Pointer[pb.Roster]
 
 	confirmation confirmation
 

@@ -161,7 +161,7 @@ func (c *Client) next() *endpoint {
 		}
 	}
 	keeper := cmp.Or(c.only, c.named)
-	e := cmp.Or(c.cluster.members.Load().find(keeper), c.cluster.leaving.members().find(c.only))
+	e := cmp.Or(c.pinned, c.cluster.members.Load().find(keeper), c.cluster.leaving.members().find(c.only))
 	if e == nil && c.byFile {
 		e = c.cluster.listed.find(keeper)
 	}

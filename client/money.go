@@ -17,30 +17,37 @@ import (
 
 // PostOrder carries out the operator's or an owner's order. It returns no one keeper's word:
 // a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
-// One is enough for a change of keepers, which changes who could confirm it, and for a hold or release, which must work while only one serves.
+// An order of nothing but a hold or a release also succeeds while only one keeper serves.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
-	first, firstErr := c.postOrder(ctx, r)
-	steersKeepers := r.GetOrder().GetRoster() != nil || r.GetOrder() != nil && r.GetOrder().HoldEpoch != nil
-	if steersKeepers && !protocol.BearsOnFunds(r.GetOrder()) || c.isAlone() || firstErr != nil && !isFinalRefusal(firstErr) { // guard: one-keepers-word
-		return first, firstErr
+	if c.namesKeeper() { // guard: one-keepers-word
+		return c.postOrder(ctx, r)
 	}
 	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.
 	repeats := agreement[*pb.PostOrderResponse]{
-		ask:     repeater(proto.CloneOf(r)), // slower keepers are still asked after the call has returned
-		gist:    func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
-		keepers: secondOpinion,
+		ask:  repeater(r),
+		gist: func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
 	}
 	if slices.ContainsFunc(r.GetOrder().GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
-		repeats.keepers = cmp.Or(c.options.DebitKeepers, protocol.DebitKeepers(len(c.Keepers()))) // guard: debit-keepers
+		repeats.needs = c.debitKeepers // guard: debit-keepers
 	}
-	agreed, err := repeats.reach(ctx, c)
+	if onlyHolds(r.GetOrder()) {
+		repeats.lone = func(ctx context.Context, keeper uint64, _ *pb.PostOrderResponse) bool {
+			return c.nobodyDenies(ctx, keeper, func(s *pb.GetStatusResponse) bool { return s.GetEpoch().GetHoldEpoch() == r.GetOrder().GetHoldEpoch() })
+		}
+	}
+	first, agreed := repeats.afterOne(ctx, c)
 	switch {
-	case err == nil:
-		return &pb.PostOrderResponse{Repeated: first.GetRepeated(), Short: agreed.GetShort()}, nil
-	case isFinalRefusal(err):
-		return nil, cmp.Or(firstErr, err)
+	case agreed.err == nil:
+		return &pb.PostOrderResponse{Repeated: first.answer.GetRepeated(), Short: agreed.answer.GetShort()}, nil
+	case isFinalRefusal(agreed.err) && isFinalRefusal(first.err):
+		return nil, first.err // a repeat may only be told that the order is void
 	}
-	return nil, err
+	return nil, agreed.err
+}
+
+// debitKeepers returns how many of a roster's keepers must have a debit.
+func (c *Client) debitKeepers(of int) int {
+	return cmp.Or(c.options.DebitKeepers, protocol.DebitKeepers(of))
 }
 
 // repeater returns a function that posts an order. Large ones take turns, or together they could be too slow for the link.
@@ -70,7 +77,7 @@ func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*
 
 // agreedAccounts returns a list in which two keepers have given the same payees and amounts.
 func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsRequest, amount func(*pb.Account) uint64) (*pb.ListAccountsResponse, error) {
-	// The network file may list keepers that have gone.
+	// The network file may list servers that have gone.
 	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
 		return nil, err
 	}

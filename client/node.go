@@ -55,7 +55,7 @@ func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb
 	})
 }
 
-// PostGoodbye takes a key out of the weight table when the open epoch settles.
+// PostGoodbye takes a key out of the weight table when the open epoch settles. Two keepers have given its answer or refusal.
 func (c *Client) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
 	return callUnary(ctx, c, r, envelope.Caller.PostGoodbye)
 }

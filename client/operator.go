@@ -31,15 +31,19 @@ func callOperator[Q, R proto.Message](ctx context.Context, c *Client, request Q,
 	return call(ctx, c, request, 0, func(ctx context.Context, _ *endpoint) (R, error) { return method(ctx, request) })
 }
 
-// GetSettings returns the roster, the open epoch and the next epoch's settings, confirmed by a quorum.
+// GetSettings returns the roster, the open epoch and the next epoch's settings, as a quorum has them. Two keepers have given the same.
 func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
+	return call(ctx, c, r, 0, c.settingsSender(r))
+}
+
+func (c *Client) settingsSender(r *pb.GetSettingsRequest) func(context.Context, *endpoint) (*pb.GetSettingsResponse, error) {
+	return func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
 		response, err := e.operator().GetSettings(ctx, r)
 		ordered := protocol.OrderedRoster(response.GetRoster(), response.GetNextRoster())
 		c.cluster.learn(ordered)
 		c.cluster.noteLeaving(protocol.KeepersNotIn(response.GetRoster().GetKeepers(), ordered.GetKeepers()))
 		return response, err
-	})
+	}
 }
 
 // Reshare returns one keeper's deal for the next roster. [Client.At] chooses the keeper.

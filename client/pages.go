@@ -86,6 +86,12 @@ func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest)
 	if which.GetAll() {
 		return c.agreedAccounts(ctx, which, protocol.Total)
 	}
+	if c.wary {
+		list := func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
+			return keeper.listAccountsOfOneEpoch(ctx, which)
+		}
+		return wholeAnswers(list, true).reach(ctx, c)
+	}
 	return c.listAccountsOfOneEpoch(ctx, which)
 }
 

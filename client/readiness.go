@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"math"
-	"sync"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,35 +15,11 @@ type Readiness struct {
 }
 
 // ConfirmReadiness returns no one keeper's word: two have given the same epoch, rules, keepers and weights.
-// The index is the least that any gave, since an activation that is dated ahead would outlast its cancellation.
 func (c *Client) ConfirmReadiness(ctx context.Context) (Readiness, error) {
-	// The network file may list keepers and relays that have gone.
+	// The network file may list relays that have gone.
 	if _, err := c.Watch(ctx, new(pb.WatchRequest)); err != nil {
 		return Readiness{}, err
 	}
-	var mu sync.Mutex
-	leastIndex := uint64(math.MaxUint64)
-	agreed, err := agreement[Readiness]{
-		ask: func(ctx context.Context, keeper *Client) (Readiness, error) {
-			r, err := keeper.readiness(ctx)
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				leastIndex = min(leastIndex, r.GetIndex())
-			}
-			return r, err
-		},
-		gist: Readiness.gist, keepers: secondOpinion, changes: true,
-	}.reach(ctx, c)
-	if err == nil {
-		mu.Lock()
-		defer mu.Unlock()
-		agreed.Index = leastIndex
-	}
-	return agreed, err
-}
-
-func (c *Client) readiness(ctx context.Context) (Readiness, error) {
 	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
 	switch open := now.GetEpoch(); {
 	case err != nil:
@@ -56,7 +29,7 @@ func (c *Client) readiness(ctx context.Context) (Readiness, error) {
 	case open.GetNumber() == 1:
 		return Readiness{now, nil}, nil
 	}
-	last, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: now.GetEpoch().GetNumber() - 1})
+	last, err := c.Wary().GetEpoch(ctx, &pb.GetEpochRequest{Epoch: now.GetEpoch().GetNumber() - 1})
 	return Readiness{now, last.GetEpoch()}, err
 }
 
@@ -78,11 +51,4 @@ func (r Readiness) LeastReady() (least ClassReadiness) {
 		}
 	}
 	return least
-}
-
-func (r Readiness) gist() string {
-	open := r.GetEpoch()
-	return fmt.Sprint(open.GetNumber(), protocol.RulesOf(open), open.GetUpgradeEpoch(),
-		r.GetReadyKeepers(), string(protocol.RosterHash(r.GetRoster())), protocol.IsWaiting(r.GetNextRoster()),
-		r.Sealed.GetNumber(), protocol.RulesOf(r.Sealed), r.LeastReady())
 }

@@ -14,7 +14,7 @@ const mostOtherRelays = 4
 // It can name any keeper of the network file, even one that a later roster has dropped.
 func (c *Client) Via(keeper uint64) *Client {
 	via := *c
-	via.byFile = true
+	via.byFile, via.fileOnly, via.pinned = true, false, nil
 	if c.cluster.members.Load().relayed() {
 		via.named = keeper
 	} else {

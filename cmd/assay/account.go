@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -28,7 +29,7 @@ func accountCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "account HOST", Short: "Show a host's funds and weight, by name or key", Args: cobra.ExactArgs(1)}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

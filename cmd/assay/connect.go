@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -86,8 +87,8 @@ func (n *networkFile) lock() (unlock func()) {
 	return func() { _ = folder.Close() }
 }
 
-// connect returns a client of the network. Its errors may be returned as they
-// are: main gives those of an unavailable network their exit code.
+// connect returns a client of the network that takes no one keeper's word for a look-up. Its errors
+// may be returned as they are: main gives those of an unavailable network their exit code.
 func (n *networkFile) connect() (*client.Client, error) { return n.connectWith(client.Options{}) }
 
 // connectDirectly is connect for a caller that can reach the keepers, and must not depend on relays.
@@ -96,6 +97,18 @@ func (n *networkFile) connectDirectly() (*client.Client, error) {
 }
 
 func (n *networkFile) connectWith(options client.Options) (*client.Client, error) {
+	options.Unconfirmed = func(keeper uint64) {
+		slog.Warn("no other keeper can be reached, so this rests on one keeper's word; check it with `assay status` once more answer", "keeper", keeper)
+	}
+	c, err := n.connectToShow(options)
+	if err != nil {
+		return nil, err
+	}
+	return c.Wary(), nil
+}
+
+// connectToShow is connectWith for a command that signs, stores and pays nothing by what it reads. One keeper's word is enough for that.
+func (n *networkFile) connectToShow(options client.Options) (*client.Client, error) {
 	network, err := n.read()
 	if err != nil {
 		return nil, err

@@ -26,7 +26,7 @@ func explainCommand() *cobra.Command {
 	epoch, host := lookupFlags(cmd)
 	cmd.MarkFlagsOneRequired("epoch", "host")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

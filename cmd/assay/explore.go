@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/explorer"
 )
 
@@ -22,7 +23,7 @@ until Ctrl-C. It needs only the network file, and can change nothing.`,
 	network := networkFlag(cmd)
 	address := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve on")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

@@ -92,7 +92,7 @@ func exportItems(ctx context.Context, network *networkFile, from string, epoch u
 		}
 		return b.Export(epoch, !withoutOpenings), func() { _ = b.Close() }, nil
 	}
-	c, err := network.connect()
+	c, err := network.connectToShow(client.Options{})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -38,7 +38,7 @@ To go on after a stop, give the cursor of the last item that you have.`,
 		if err != nil {
 			return err
 		}
-		c, err := network.connectWith(client.Options{Observe: failureReporter(cmd)})
+		c, err := network.connectToShow(client.Options{Observe: failureReporter(cmd)})
 		if err != nil {
 			return err
 		}

@@ -101,7 +101,8 @@ type machine struct {
 	dir    disk.FS
 	pool   *host.Pool
 	runner runner.Config
-	client *client.Client
+	// client is wary. A running host cannot wait for two keepers, so it has the same client as hasty, and checks answers later.
+	client, hasty *client.Client
 }
 
 // open returns the machine. The caller closes its client.
@@ -131,7 +132,7 @@ func (f *hostFlags) open() (*machine, error) {
 	}
 	signer := protocol.Signer{Network: protocol.NetworkID(c.Network()), Key: key, For: first}
 	m := &machine{
-		flags: f, signer: signer, dir: dir, client: c,
+		flags: f, signer: signer, dir: dir, client: c.Wary(), hasty: c,
 		pool: host.NewPool(f.cores), runner: faster,
 	}
 	if err := m.resumeFollowing(); err != nil {
@@ -177,7 +178,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 		return err
 	}
 	config := host.Config{
-		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.client, log),
+		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.hasty, log),
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
 		Dir: m.dir, Pool: m.pool, Runner: m.runner, Class: m.flags.class.class, Log: log, RestWhenLeased: m.flags.rests,
 	}
@@ -204,7 +205,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 		m.keepFollowed(ctx, log)
 		return nil
 	})
-	watcher.Progress(ctx, m.client, public, log)
+	watcher.Progress(ctx, m.hasty, public, log)
 	return group.Wait()
 }
 

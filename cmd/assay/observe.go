@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/testnet/observer"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 )
@@ -28,7 +29,7 @@ started, and exits when the last epoch has been read back.`,
 		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
 			return err
 		}
-		if config.Client, err = network.connectDirectly(); err != nil {
+		if config.Client, err = network.connectToShow(client.Options{Direct: true}); err != nil {
 			return err
 		}
 		if *wait {

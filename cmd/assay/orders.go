@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -22,7 +23,7 @@ With --json each comes whole, but for its transfers, modules and long lists. ass
 	}
 	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/owner"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -31,7 +32,7 @@ Scores, rewards and states are those of the last settled epoch:
 	asJSON := jsonFlag(cmd)
 	only := cmd.Flags().StringSlice("state", nil, "list only the machines in these `states`, such as missing,failed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := f.network.connect()
+		c, err := f.network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

@@ -118,7 +118,7 @@ func (f *operating) storeRelays(o operator.Operator, list *pb.RelayList) error {
 }
 
 func (f *relaysFlags) list(cmd *cobra.Command, _ []string) error {
-	c, err := f.network.connect()
+	c, err := f.network.connectToShow(client.Options{})
 	if err != nil {
 		return err
 	}

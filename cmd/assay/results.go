@@ -33,7 +33,7 @@ func resultsCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("epoch", "host")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

@@ -40,7 +40,7 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := network.connect()
+		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}

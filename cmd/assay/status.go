@@ -41,7 +41,7 @@ safe to stop one. It is 1 if a keeper serves a record of its own.`,
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this `long` for every keeper to be well")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		direct, err := network.connectDirectly()
+		direct, err := network.connectToShow(client.Options{Direct: true})
 		if err != nil {
 			return err
 		}

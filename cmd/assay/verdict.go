@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/textfile"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -65,7 +66,7 @@ func readMessage(path string, into proto.Message) error {
 }
 
 func proveOutcome(ctx context.Context, network *networkFile, epoch uint64, host string) (*pb.Proof, error) {
-	c, err := network.connect()
+	c, err := network.connectToShow(client.Options{})
 	if err != nil {
 		return nil, err
 	}

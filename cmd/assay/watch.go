@@ -54,7 +54,7 @@ Two histories leave evidence, which is printed and which --verify checks offline
 		if *every <= 0 {
 			return errors.New("--every must be more than 0")
 		}
-		if w.client, err = network.connect(); err != nil {
+		if w.client, err = network.connectToShow(client.Options{}); err != nil {
 			return err
 		}
 		defer w.client.Close()

@@ -23,8 +23,6 @@ type Operator struct {
 	Courier signing.Courier
 	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
-	// wary is set while a thief may have both the operator's key and a keeper, which could lead the client to a false network.
-	wary bool
 	// Class is the one whose settings it changes and reviews.
 	Class string
 }
@@ -57,9 +55,6 @@ func (o Operator) Sign(ctx context.Context, others []signing.Key, papers ...*pb.
 }
 
 func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error) {
-	if o.wary {
-		return o.settingsByKeepersOfTheFile(ctx)
-	}
 	return o.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
 }
 
@@ -94,7 +89,7 @@ func (o Operator) post(ctx context.Context, order *pb.Order) (*pb.PostOrderRespo
 // Hold keeps an epoch and later ones from beginning, and returns the first
 // that is held. Epoch 0 stands for the first that has not begun.
 func (o Operator) Hold(ctx context.Context, epoch uint64) (uint64, error) {
-	now, err := o.settings(ctx)
+	now, err := o.Client.GetSettingsForHold(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -113,13 +108,13 @@ func (o Operator) Hold(ctx context.Context, epoch uint64) (uint64, error) {
 		return 0, err
 	}
 	// The epoch may have begun while the order was on its way.
-	now, err = o.settings(ctx)
+	now, err = o.Client.GetSettingsForHold(ctx)
 	return max(epoch, protocol.FirstNotBegun(now.GetEpoch())), err
 }
 
 // Release lifts any hold.
 func (o Operator) Release(ctx context.Context) error {
-	now, err := o.settings(ctx)
+	now, err := o.Client.GetSettingsForHold(ctx)
 	if err == nil {
 		_, err = o.give(ctx, now, &pb.Order{HoldEpoch: new(uint64)})
 	}

@@ -2,10 +2,8 @@ package operator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,7 +35,9 @@ func (o Operator) Appoint(ctx context.Context, key signing.Key, delay time.Durat
 // Recover takes the next step by which o's key, the recovery key, becomes the operator's. It may be repeated.
 // It returns the time from which the last step can be taken or, once that is done, the zero time and the new operator.
 func (o Operator) Recover(ctx context.Context, keepGrants bool) (recovered Operator, due time.Time, _ error) {
-	o.wary = true
+	// A thief may have both the operator's key and a keeper, which could lead the client to a false network.
+	following := o.Client
+	o.Client = following.OfTheFile()
 	now, err := o.beginTakeover(ctx, keepGrants)
 	if err != nil {
 		return o, time.Time{}, err
@@ -54,6 +54,7 @@ func (o Operator) Recover(ctx context.Context, keepGrants bool) (recovered Opera
 		return o, time.Time{}, err
 	}
 	recovered, err = o.succeed(ctx, o.Key(), succession)
+	recovered.Client = following
 	return recovered, time.Time{}, err
 }
 
@@ -72,17 +73,6 @@ func (o Operator) beginTakeover(ctx context.Context, keepGrants bool) (*pb.GetSe
 		return nil, err
 	}
 	return o.settings(ctx)
-}
-
-// settingsByKeepersOfTheFile asks no keeper that has joined since the network file was written.
-func (o Operator) settingsByKeepersOfTheFile(ctx context.Context) (*pb.GetSettingsResponse, error) {
-	answers, failures := setup.AskEach(o.Client.Network().GetKeepers(), func(k *pb.Keeper) (*pb.GetSettingsResponse, error) {
-		return o.Client.At(k.GetId()).GetSettings(ctx, new(pb.GetSettingsRequest))
-	})
-	if len(answers) == 0 {
-		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper of the network file answers:\n%v", failures)
-	}
-	return slices.MaxFunc(answers, func(a, b *pb.GetSettingsResponse) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) }), nil
 }
 
 var errNotDue = errors.New("the takeover is not due")

@@ -31,6 +31,7 @@ type Change struct {
 // and to remove it before then undoes the change. It is safe to repeat: a keeper that is in the
 // roster already just gets its files again.
 func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.Roster, joined uint64, err error) {
+	o.Client.KnowFounders(change.Genesis)
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, 0, err

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// word says whose word a call takes for its answer.
+type word int
+
+const (
+	// Two keepers must give the same answer. That also holds for a call that the table lacks.
+	twoKeepers word = iota
+	// The call's own method has several keepers confirm the whole of which it is a part: an order, or a list in pages.
+	severalKeepers
+	// It is two keepers' word for a [Client.Wary] client, which is what signs or stores anything. Any other only shows it, and takes one's.
+	twoKeepersIfWary
+	// One keeper's word is enough, since nothing of the answer is signed, stored or paid.
+	oneKeeper
+	// A host acts on one keeper's word at once, and has others check it in time to mend the harm.
+	checkedLater
+	// The answer is checked by a signature or a hash.
+	proven
+	// The answer is about the very server that was asked, and counts only for that one.
+	itsOwn
+)
+
+// words says whose word each call of the schema takes. docs/security.md has the same table for readers.
+var words = map[string]word{
+	"GetSettings":     twoKeepers,
+	"PostGoodbye":     twoKeepers,
+	"PostInstruction": twoKeepers,
+	"PostEnrolment":   twoKeepers,
+
+	"PostOrder":    severalKeepers,
+	"ListAccounts": severalKeepers,
+
+	"Watch":       twoKeepersIfWary, // a host checks it later
+	"GetEpoch":    twoKeepersIfWary,
+	"GetAccount":  twoKeepersIfWary,
+	"GetAccounts": twoKeepersIfWary,
+	"GetHost":     twoKeepersIfWary,
+
+	"GetVerdict":    oneKeeper,
+	"GetCommittee":  oneKeeper,
+	"ListHosts":     oneKeeper,
+	"ListHistory":   oneKeeper,
+	"ListStatement": oneKeeper,
+	"ListFigures":   oneKeeper,
+	"ListOrders":    oneKeeper,
+	"StreamFacts":   oneKeeper,
+	"GetProgress":   oneKeeper, // it only orders a validator's queue
+
+	"PostClaim":   checkedLater,
+	"PostOpening": checkedLater,
+	"PostBallot":  checkedLater,
+	"GetBriefs":   checkedLater,
+
+	"GetModule":       proven,
+	"Export":          proven,
+	"GetProof":        proven,
+	"ProveLines":      proven,
+	"GetFeed":         proven,
+	"GetHead":         proven,
+	"GetPrefix":       proven,
+	"Reshare":         proven,
+	"Prepare":         proven,
+	"ConfirmTakeover": proven,
+	"OfferRelays":     proven,
+	"Ask":             proven,
+	"Follow":          proven,
+	"Forward":         proven,
+
+	"GetStatus":      itsOwn,
+	"GetCertificate": itsOwn,
+	"Renew":          itsOwn,
+	"Vouch":          itsOwn,
+	"Introduce":      itsOwn,
+	"Generate":       itsOwn,
+	"Install":        itsOwn,
+}
+
+// Wary returns a client whose look-ups of epochs, accounts and hosts two keepers must confirm. Use it for whatever is then signed, stored or paid.
+// Other clients take one keeper's word for those, and so can read settled epochs while only one is up.
+func (c *Client) Wary() *Client {
+	wary := *c
+	wary.wary = true
+	return &wary
+}
+
+// callOf returns the name of the call that a request is for.
+func callOf(request proto.Message) string {
+	return strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
+}
+
+// needsSecondKeeper reports whether a call must be confirmed before it returns.
+func (c *Client) needsSecondKeeper(request proto.Message) bool {
+	taken := words[callOf(request)]
+	return !c.namesKeeper() && (taken == twoKeepers || taken == twoKeepersIfWary && c.wary)
+}
