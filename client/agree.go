@@ -130,7 +130,7 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 		case found && tiebreakOver == nil:
 			tiebreakOver = time.After(tiebreakWait)
 		case t.asking == 0 && ctx.Err() == nil:
-			return none, t.tooFew(len(listed))
+			return none, c.explainWitnesses(t.tooFew(len(listed)))
 		}
 		select {
 		case o := <-t.opinions:

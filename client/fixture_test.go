@@ -42,6 +42,8 @@ type mock struct {
 	certificate tls.Certificate
 	framed      bool
 	books       books
+	// answer, if set, is given to the look-up that has its type.
+	answer atomic.Pointer[proto.Message]
 	*wire
 
 	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool
@@ -219,6 +221,9 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 
 // Watch answers at once, as if there were news.
 func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse, error) {
+	if answer, is := scripted[*pb.WatchResponse](m); is {
+		return answer, nil
+	}
 	if m.holdsWatch.Load() {
 		<-ctx.Done()
 	}
@@ -229,6 +234,12 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 }
 
 func (m *mock) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+	if m.books.unserved {
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
+	}
+	if answer, is := scripted[*pb.GetSettingsResponse](m); is {
+		return answer, nil
+	}
 	return cmp.Or(m.books.settings, new(pb.GetSettingsResponse)), nil
 }
 

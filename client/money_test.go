@@ -13,6 +13,8 @@ import (
 type books struct {
 	short   []uint32
 	refuses bool
+	// unserved makes it give nothing but its status.
+	unserved bool
 	// conflicts makes it say that an order's nonce is taken.
 	conflicts bool
 	payee     *pb.Account
@@ -20,6 +22,9 @@ type books struct {
 }
 
 func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if m.books.unserved {
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
+	}
 	if m.books.conflicts {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_CONFLICT})
 	}
@@ -34,10 +39,16 @@ func (m *mock) ListAccounts(context.Context, *pb.ListAccountsRequest) (*pb.ListA
 }
 
 func (m *mock) GetAccounts(context.Context, *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	if answer, is := scripted[*pb.GetAccountsResponse](m); is {
+		return answer, nil
+	}
 	return &pb.GetAccountsResponse{Accounts: []*pb.Account{m.books.payee}}, nil
 }
 
 func (m *mock) GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	if answer, is := scripted[*pb.GetAccountResponse](m); is {
+		return answer, nil
+	}
 	return &pb.GetAccountResponse{Account: m.books.payee}, nil
 }
 

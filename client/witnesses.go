@@ -39,6 +39,13 @@ func (c *Client) witnesses() []*pb.Keeper {
 	return c.Keepers()
 }
 
+func (c *Client) explainWitnesses(tooFew error) error {
+	if !c.fileOnly {
+		return tooFew
+	}
+	return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper of the network file gives a confirmed answer; if you have replaced them, use the file of that change: %v", tooFew)
+}
+
 func (c *Client) witness(k *pb.Keeper) *Client {
 	if c.fileOnly {
 		return c.At(k.GetId())

@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"kestrelgrid.example/assay/internal/wire/wiretest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
+	var calls []string
+	for file := range protoregistry.GlobalFiles.RangeFiles {
+		for i := range file.Services().Len() {
+			for methods, j := file.Services().Get(i).Methods(), 0; file.Package() == "assay.v1" && j < methods.Len(); j++ {
+				calls = append(calls, strings.TrimSuffix(string(methods.Get(j).Input().Name()), "Request"))
+			}
+		}
+	}
+	for _, call := range calls {
+		if _, listed := words[call]; !listed {
+			t.Errorf("the table of words lacks %s", call)
+		}
+	}
+	for call := range words {
+		if !slices.Contains(calls, call) {
+			t.Errorf("the schema lacks %s", call)
+		}
+	}
+}
+
+func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
+	for name := range moving {
+		if _, err := protoregistry.GlobalFiles.FindDescriptorByName(name); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// says has a mock give one answer to every look-up that has that type.
+func (m *mock) says(answer proto.Message) { m.answer.Store(&answer) }
+
+func scripted[R proto.Message](m *mock) (answer R, is bool) {
+	if given := m.answer.Load(); given != nil {
+		answer, is = (*given).(R)
+	}
+	return answer, is
+}
+
+func (m *mock) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
+	if answer, is := scripted[*pb.GetEpochResponse](m); is {
+		return answer, nil
+	}
+	return m.UnimplementedRecordServiceHandler.GetEpoch(ctx, r)
+}
+
+func (m *mock) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
+	if answer, is := scripted[*pb.GetHostResponse](m); is {
+		return answer, nil
+	}
+	return m.UnimplementedRecordServiceHandler.GetHost(ctx, r)
+}
+
+// withstandsEveryLie has the quickest keeper falsify each field of a look-up's answer in turn.
+func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, context.Context, *Q) (R, error)) func(*testing.T) {
+	lies := wiretest.Lies(truth)
+	for _, lie := range lies {
+		if strings.HasSuffix(lie.Name, "altered") {
+			lie.Tell(truth) // so that each field has a value to hide
+		}
+	}
+	test := func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		for _, m := range sound {
+			m.says(truth)
+		}
+		for _, lie := range lies {
+			told := proto.CloneOf(truth)
+			lie.Tell(told)
+			liar.says(told)
+			if got, err := lookUp(c.Wary(), t.Context(), new(Q)); err != nil || !proto.Equal(got, truth) {
+				t.Errorf("%T: %s, and the client has %v (%v)", truth, lie.Name, got, err)
+			}
+		}
+	}
+	return func(t *testing.T) { synctest.Test(t, test) }
+}
+
+func TestOneFaultyKeeperFalsifiesNoFieldOfALookUp(t *testing.T) {
+	t.Run("GetSettings", withstandsEveryLie(new(pb.GetSettingsResponse), (*Client).GetSettings))
+	t.Run("Watch", withstandsEveryLie(new(pb.WatchResponse), (*Client).Watch))
+	t.Run("GetEpoch", withstandsEveryLie(new(pb.GetEpochResponse), (*Client).GetEpoch))
+	t.Run("GetAccount", withstandsEveryLie(new(pb.GetAccountResponse), (*Client).GetAccount))
+	t.Run("GetAccounts", withstandsEveryLie(new(pb.GetAccountsResponse), (*Client).GetAccounts))
+	t.Run("GetHost", withstandsEveryLie(new(pb.GetHostResponse), (*Client).GetHost))
+}
+
+func TestSoundKeepersThatAreUnequallyFarAgree(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		for i, m := range append(others, first) {
+			n := uint64(10 + i)
+			m.says(&pb.GetSettingsResponse{
+				Index: n, Epoch: &pb.Epoch{ServedUntil: int64(n), Counts: &pb.Counts{Claims: uint32(n)}}, Usage: []*pb.Usage{{Rows: n}},
+				Backups: []*pb.Backup{{Id: 1, Index: n}}, Grants: []*pb.Grant{{Spent: []*pb.Spending{{Amount: n}}}},
+			})
+		}
+		for _, lost := range others[:3] {
+			lost.paused.Store(true)
+			if got, err := c.GetSettings(t.Context(), new(pb.GetSettingsRequest)); err != nil || got.GetIndex() < 11 || got.GetIndex() > 13 {
+				t.Errorf("the client has %v (%v)", got, err)
+			}
+		}
+	})
+}
+
+func TestOneFaultyKeeperSwallowsNoHoldRosterOrRevocation(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, sound := liarFirst(t)
+		for _, m := range sound {
+			m.books.conflicts = true
+		}
+		for _, order := range []*pb.Order{{HoldEpoch: new(uint64(2))}, {Roster: new(pb.Roster)}, {HoldEpoch: new(uint64(2)), Grants: []*pb.Grant{{}}}} {
+			if _, err := c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order}); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+				t.Errorf("only one keeper took %v, and the client has %v", order, err)
+			}
+		}
+	})
+}
+
+func TestOnlyAPlainHoldPassesThroughOneKeeper(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, only, others := liarFirst(t)
+		var warnedOf []uint64
+		c = c.Share(Options{Unconfirmed: func(keeper uint64) { warnedOf = append(warnedOf, keeper) }})
+		for _, m := range others {
+			m.stop()
+		}
+		hold := &pb.Order{Id: "hold", Epoch: 1, HoldEpoch: new(uint64(2))}
+		must[*pb.GetSettingsResponse](t)(c.GetSettingsForHold(t.Context()))
+		must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: hold}))
+		if !slices.Equal(warnedOf, []uint64{only.id, only.id}) {
+			t.Errorf("the caller was warned of keepers %v", warnedOf)
+		}
+		hold.Grants = []*pb.Grant{{}}
+		if _, err := c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: hold}); !Retryable(err) {
+			t.Errorf("a hold with a revocation gives %v", err)
+		}
+		if _, err := c.GetSettings(t.Context(), new(pb.GetSettingsRequest)); !Retryable(err) {
+			t.Errorf("the settings give %v", err)
+		}
+	})
+}
+
+// A faulty leader can keep the others from serving for a while. Their statuses still show no hold, and no such date.
+func TestKeepersThatCannotServeStillDenyAFalseHold(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, others := liarFirst(t)
+		liar.says(&pb.GetSettingsResponse{Index: 900})
+		for _, m := range others {
+			m.books.unserved = true
+		}
+		if got, err := c.GetSettingsForHold(t.Context()); !Retryable(err) {
+			t.Errorf("the date is %v (%v)", got, err)
+		}
+		if _, err := c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: &pb.Order{HoldEpoch: new(uint64(2))}}); !Retryable(err) {
+			t.Errorf("the hold gives %v", err)
+		}
+		must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), &pb.PostOrderRequest{Order: &pb.Order{HoldEpoch: new(uint64)}}))
+	})
+}
+
+// duringAChange returns a client whose file lists a roster that waits for its last keeper, which is to replace some of the first.
+func duringAChange(t *testing.T, inForce, leaving int) (*Client, []*mock, *pb.GetSettingsResponse) {
+	network, mocks := startMocks(t, inForce+1)
+	all := network.GetKeepers()
+	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Generation: 1, Keepers: all[:inForce]}, NextRoster: signedRoster(network, 2, all[leaving:]...)}
+	for _, m := range mocks {
+		m.says(now)
+	}
+	mocks[inForce].stop()
+	c, _ := newClient(t, WithRoster(network, now.GetNextRoster()), mocks, Options{})
+	return c, mocks, now
+}
+
+func TestAKeeperThatIsLeavingConfirmsADebit(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, mocks, _ := duringAChange(t, 5, 1)
+		mocks[4].stop()
+		must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), aDebit))
+		mocks[3].stop()
+		if _, err := c.PostOrder(t.Context(), aDebit); !Retryable(err) {
+			t.Errorf("with three keepers of five, a debit gives %v", err)
+		}
+	})
+}
+
+func TestALoneKeeperThatWaitsForASecondIsBelieved(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, _ := duringAChange(t, 1, 0)
+		must[*pb.GetSettingsResponse](t)(c.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+		must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), aCredit))
+	})
+}
+
+func TestOneKeeperCannotNameItsOwnWitness(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, mocks, now := duringAChange(t, 3, 1)
+		mocks[2].stop()
+		if _, err := c.GetSettings(t.Context(), new(pb.GetSettingsRequest)); !Retryable(err) {
+			t.Errorf("only keeper 2 says that there is a keeper 1, and the settings give %v", err)
+		}
+		c.KnowFounders(&pb.Checkpoint{Roster: now.GetRoster()})
+		must[*pb.GetSettingsResponse](t)(c.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+	})
+}
+
+func TestAnAgreementTakesInKeepersThatTheFileLacks(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 5)
+		all := network.GetKeepers()
+		for _, m := range mocks[:2] {
+			m.stop()
+		}
+		c, _ := newClient(t, WithRoster(network, &pb.Roster{Generation: 1, Keepers: all[:3]}), mocks, Options{})
+		time.AfterFunc(5*time.Second, func() { c.Learn(signedRoster(network, 3, all[2:]...)) }) // as a relay's first answer does
+		must[*pb.GetAccountsResponse](t)(c.Identify(t.Context(), new(pb.GetAccountsRequest)))
+	})
+}
+
+func (m *mock) PostGoodbye(ctx context.Context, _ *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
+	_, err := m.PostOrder(ctx, nil)
+	return new(pb.PostGoodbyeResponse), err
+}
+
+func TestOneFaultyKeeperSwallowsNoGoodbye(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, sound := liarFirst(t)
+		for _, m := range sound {
+			m.books.conflicts = true
+		}
+		if _, err := c.PostGoodbye(t.Context(), new(pb.PostGoodbyeRequest)); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+			t.Errorf("only one keeper took the goodbye, and the client has %v", err)
+		}
+	})
+}
