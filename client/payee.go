@@ -23,6 +23,12 @@ func (c *Client) PostEnrolment(ctx context.Context, r *pb.PostEnrolmentRequest) 
 
 // Instruct dates and signs a host's instruction, and has it carried out once. It rests on no one keeper's word.
 func (c *Client) Instruct(ctx context.Context, host protocol.Signer, parts *pb.Instruction) error {
+	return c.KeepAndInstruct(ctx, host, parts, func(*pb.Instruction) error { return nil })
+}
+
+// KeepAndInstruct is Instruct, but hands each signed try to keep before it sends it. If the outcome of a withdrawal is
+// unknown, post the last try again. Another call would be another request, and a payout may have served the first.
+func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, parts *pb.Instruction, keep func(*pb.Instruction) error) error {
 	before, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(host.Public())})
 	if err != nil {
 		return err
@@ -34,7 +40,10 @@ func (c *Client) Instruct(ctx context.Context, host protocol.Signer, parts *pb.I
 		}
 		instruction := proto.CloneOf(parts)
 		instruction.Epoch, instruction.Follows = epoch, before.GetAccount().GetPayee().GetLastInstruction()
-		_, refusal := c.PostInstruction(ctx, &pb.PostInstructionRequest{Instruction: host.Instruction(instruction)})
+		if err := keep(host.Instruction(instruction)); err != nil {
+			return err
+		}
+		_, refusal := c.PostInstruction(ctx, &pb.PostInstructionRequest{Instruction: instruction})
 		// The epoch may have just settled. Every try follows the same instruction, so only one of them can count.
 		if pb.ReasonOf(refusal) != pb.Reason_REASON_TOO_LATE {
 			return refusal

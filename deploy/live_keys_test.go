@@ -74,7 +74,7 @@ func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 	bank, rows := filepath.Join(t.TempDir(), "bank.csv"), fmt.Appendf(nil, "id,key,amount\na,%[1]x,5\nb,%[1]x,7\n", n.Hosts[0].Public())
 	get(0, os.WriteFile(bank, rows, 0o600))
 	allDue := func() (sum uint64) {
-		for _, row := range get(operator.Payouts(ctx, n.Client)) {
+		for _, row := range get(operator.Payouts(ctx, n.Client, 1)).Rows {
 			sum += row.Amount
 		}
 		return sum

@@ -18,7 +18,7 @@ import (
 var layers = [][]string{
 	{"internal/support"},
 	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
-	{"internal/ledger", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results"},
+	{"internal/ledger", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results", "internal/operator/weights"},
 	{"internal/consensus", "client"},
 	{"internal/setup", "internal/serve", "internal/owner"},
 	{"internal/keeper", "internal/relay", "internal/host"},

@@ -585,3 +585,8 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) |
 
 [Unfinished fixes](unfinished/README.md) are kept as patches.
+| 84 | [The documented payout debited hosts and never paid them](bug-84-debited-and-never-paid.md) |
+| 85 | [A withdrawal was served twice, or never](bug-85-withdrawal-served-twice.md) |
+| 92 | [Exit codes hid what had happened](bug-92-exit-codes-and-repeats.md) |
+| 93 | [A split price, a subtotal and a mistyped pool passed](bug-93-misread-figures.md) |
+| 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |

@@ -31,7 +31,8 @@ An export that fails stays in the folder as failed-epoch-N, for "assay audit".
 
 With --deposits, each credit that a granted key signs must be in that file within a third of the payout
 delay, or it is logged and alerts. Make the file from the bank's records, on a machine without that key.
-A row is an order's ID, an account's public key, and all that the order credits to it.
+A row is the ID of a credit or of its file, an account's public key, and the amount.
+A first run with --deposits goes back to every credit that may still be held.
 
 Keep the folder through a refounding. Credits of epochs that it never saw are then matched by each account's
 sum, the operator's too. Such a sum is logged with no order, and a row with an empty ID confirms it.`,

@@ -126,15 +126,22 @@ func classRetireCommand(f *operating) *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "retire a class that has hosts")
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		o.Class = args[0]
-		now, err := o.ClassSettings(cmd.Context())
+		now, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
 		if err := cmp.Or(protocol.CheckClassName(o.Class), err); err != nil {
 			return err
 		}
-		if hosts := protocol.Validators(now.GetEpoch(), o.Class); hosts > 0 && !*force {
+		retired := protocol.FindClass(now.GetNextClasses(), o.Class) == nil
+		if retired && protocol.ClassParams(now.GetEpoch(), o.Class) == nil {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "There is no class %s. It is retired already, or never was one: see `assay class list`.\n", o.Class)
+			return err
+		}
+		if hosts := protocol.Validators(now.GetEpoch(), o.Class); hosts > 0 && !retired && !*force {
 			return fmt.Errorf("the %d hosts of class %s would lose their weight; add --force if you mean it", hosts, o.Class)
 		}
-		if err := o.RetireClass(cmd.Context()); err != nil {
-			return err
+		if !retired {
+			if err := o.RetireClass(cmd.Context()); err != nil {
+				return err
+			}
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Class %s ends with the open epoch, whose settlement frees its bonds.\n", o.Class)
 		return err

@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -141,13 +143,26 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string) error {
 	if err := signing.Complete(d); err != nil {
 		return err
 	}
-	c, err := n.connectWith(client.Options{Direct: true})
+	network, err := n.read()
+	if err != nil {
+		return err
+	}
+	signer := protocol.SigningKey(network.GetOperatorKey(), order.GetSigner())
+	c, err := n.connectWith(client.Options{Direct: protocol.HasBeenOperators(signer, network.GetOperatorKey(), network.GetSuccessions())})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if _, err := c.PostOrder(cmd.Context(), &pb.PostOrderRequest{Order: order}); err != nil {
+	answer, err := c.PostOrder(cmd.Context(), &pb.PostOrderRequest{Order: order})
+	if err != nil {
 		return safeToRepeat(err)
+	}
+	if len(answer.GetShort()) > 0 {
+		rows, count := operator.Outcome(order, answer)
+		return reportShort(cmd, order.GetId(), rows, count, "")
+	}
+	if weights.HasLaterPart(order) {
+		return exitError{exitBadAnswer, errors.New("these rows are carried out, but their file has more: repeat the command that drafted them")}
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), words, "It is carried out.\n")
 	return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -25,11 +24,14 @@ func earningsCommand() *cobra.Command {
 		Short: "List what hosts and owners have earned and can be paid now",
 		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts do not stake
 them, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
-	}, operator.Earnings)
+	}, func(ctx context.Context, c *client.Client, least uint64) (operator.Payable, error) {
+		rows, err := operator.Earnings(ctx, c)
+		return operator.PayableOf(rows, least), err
+	})
 }
 
 // listPayable makes a command print a list of amounts, or write it as a payout file.
-func listPayable(cmd *cobra.Command, list func(context.Context, *client.Client) ([]weights.Amount, error)) *cobra.Command {
+func listPayable(cmd *cobra.Command, list func(ctx context.Context, c *client.Client, least uint64) (operator.Payable, error)) *cobra.Command {
 	cmd.Args = cobra.NoArgs
 	network := networkFlag(cmd)
 	file := cmd.Flags().String("out", "", "write a new payout `file` for assay debit --csv, which then takes no more than is still due; one that exists is never changed")
@@ -42,19 +44,20 @@ func listPayable(cmd *cobra.Command, list func(context.Context, *client.Client) 
 			return err
 		}
 		defer c.Close()
-		rows, err := list(cmd.Context(), c)
+		payable, err := list(cmd.Context(), c, *least)
 		if err != nil {
 			return err
 		}
-		rows = slices.DeleteFunc(rows, func(row weights.Amount) bool { return row.Amount < max(*least, 1) })
+		rows, withheld := payable.Rows, describeWithheld(payable)
+		if len(rows) == 0 && *file != "" {
+			return exitError{exitBadAnswer, errNobodyToPay(withheld)}
+		}
+		cmd.PrintErr(withheld)
 		if *asJSON {
 			return printAmountsJSON(cmd, rows)
 		}
 		if *file == "" {
 			return printAmounts(cmd.OutOrStdout(), rows)
-		}
-		if len(rows) == 0 {
-			return exitError{exitBadAnswer, errors.New("nobody has earnings or a withdrawal to be paid, so no file is written")}
 		}
 		if err := disk.WriteNew(*file, weights.FormatAmounts(rows)); err != nil {
 			return err
@@ -63,6 +66,28 @@ func listPayable(cmd *cobra.Command, list func(context.Context, *client.Client) 
 		return err
 	}
 	return cmd
+}
+
+func errNobodyToPay(withheld string) error {
+	if withheld == "" {
+		return errors.New("nobody has earnings or a withdrawal that can be paid, so no file is written")
+	}
+	return errors.New("nobody can be paid now, so no file is written\n" + strings.TrimSpace(withheld))
+}
+
+// describeWithheld has a line for each cause that keeps a sum out of a payout.
+func describeWithheld(p operator.Payable) string {
+	var text strings.Builder
+	line := func(w operator.Withheld, cause string) {
+		if w.Accounts > 0 {
+			fmt.Fprintf(&text, "Held back: %d, %s. Accounts: %d.\n", w.Amount, cause, w.Accounts)
+		}
+	}
+	line(p.OverLimit, "which is over what is left of the key's daily limit")
+	line(p.Small, "in amounts under --min")
+	line(p.NoAddress, "until its hosts or owners have an address in force")
+	line(p.NotCleared, "which is frozen, locked or behind a held credit")
+	return text.String()
 }
 
 func printAmounts(w io.Writer, rows []weights.Amount) error {

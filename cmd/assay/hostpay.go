@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -16,8 +18,8 @@ import (
 // wholeDeposit stands for the amount of a withdrawal.
 const wholeDeposit = "all"
 
-// instructor makes the instruction that a command's arguments ask for, given the host's account.
-type instructor func(account *pb.Account, args []string) (*pb.Instruction, error)
+// instructor makes the instruction that a command's arguments ask for.
+type instructor func(args []string) (*pb.Instruction, error)
 
 func hostAddressCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
@@ -27,7 +29,7 @@ of it. Anyone can read it on the record. The market says what form it must have.
 		Args: cobra.MaximumNArgs(1),
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "call off the change that waits; if it was a thief's, run assay host close instead")
-	return f.instruct(cmd, func(_ *pb.Account, args []string) (*pb.Instruction, error) {
+	return f.instruct(cmd, func(args []string) (*pb.Instruction, error) {
 		switch {
 		case *cancel == (len(args) > 0):
 			return nil, errors.New("give either an address or --cancel")
@@ -43,14 +45,61 @@ func hostWithdrawCommand(f *hostFlags) *cobra.Command {
 		Use: "withdraw (AMOUNT | all)", Short: "Ask for some or all of the deposit back",
 		Long: `Earnings are paid unasked. This asks for more, in place of any earlier request, so 0 calls
 one off. The host no longer stakes that much, and payouts send it as it comes free.
-To free the bond too, run "assay host leave" first.`,
+To free the bond too, run "assay host leave" first.
+
+If the outcome is unknown, repeat the command with the same folder. That asks for nothing more.`,
 		Args: cobra.ExactArgs(1),
 	}
-	return f.instruct(cmd, func(account *pb.Account, args []string) (*pb.Instruction, error) {
-		held := protocol.Total(account)
-		amount, err := parseWithdrawal(args[0], held-min(held, account.GetEarnings()))
-		return &pb.Instruction{Withdrawal: &amount}, err
-	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		m, err := f.open()
+		if err != nil {
+			return err
+		}
+		defer m.client.Close()
+		request, earlier := pending{filepath.Join(f.dir, "withdrawal"+pendingSuffix), args}, new(pb.Instruction)
+		return request.once(cmd, earlier,
+			func(network []byte) error { return m.instructAgain(cmd, network, earlier) },
+			func() error { return m.withdraw(cmd, args[0], request) })
+	}
+	return cmd
+}
+
+func (m *machine) withdraw(cmd *cobra.Command, text string, request pending) error {
+	account, now, err := m.ownAccount(cmd.Context())
+	if err != nil {
+		return err
+	}
+	held := protocol.Total(account)
+	amount, err := parseWithdrawal(text, held-min(held, account.GetEarnings()), now)
+	if err != nil {
+		return err
+	}
+	keep := func(signed *pb.Instruction) error { return request.keep(m.signer.Network, signed) }
+	if err := m.client.KeepAndInstruct(cmd.Context(), m.signer, &pb.Instruction{Withdrawal: &amount}, keep); err != nil {
+		return safeToRepeat(err)
+	}
+	return m.printPayee(cmd)
+}
+
+// instructAgain learns the outcome of an instruction that was signed for some network, which may be an earlier one.
+func (m *machine) instructAgain(cmd *cobra.Command, network []byte, signed *pb.Instruction) error {
+	_, refusal := m.client.PostInstruction(cmd.Context(), &pb.PostInstructionRequest{Instruction: signed})
+	if refusal == nil {
+		return m.printPayee(cmd)
+	}
+	if client.Retryable(refusal) {
+		return safeToRepeat(refusal)
+	}
+	account, _, err := m.ownAccount(cmd.Context())
+	switch last := account.GetPayee().GetLastInstruction(); {
+	case err != nil:
+		return err
+	case bytes.Equal(last, protocol.InstructionHash(network, signed)):
+		return m.printPayee(cmd)
+	case bytes.Equal(last, signed.GetFollows()):
+		return errNeverCounted
+	}
+	return errors.New("it may have been carried out, and this key has given another instruction since: see `assay account` and `assay statement`")
 }
 
 func hostCloseCommand(f *hostFlags) *cobra.Command {
@@ -61,18 +110,24 @@ has this key can undo that. Then run "assay host leave", and join with a new key
 If no address is in force yet, only the market's operator can pay the funds out.`,
 		Args: cobra.NoArgs,
 	}
-	return f.instruct(cmd, func(*pb.Account, []string) (*pb.Instruction, error) { return &pb.Instruction{Close: true}, nil })
+	return f.instruct(cmd, func([]string) (*pb.Instruction, error) { return &pb.Instruction{Close: true}, nil })
 }
 
-func parseWithdrawal(text string, deposit uint64) (uint64, error) {
-	if text == wholeDeposit {
-		return deposit, nil
+// parseWithdrawal refuses a request that no payout would serve, since it would only keep funds from work.
+func parseWithdrawal(text string, deposit uint64, now *pb.GetSettingsResponse) (amount uint64, err error) {
+	amount = deposit
+	if text != wholeDeposit {
+		amount, err = parseAllowance(text)
 	}
-	amount, err := parseAllowance(text)
-	if err == nil && amount > deposit {
-		err = fmt.Errorf("the deposit is %d, which is less than %d; earnings are paid unasked", deposit, amount)
+	switch {
+	case err != nil:
+		return 0, err
+	case amount > deposit:
+		return 0, fmt.Errorf("the deposit is %d, which is less than %d; earnings are paid unasked", deposit, amount)
+	case amount > 0 && now.GetPayoutDelayMs() == 0:
+		return 0, errors.New("this network's payouts serve no withdrawal until its operator has run `assay payouts delay`: ask the operator for your deposit")
 	}
-	return amount, err
+	return amount, nil
 }
 
 // instruct makes a command give an instruction, and say how the host is paid afterwards.
@@ -83,40 +138,44 @@ func (f *hostFlags) instruct(cmd *cobra.Command, draft instructor) *cobra.Comman
 			return err
 		}
 		defer m.client.Close()
-		account, err := m.ownAccount(cmd.Context())
-		if err != nil {
+		if _, _, err := m.ownAccount(cmd.Context()); err != nil {
 			return err
 		}
-		instruction, err := draft(account, args)
+		instruction, err := draft(args)
 		if err != nil {
 			return err
 		}
 		if err := m.client.Instruct(cmd.Context(), m.signer, instruction); err != nil {
-			return err
+			return safeToRepeat(err)
 		}
-		account, err = m.ownAccount(cmd.Context())
-		if err != nil {
-			return fmt.Errorf("it is carried out, but the account cannot be read: %w", err)
-		}
-		_, err = fmt.Fprint(cmd.OutOrStdout(), describePayee(account))
-		return err
+		return m.printPayee(cmd)
 	}
 	return cmd
 }
 
-// ownAccount returns the account of a host that is paid in its own right.
-func (m *machine) ownAccount(ctx context.Context) (*pb.Account, error) {
-	// The network file may list keepers that have gone.
-	if _, err := m.client.GetSettings(ctx, new(pb.GetSettingsRequest)); client.Retryable(err) {
-		return nil, err
+// printPayee says how the host is paid, once its instruction is carried out.
+func (m *machine) printPayee(cmd *cobra.Command) error {
+	account, _, err := m.ownAccount(cmd.Context())
+	if err == nil {
+		_, err = fmt.Fprint(cmd.OutOrStdout(), describePayee(account))
+	}
+	return carriedOutBut("the account cannot be shown", err)
+}
+
+// ownAccount returns the account of a host that is paid in its own right, and the network's settings.
+func (m *machine) ownAccount(ctx context.Context) (*pb.Account, *pb.GetSettingsResponse, error) {
+	// These come first, as the network file may list keepers that have gone.
+	now, err := m.client.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
+		return nil, nil, err
 	}
 	answer, err := m.client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(m.signer.Public())})
 	account := answer.GetAccount()
 	switch {
 	case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
-		return nil, fmt.Errorf("key %x has no account until the market has credited its deposit", m.signer.Public())
+		return nil, nil, fmt.Errorf("key %x has no account until the market has credited its deposit, and none once all is paid out", m.signer.Public())
 	case len(account.GetOwner()) > 0:
-		return nil, fmt.Errorf("this host is a machine, whose funds are paid to its owner %x", account.GetOwner())
+		return nil, nil, fmt.Errorf("this host is a machine, whose funds are paid to its owner %x", account.GetOwner())
 	}
-	return account, err
+	return account, now, err
 }

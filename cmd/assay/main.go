@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/version"
 )
 
@@ -65,5 +66,16 @@ func exitCode(err error) int {
 	if client.Retryable(err) {
 		return exitUnavailable
 	}
+	if errors.Is(err, operator.ErrPartlyDone) {
+		return exitBadAnswer
+	}
 	return exitBadInput
+}
+
+// carriedOutBut is for an error, if any, that came after an order was carried out. Such a command must not exit as a refused one does.
+func carriedOutBut(what string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{exitUnavailable, fmt.Errorf("the order is carried out, but %s: %w", what, err)}
 }

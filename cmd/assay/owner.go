@@ -10,6 +10,7 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -125,6 +126,12 @@ type draft func(context.Context, owner.Drafter, []string) (*pb.OwnerOrder, error
 
 // giveOrder makes a command sign and send its order, or only print it.
 func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
+	return f.giveOrderOnce(cmd, draft, nil)
+}
+
+// giveOrderOnce is giveOrder for an order that must not be drafted again while its outcome is unknown.
+// It is kept meanwhile beside the file that beside names.
+func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(args []string) string) *cobra.Command {
 	draftFor := cmd.Flags().String("draft-for", "", "only print the order of this `owner`, by name or key, for assay owner sign")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := f.network.connect()
@@ -139,23 +146,50 @@ func (f *ownerFlags) giveOrder(cmd *cobra.Command, draft draft) *cobra.Command {
 			}
 			who = cmp.Or(f.owner, hex.EncodeToString(signer.Public()))
 		}
-		drafter, err := owner.NewDrafter(cmd.Context(), c, who)
-		if err != nil {
-			return err
+		give := func(keep func([]byte, proto.Message) error) error {
+			drafter, err := owner.NewDrafter(cmd.Context(), c, who)
+			if err != nil {
+				return err
+			}
+			order, err := draft(cmd.Context(), drafter, args)
+			if done, ok := errors.AsType[alreadyDone](err); ok {
+				cmd.PrintErrln(done)
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			if *draftFor != "" {
+				return printJSON(cmd, order)
+			}
+			if err := f.sign(order, signer); err != nil {
+				return err
+			}
+			if err := keep(signer.Network, order); err != nil {
+				return err
+			}
+			return sendOwnerOrder(cmd, c, order)
 		}
-		order, err := draft(cmd.Context(), drafter, args)
-		if err != nil {
-			return err
+		if beside == nil || *draftFor != "" {
+			return give(func([]byte, proto.Message) error { return nil })
 		}
-		if *draftFor != "" {
-			return printJSON(cmd, order)
-		}
-		if err := f.sign(order, signer); err != nil {
-			return err
-		}
-		return sendOwnerOrder(cmd, c, order)
+		request, earlier := pending{beside(args) + pendingSuffix, args}, new(pb.OwnerOrder)
+		return request.once(cmd, earlier,
+			func([]byte) error { return resendOwnerOrder(cmd, c, earlier) },
+			func() error { return give(request.keep) })
 	}
 	return cmd
+}
+
+// alreadyDone is a draft's answer if the record has what its command asks for.
+type alreadyDone struct{ error }
+
+func resendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) error {
+	refusal := sendOwnerOrder(cmd, c, order)
+	if refusal == nil || exitCode(refusal) != exitBadInput {
+		return refusal
+	}
+	return cmp.Or(owner.CheckNeverCounted(cmd.Context(), c, order, refusal), errNeverCounted)
 }
 
 // sendOwnerOrder also says how the machine stands afterwards.

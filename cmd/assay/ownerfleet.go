@@ -30,20 +30,17 @@ func (f *ownerFlags) fleetCommands() []*cobra.Command {
 		}, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 			return d.Revoke(args[0])
 		}),
-		f.giveOrder(&cobra.Command{
-			Use: "apply FILE", Short: "Set many machines' allowances, or replace their keys, with one order", Args: cobra.ExactArgs(1),
-			Long: `FILE is a CSV file with the columns machine, and allowance or new_key or both. They are as in
-"fund" and "replace", and an empty cell changes nothing. All of it happens, or none.
-It costs the fee of one claim for each 128 rows.`,
-		}, applyChanges),
+		ownerApplyCommand(f),
 		f.giveOrder(&cobra.Command{
 			Use: "address ADDRESS", Short: "Sign the address at which the market pays this owner, from now on", Args: cobra.ExactArgs(1),
 		}, setOwnersAddress),
-		f.giveOrder(&cobra.Command{
+		f.giveOrderOnce(&cobra.Command{
 			Use: "withdraw (AMOUNT | all)", Short: "Ask for some or all of the deposit back", Args: cobra.ExactArgs(1),
 			Long: `Earnings are paid unasked. This asks for more, in place of any earlier request, so 0 calls
-one off. What machines hold is paid once it has returned to the owner.`,
-		}, withdrawForOwner),
+one off. What machines hold is paid once it has returned to the owner.
+
+If the outcome is unknown, the order is kept beside the key's file. A repeat then asks for nothing more.`,
+		}, withdrawForOwner, func([]string) string { return f.keyFile + ".withdrawal" }),
 	}
 }
 
@@ -56,7 +53,7 @@ a thief can burn that much, though it cannot be paid any of it.`,
 		Args: cobra.ExactArgs(3),
 	}
 	lasts := cmd.Flags().Duration("lasts", 7*24*time.Hour, "how long the token counts")
-	return f.giveOrder(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+	return f.giveOrderOnce(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 		machines, err := strconv.ParseUint(args[1], 10, 32)
 		if err != nil || machines == 0 || machines > protocol.MaxMachines {
 			return nil, fmt.Errorf("a token enrols from 1 to %d machines, not %q", protocol.MaxMachines, args[1])
@@ -68,15 +65,15 @@ a thief can burn that much, though it cannot be paid any of it.`,
 		if err != nil {
 			return nil, err
 		}
-		key, err := writeToken(args[0], d.Owner())
 		order := d.Fleet()
-		order.Token = &pb.Token{Key: key, Machines: uint32(machines), Allowance: allowance, Until: uint64(time.Now().Add(*lasts).UnixMilli())}
+		order.Token = &pb.Token{Machines: uint32(machines), Allowance: allowance, Until: uint64(time.Now().Add(*lasts).UnixMilli())}
+		order.Token.Key, err = writeToken(args[0], d.Owner(), order.GetToken())
 		return order, err
-	})
+	}, func(args []string) string { return args[0] })
 }
 
 // writeToken returns the key of a new token. It never takes up an old one, which may have leaked or been used up.
-func writeToken(path string, account *pb.Account) ([]byte, error) {
+func writeToken(path string, account *pb.Account, wanted *pb.Token) ([]byte, error) {
 	_, secret, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -84,27 +81,46 @@ func writeToken(path string, account *pb.Account) ([]byte, error) {
 	token := owner.Token{Owner: account.GetKey(), Secret: secret}
 	err = keys.WriteSecret(path, token.Text())
 	if errors.Is(err, fs.ErrExist) {
-		return nil, errTokenExists(path, account)
+		return nil, errTokenExists(path, account, wanted)
 	}
 	return token.Key(), err
 }
 
-func errTokenExists(path string, account *pb.Account) error {
+func errTokenExists(path string, account *pb.Account, wanted *pb.Token) error {
 	text, unread := os.ReadFile(path)
 	token, malformed := owner.ParseToken(text)
 	for _, t := range account.GetTokens() {
-		if cmp.Or(unread, malformed) == nil && bytes.Equal(t.GetKey(), token.Key()) {
-			return fmt.Errorf("%s has a token already, which can %s", path, owner.DescribeToken(t))
+		if cmp.Or(unread, malformed) != nil || !bytes.Equal(t.GetKey(), token.Key()) {
+			continue
 		}
+		inForce := fmt.Errorf("%s has a token already, which can %s", path, owner.DescribeToken(t))
+		// Machines may have enrolled since.
+		if t.GetAllowance() == wanted.GetAllowance() && t.GetMachines() <= wanted.GetMachines() && t.GetUntil() <= wanted.GetUntil() {
+			return alreadyDone{inForce}
+		}
+		return inForce
 	}
 	return fmt.Errorf("%s exists, and has no token that is in force: give a new file", path)
 }
 
-func applyChanges(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-	rows, err := weights.ReadFleetFile(args[0])
-	if err != nil {
-		return nil, err
+func ownerApplyCommand(f *ownerFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "apply FILE", Short: "Set many machines' allowances, or replace their keys, with one order", Args: cobra.ExactArgs(1),
+		Long: `FILE is a CSV file with the columns machine, and allowance or new_key or both. They are as in
+"fund" and "replace", and an empty cell changes nothing. All of it happens, or none.
+It costs the fee of one claim for each 128 rows.`,
 	}
+	return f.giveOrder(cmd, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+		rows, ignored, err := weights.ReadFleetFile(args[0])
+		if err != nil {
+			return nil, err
+		}
+		printIgnored(cmd, args[0], ignored)
+		return applyChanges(ctx, d, args[0], rows)
+	})
+}
+
+func applyChanges(ctx context.Context, d owner.Drafter, path string, rows []weights.FleetRow) (*pb.OwnerOrder, error) {
 	changes := make([]owner.Change, len(rows))
 	for i, row := range rows {
 		changes[i] = owner.Change{Machine: row.Machine, Allowance: row.Allowance}
@@ -113,7 +129,7 @@ func applyChanges(ctx context.Context, d owner.Drafter, args []string) (*pb.Owne
 		}
 		key, err := owner.ParseNewKey(row.NewKey)
 		if err != nil {
-			return nil, fmt.Errorf("%s, machine %q: %w", args[0], row.Machine, err)
+			return nil, fmt.Errorf("%s, machine %q: %w", path, row.Machine, err)
 		}
 		changes[i].NewKey = &key
 	}
@@ -131,7 +147,7 @@ func withdrawForOwner(ctx context.Context, d owner.Drafter, args []string) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	amount, err := parseWithdrawal(args[0], deposit)
+	amount, err := parseWithdrawal(args[0], deposit, d.Settings())
 	order := d.Fleet()
 	order.Withdrawal = &amount
 	return order, err

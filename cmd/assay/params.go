@@ -113,7 +113,9 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 		return nil, errors.New("--reset-pool: there is no reward pool")
 	}
 	if f.resetPool {
-		p.PoolResets++
+		if err := o.ResetPool(cmd.Context(), p, f.atOnce); err != nil {
+			return nil, err
+		}
 	}
 	if err := f.review(cmd, o, p, module); err != nil || o.Class != protocol.MainClass {
 		return module, err

@@ -10,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -26,16 +25,16 @@ balance reaches without the credits that are still held. One with no address in 
 left out. Until a delay is set, there are no addresses, and this lists all earnings.`,
 	}
 	payer := due.Flags().String("payments-key", "", "list no more than the key in this `file` may still debit today; the largest amounts are cut")
-	list := func(ctx context.Context, c *client.Client) ([]weights.Amount, error) {
-		rows, err := operator.Payouts(ctx, c)
+	list := func(ctx context.Context, c *client.Client, least uint64) (operator.Payable, error) {
+		payable, err := operator.Payouts(ctx, c, least)
 		if err != nil || *payer == "" {
-			return rows, err
+			return payable, err
 		}
 		key, err := signing.ReadKey(*payer)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			err = payable.FitLimit(ctx, c, key.Public, least)
 		}
-		return rows, operator.FitLimit(ctx, c, key.Public, rows)
+		return payable, err
 	}
 	freeze := &cobra.Command{
 		Use: "freeze ACCOUNT...", Short: "Stop the payouts of hosts or owners, as after a credit that the bank does not confirm",

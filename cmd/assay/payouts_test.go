@@ -106,7 +106,8 @@ func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
 	draft := fileHolding(t, expectOn(t, c, ownerCommand(), 0, "", "token", "--draft-for", "acme", in("token"), "6", "50000"))
 	enrol("new", exitBadInput, "never sent")
 	expectOn(t, c, ownerCommand(), 0, "carried out", "send", fileHolding(t, asOwner(0, "", "sign", draft)))
-	asOwner(exitBadInput, "has a token already", "token", in("token"), "6", "50000")
+	asOwner(0, "", "token", in("token"), "6", "50000")
+	asOwner(exitBadInput, "has a token already", "token", in("token"), "6", "60000")
 	machines := map[string]*keepertest.Host{}
 	for _, name := range []string{"new", "new", "working", "failed", "missing", "stopped"} {
 		enrol(name, 0, "is a machine of owner "+key)
@@ -121,7 +122,7 @@ func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
 	asOwner(0, "carried out", "revoke", strings.Fields(listed)[0])
 	enrol("late", exitBadInput, "revoked")
 
-	asOwner(exitBadInput, "wrong number of fields", "apply", fileHolding(t, "machine,allowance\nnew,60,000\n"))
+	asOwner(exitBadInput, `line 2: "000" has no column`, "apply", fileHolding(t, "machine,allowance\nnew,60,000\n"))
 	asOwner(exitBadInput, "given twice", "apply", fileHolding(t, "machine,allowance\nnew,1\nacme/new,2\n"))
 	asOwner(0, "carried out", "apply", fileHolding(t, "machine,allowance\nnew,60 000\nstopped,0\n"))
 	c.Hosts = append(c.Hosts, machines["missing"])

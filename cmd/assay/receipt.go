@@ -65,7 +65,7 @@ func writeReceipt(path, id string, text []byte) error {
 	// The ID goes first, so no crash leaves a receipt without it. One that has no receipt beside it means nothing.
 	if _, err := os.Lstat(path); err != nil {
 		if err := disk.Replace(path+idSuffix, []byte(id+"\n"), 0o600); err != nil {
-			return fmt.Errorf("the order is carried out, but has no receipt yet: %w", err)
+			return err
 		}
 	}
 	err := disk.WriteNew(path, text)
@@ -75,5 +75,5 @@ func writeReceipt(path, id string, text []byte) error {
 	if earlier, _ := os.ReadFile(path); bytes.Equal(earlier, text) {
 		return nil
 	}
-	return fmt.Errorf("the order is carried out, but %s exists and is not its receipt: repeat the command with a new file for --receipt", path)
+	return fmt.Errorf("%s exists and is not its receipt: repeat the command with a new file for --receipt", path)
 }

@@ -37,7 +37,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
 	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
-	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake")
+	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake, or leave a withdrawal open")
 	totals := weights.Totals{}
 	totalFlag(cmd, totals, weights.TotalFlag, "amounts")
 	asJSON := jsonFlag(cmd)
@@ -76,12 +76,11 @@ lets it go on, though a leader that signs two histories could then have it paid 
 		for i := range rows {
 			rows[i].Earnings, rows[i].Deposit = rows[i].Earnings || *earnings, *deposit
 		}
-		// A debit with a receipt or by the payments key is a payout.
-		o.Cautious = !*force && *receipt == "" && f.paymentsKeyFile == ""
+		o.Cautious, o.Paying = !*force, *receipt != "" || f.paymentsKeyFile != ""
 		if *file != "" || *receipt != "" {
 			o.Courier = f.waitingCourier(cmd) // further parts, or the receipt, follow the order
 		}
-		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file), *receipt)
+		count, err := transfer(cmd.Context(), o, *id, rows, directionOf(debit, *file, *receipt, rows[0]), *receipt)
 		if err != nil {
 			return err
 		}
@@ -95,14 +94,21 @@ lets it go on, though a leader that signs two histories could then have it paid 
 	return cmd
 }
 
-func directionOf(debit bool, file string) operator.Direction {
+func directionOf(debit bool, file, receipt string, row weights.Amount) operator.Direction {
 	switch {
 	case !debit:
 		return operator.Credit
 	case file == "":
 		return operator.Debit
+	case isPayoutFile(receipt, row):
+		return operator.DebitDue
 	}
 	return operator.DebitCovered
+}
+
+// isPayoutFile reports whether a row is paid by a receipt, and comes in the next payout's file if it is left out.
+func isPayoutFile(receipt string, row weights.Amount) bool {
+	return receipt != "" && (row.Earnings || row.Address != "")
 }
 
 // reportShort names the rows that were left out. Without a receipt they are an error, so that no script pays them.
@@ -116,10 +122,13 @@ func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count ope
 		if row.Earnings {
 			lacked += " in earnings"
 		}
+		if isPayoutFile(receipt, row) {
+			lacked += ", or its part of the file was over the key's limit"
+		}
 		cmd.PrintErrf("row %d is left out: %s did not have %s\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), lacked)
 	}
 	if receipt != "" {
-		return writeReceipt(receipt, id, weights.FormatAmounts(count.Carried))
+		return carriedOutBut("has no receipt yet", writeReceipt(receipt, id, weights.FormatAmounts(count.Carried)))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}

@@ -185,7 +185,7 @@ func TestALargeFileIsFinishedUnderItsIDOnceABadRowIsMended(t *testing.T) {
 		credit := func(last string) []string {
 			return []string{"--id", id, "--csv", fileHolding(t, "key,name,amount\n"+strings.Repeat(sound, protocol.MaxTransfers+1)+last)}
 		}
-		expectOn(t, c, creditCommand(), exitBadInput, "the first 10000 rows are carried out", credit(late+",host-1,5\n")...)
+		expectOn(t, c, creditCommand(), exitBadAnswer, "the first 10000 rows are carried out", credit(late+",host-1,5\n")...)
 		expectOn(t, c, creditCommand(), 0, "10000 already", credit(mended)...)
 		expectOn(t, c, creditCommand(), exitBadInput, "a different order", credit(mended+sound)...)
 	}

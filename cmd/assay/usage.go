@@ -45,7 +45,7 @@ func execute(ctx context.Context, top *cobra.Command) error {
 	top.SetOut(out)
 	cmd, err := top.ExecuteContextC(ctx)
 	if lost := out.failure.Load(); lost != nil && (err == nil || errors.Is(err, *lost)) {
-		return fmt.Errorf("the command ran, but its output was not written: %w", *lost)
+		return exitError{exitUnavailable, fmt.Errorf("the command ran, but its output was not written: %w", *lost)}
 	}
 	switch {
 	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):

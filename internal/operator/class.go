@@ -10,6 +10,7 @@ import (
 )
 
 // AddClass adds the operator's Class from the next epoch. module is that of the settings, if they name one.
+// A class that has just these settings is given them again, so that a repeat is confirmed as the first try would have been.
 func (o Operator) AddClass(ctx context.Context, p *pb.Params, module []byte) error {
 	return o.orderOnClass(ctx, &pb.Order{Params: p, Module: module})
 }
@@ -25,6 +26,9 @@ func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 		return err
 	}
 	order.Class = o.Class
+	if next := protocol.FindClass(now.GetNextClasses(), o.Class); next != nil && proto.Equal(next.GetParams(), order.GetParams()) {
+		order.ReplacesParams = protocol.ParamsHash(next.GetParams())
+	}
 	_, err = o.give(ctx, now, order)
 	return err
 }

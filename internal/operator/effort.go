@@ -51,9 +51,9 @@ func secondsAUnit(ctx context.Context, source load.Source, p *pb.Params) (second
 	return took.Seconds() / float64(count), err
 }
 
-// rewardRate returns what q pays for the work in one of p's cost. It is NaN if their puzzles cannot be compared.
-func (e efforts) rewardRate(p, q *pb.Params) float64 {
-	rate := float64(q.GetRewardPerUnit()) / float64(q.GetCost())
+// rewardRate returns what q, at a reward for each unit, pays for the work in one of p's cost. It is NaN if their puzzles cannot be compared.
+func (e efforts) rewardRate(p, q *pb.Params, perUnit float64) float64 {
+	rate := perUnit / float64(q.GetCost())
 	switch ours, theirs := e[p.GetPuzzle()], e[q.GetPuzzle()]; {
 	case p.GetPuzzle() == q.GetPuzzle():
 		return rate

@@ -151,7 +151,7 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 	if unknown == nil && takeIfAlreadyPaid(order, withoutAddedNames(given, current), past) {
 		return nil
 	}
-	longer := &pb.Order{ListHash: listHash(protocol.MaxTransfers + 1), Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}
+	longer := &pb.Order{ListHash: weights.ListHash(protocol.MaxTransfers + 1), Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}
 	if unknown == nil && takeIfCarriedOut(longer, withoutAddedNames(given, current), past) {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the ID %q has a different order, a longer list. These rows WERE carried out as part of it, so do not give them again. "+
 			"To repeat the command, leave a row after them", past.GetId())

@@ -23,6 +23,8 @@ type Operator struct {
 	Courier signing.Courier
 	// Cautious makes Transfer and Activate refuse likely slips, with ErrNeedsForce.
 	Cautious bool
+	// Paying marks debits as payouts, which are meant to take earnings.
+	Paying bool
 	// Class is the one whose settings it changes and reviews.
 	Class string
 }

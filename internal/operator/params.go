@@ -65,6 +65,22 @@ func (o Operator) changeParams(ctx context.Context, edit Edit, named []protorefl
 	}
 }
 
+// ResetPool edits the next epoch's settings so that the first epoch under them forgets the pool's peak.
+// They only have to count other resets than the epoch before that one, so a repeat changes nothing.
+func (o Operator) ResetPool(ctx context.Context, p *pb.Params, atOnce bool) error {
+	now, err := o.ClassSettings(ctx)
+	if err != nil {
+		return err
+	}
+	open := now.GetEpoch().GetParams().GetPoolResets()
+	if atOnce && now.GetEpoch().GetPhase() < pb.Phase_PHASE_SEALED && open != now.GetTableOrigin().GetParams().GetPoolResets() {
+		p.PoolResets = open
+	} else if p.GetPoolResets() == open {
+		p.PoolResets++
+	}
+	return nil
+}
+
 // settingsSet returns an order's sets_params.
 func settingsSet(from, to *pb.Params, named []protoreflect.FieldDescriptor) (set uint64) {
 	fields := from.ProtoReflect().Descriptor().Fields()

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -21,39 +22,105 @@ func Earnings(ctx context.Context, c *client.Client) (rows []weights.Amount, _ e
 	return rows, err
 }
 
+// Payable is what a payout can pay now, and what it must leave for later.
+type Payable struct {
+	// Rows are in order of key. None has the amount 0.
+	Rows []weights.Amount
+	// Small is under the least amount that is paid, and OverLimit is more than the paying key may still debit.
+	Small, OverLimit Withheld
+	// NoAddress is earned by accounts that have none in force. NotCleared is frozen, locked or behind a held credit.
+	NoAddress, NotCleared Withheld
+}
+
+// Withheld is a sum that some accounts are not paid yet.
+type Withheld struct {
+	Accounts int
+	Amount   uint64
+}
+
+func (w *Withheld) add(amount uint64) {
+	if amount > 0 {
+		w.Accounts++
+		w.Amount += amount
+	}
+}
+
+// PayableOf returns the rows that have at least some amount.
+func PayableOf(rows []weights.Amount, least uint64) (p Payable) {
+	for _, row := range rows {
+		if row.Amount < max(least, 1) {
+			p.Small.add(row.Amount)
+			continue
+		}
+		p.Rows = append(p.Rows, row)
+	}
+	return p
+}
+
 // Payouts returns what is due at each account's address. In a network that takes no addresses, it returns the Earnings.
-func Payouts(ctx context.Context, c *client.Client) (rows []weights.Amount, _ error) {
+func Payouts(ctx context.Context, c *client.Client, least uint64) (Payable, error) {
 	listed, err := c.AllAccounts(ctx, &pb.ListAccountsRequest{WithAddress: true})
 	if err != nil {
-		return nil, err
+		return Payable{}, err
 	}
 	if listed.GetPayoutDelayMs() == 0 {
-		return Earnings(ctx, c)
+		rows, err := Earnings(ctx, c)
+		return PayableOf(rows, least), err
 	}
+	var rows []weights.Amount
 	for _, a := range listed.GetAccounts() {
 		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Due(a), Address: a.GetPayee().GetAddress()})
 	}
-	return rows, nil
+	p := PayableOf(rows, least)
+	for _, a := range listed.GetAccounts() {
+		if owed := a.GetEarnings() + a.GetPayee().GetWithdrawal(); a.GetPayee().GetAddress() != "" {
+			p.NotCleared.add(owed - min(owed, protocol.Due(a)))
+		}
+	}
+	earners, err := Earners(ctx, c)
+	for _, a := range earners {
+		if a.GetPayee().GetAddress() == "" {
+			p.NoAddress.add(a.GetEarnings())
+		}
+	}
+	return p, err
 }
 
-// FitLimit cuts the largest amounts until a key's grant covers them all. One large withdrawal would otherwise stop everyone's payout.
-func FitLimit(ctx context.Context, c *client.Client, key []byte, rows []weights.Amount) error {
+// FitLimit cuts a payout to what a key may still debit. It refuses a key that may not debit.
+func (p *Payable) FitLimit(ctx context.Context, c *client.Client, key []byte, least uint64) error {
 	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
-	grant := protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), key)
-	if grant == nil {
+	if err != nil || bytes.Equal(key, protocol.OperatorKey(c.Network().GetOperatorKey(), now.GetRoster().GetSuccessions())) {
 		return err
 	}
-	left := grant.GetLimit() - min(grant.GetLimit(), protocol.Spent(grant, time.Now().UnixMilli()))
-	amounts := make([]*uint64, len(rows))
-	for i := range rows {
-		amounts[i] = &rows[i].Amount
+	grant := protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), key)
+	if err := protocol.CheckGrant(key, grant, time.Now().UnixMilli(), pb.Right_RIGHT_DEBIT); err != nil {
+		return err
+	}
+	p.cutTo(limitLeft(grant), max(least, 1))
+	return nil
+}
+
+func limitLeft(g *pb.Grant) uint64 {
+	return g.GetLimit() - min(g.GetLimit(), protocol.Spent(g, time.Now().UnixMilli()))
+}
+
+// cutTo cuts the largest amounts until a sum covers them all, since one large withdrawal would otherwise stop everyone's pay.
+// If the sum cannot give each account the least amount, those that are due the most get it.
+func (p *Payable) cutTo(left, least uint64) {
+	amounts := make([]*uint64, len(p.Rows))
+	for i := range p.Rows {
+		amounts[i] = &p.Rows[i].Amount
 	}
 	slices.SortStableFunc(amounts, func(a, b *uint64) int { return cmp.Compare(*a, *b) })
 	for i, amount := range amounts {
-		*amount = min(*amount, left/uint64(len(amounts)-i))
-		left -= *amount
+		share := min(*amount, left/uint64(len(amounts)-i))
+		if share < least {
+			share = 0
+		}
+		p.OverLimit.add(*amount - share)
+		*amount, left = share, left-share
 	}
-	return nil
+	p.Rows = slices.DeleteFunc(p.Rows, func(row weights.Amount) bool { return row.Amount == 0 })
 }
 
 // SetPayoutDelay sets how long hosts' new addresses wait, and credits are held. Waits that have begun stay as they are.

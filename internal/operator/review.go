@@ -87,7 +87,9 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	before, after := unchanged.causes(accounts, next), changed.causes(accounts, proposed)
 
 	r := &Review{Hosts: len(accounts), Guessed: len(accounts) - len(speeds.byKey)}
-	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed, speeds.efforts)
+	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed, speeds.efforts, func(p *pb.Params) float64 {
+		return protocol.RateOf(p, f.pooled(accounts, p, now.GetTableOrigin()).peakPace).Effective()
+	})
 	var locked, total uint64
 	var losers int
 	for i, a := range accounts {

@@ -109,3 +109,16 @@ func TestAChangeThatLocksOutLeasedHostsIsRefused(t *testing.T) {
 		t.Errorf("the review is %+v", r)
 	}
 }
+
+func TestAPoolThatMultipliesPayLooksLikeATypo(t *testing.T) {
+	withPool := func(pool uint64) *pb.Params {
+		return changed(func(p *pb.Params) { p.RewardPerUnit, p.RewardPool = 1000, pool })
+	}
+	const pool = 20_000_000
+	for typed, isTypo := range map[uint64]bool{2 * pool: false, 9 * pool: false, 100 * pool: true, 0: true} {
+		r := review(settings(withPool(pool), withPool(pool), withPool(pool)), market(), measured{}, withPool(typed))
+		if strings.Contains(fmt.Sprint(r.Objection()), "100 times as much") != isTypo {
+			t.Errorf("a pool of %d in place of %d gives the objection %v", typed, pool, r.Objection())
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -28,22 +29,52 @@ const (
 func (o Operator) refuseSlips(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
 	isDebit := slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 })
 	switch {
-	case !o.Cautious || order.GetDeposit() || order.GetTransfers()[0].GetAddress() != "":
+	case !o.Cautious || order.GetTransfers()[0].GetAddress() != "":
 		return nil
 	case isDebit && !order.GetEarnings():
-		return eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error { return o.refuseUnclearDebit(ctx, t, open) })
+		return o.refuseUnclearDebits(ctx, order, open)
 	case !isDebit && order.GetEarnings():
 		return o.refuseLargeEarnings(ctx, order, open)
 	}
 	return nil
 }
 
+// refuseUnclearDebits judges an order that takes more than earnings, and not at signed addresses.
+func (o Operator) refuseUnclearDebits(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+	taken := map[string]uint64{}
+	for _, t := range order.GetTransfers() {
+		taken[string(t.GetHost())] += t.GetDebit()
+	}
+	accounts := map[string]func() (*pb.GetAccountResponse, error){}
+	for key := range taken {
+		accounts[key] = sync.OnceValues(func() (*pb.GetAccountResponse, error) {
+			return o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString([]byte(key))})
+		})
+	}
+	return eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error {
+		answer, err := accounts[string(t.GetHost())]()
+		if err != nil {
+			return err
+		}
+		a := answer.GetAccount()
+		takesDeposit := order.GetDeposit() || taken[string(t.GetHost())] > a.GetEarnings()
+		if asked := a.GetPayee().GetWithdrawal(); asked > 0 && takesDeposit {
+			return fmt.Errorf("key %x has asked to withdraw %d, and payouts would send that on top of this debit. To pay it by hand, debit its row of "+
+				"`assay payouts due --out FILE` with --csv; or have it withdraw 0 first; or %w", t.GetHost(), asked, ErrNeedsForce)
+		}
+		if o.Paying || order.GetDeposit() {
+			return nil
+		}
+		return o.refuseUnclearDebit(ctx, t, a, open)
+	})
+}
+
 // refuseUnclearDebit refuses a plain debit that takes earnings, as a payout should, but may be meant to undo a credit.
-func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, open *pb.Epoch) error {
-	answer, err := o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(t.GetHost())})
-	balance, earnings := answer.GetAccount().GetBalance(), answer.GetAccount().GetEarnings()
-	if earnings == 0 || t.GetDebit() > balance-min(balance, earnings) {
-		return err
+// It does not ask where the credit is now, as that may be staked, bonded, spent on fees or with an owner's machines.
+func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, a *pb.Account, open *pb.Epoch) error {
+	earnings := a.GetEarnings()
+	if earnings == 0 || t.GetDebit() >= protocol.Total(a) {
+		return nil
 	}
 	credit, err := o.findLine(ctx, t.GetHost(), pb.LineKind_LINE_KIND_CREDIT, t.GetDebit(), open)
 	if credit == nil {

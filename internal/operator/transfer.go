@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -10,8 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -37,6 +37,9 @@ const (
 	Debit
 	// DebitCovered takes those that the free balance covers, and leaves out the others.
 	DebitCovered
+	// DebitDue is DebitCovered for a payout's file, whose rows come in the next file if they are left out.
+	// It also leaves out a part that the key's limit does not cover, so that it holds up no other.
+	DebitDue
 )
 
 // A part is the order for up to protocol.MaxTransfers rows.
@@ -44,6 +47,8 @@ type part struct {
 	order *pb.Order
 	// now is the record as the order was made. It has what was carried out under the order's ID, if anything.
 	now *pb.GetSettingsResponse
+	// mayWait is set if its rows are left out when they are over the key's limit.
+	mayWait bool
 }
 
 // Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and the same ones
@@ -68,8 +73,8 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
 		order := &pb.Order{
-			Id: partID(id, before), Transfers: transfersOf(some, direction), ListHash: listHash(len(rows) - before),
-			SkipShort: direction == DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
+			Id: weights.PartID(id, before), Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
+			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
 		}
 		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
 		if err != nil {
@@ -90,22 +95,29 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 		if now.GetOrder() == nil && isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
-			next := slices.IndexFunc(parts, func(p part) bool { return p.now.GetOrder() == nil })
-			if next < 0 {
-				next = len(parts)
-			}
-			if cameFirst, unknown := o.voidTries(ctx, partID(id, next*protocol.MaxTransfers)); unknown != nil {
+			if cameFirst, unknown := o.voidTries(ctx, weights.PartID(id, countDone(parts)*protocol.MaxTransfers)); unknown != nil {
 				return nil, unknown
 			} else if cameFirst {
 				return o.makeParts(ctx, id, rows, direction)
 			}
 		}
+		if done := countDone(parts); err != nil && done > 0 && now.GetOrder() == nil {
+			return nil, errAfter(done, err)
+		}
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, part{order, now})
+		parts = append(parts, part{order, now, direction == DebitDue})
 	}
 	return parts, nil
+}
+
+// countDone returns how many of the first parts are carried out.
+func countDone(parts []part) int {
+	if next := slices.IndexFunc(parts, func(p part) bool { return p.now.GetOrder() == nil }); next >= 0 {
+		return next
+	}
+	return len(parts)
 }
 
 // isOwnRefusal reports whether an order was refused before any keeper saw it, for a cause that can come and go.
@@ -145,16 +157,43 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 	count := Transferred{Short: []int{}}
 	for i, p := range parts {
 		answer, err := o.give(ctx, p.now, p.order)
+		if pb.ReasonOf(err) == pb.Reason_REASON_LIMIT && p.mayWait && p.order.GetSkipShort() {
+			answer, err = o.leaveForLater(ctx, p.order)
+		}
 		switch {
 		case err != nil && i > 0:
-			return count, fmt.Errorf("the first %d rows are carried out, and the same ID will skip them; the next part: %w",
-				i*protocol.MaxTransfers, err)
+			return count, errAfter(i, err)
 		case err != nil:
 			return count, err
 		}
 		count.add(p.order.GetTransfers(), answer)
 	}
 	return count, nil
+}
+
+// ErrPartlyDone means that a file's first parts are carried out, and a later one may not be.
+var ErrPartlyDone = errors.New("rows are carried out, and the same ID will skip them")
+
+func errAfter(parts int, err error) error {
+	return fmt.Errorf("the first %d %w; the next part: %w", parts*protocol.MaxTransfers, ErrPartlyDone, err)
+}
+
+// leaveForLater ends a part that is over its key's limit with all its rows left out, so that its file gets a receipt.
+func (o Operator) leaveForLater(ctx context.Context, refused *pb.Order) (*pb.PostOrderResponse, error) {
+	now, err := o.settings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	order := proto.CloneOf(refused)
+	order.Signature, order.SkipShort = nil, false
+	for i := range order.GetTransfers() {
+		order.LeaveOut = append(order.LeaveOut, uint32(i))
+	}
+	answer, err := o.give(ctx, now, order)
+	if pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT {
+		return o.post(ctx, refused) // another run may have come first, and this tells which rows it took
+	}
+	return answer, err
 }
 
 func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
@@ -168,13 +207,19 @@ func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
 	return transfers
 }
 
-// listHash says of a full part whether rows follow it, so that a list cannot grow or shrink across the end of a part.
-// It says nothing of those rows, which may have to be mended. The record knows by it what has been paid, so it must never change.
-func listHash(rowsLeft int) []byte {
-	if rowsLeft < protocol.MaxTransfers {
-		return nil
+// Outcome returns the rows of an order that was carried out, and their count.
+func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []weights.Amount, count Transferred) {
+	for _, t := range order.GetTransfers() {
+		row := amountOf(t)
+		row.Earnings = order.GetEarnings()
+		rows = append(rows, row)
 	}
-	return canon.New("transfer-list").Uint(uint64(min(rowsLeft-protocol.MaxTransfers, 1))).Sum()
+	count.add(order.GetTransfers(), answer)
+	return rows, count
+}
+
+func amountOf(t *pb.Transfer) weights.Amount {
+	return weights.Amount{Name: t.GetName(), Key: t.GetHost(), Amount: t.GetCredit() + t.GetDebit(), Address: t.GetAddress()}
 }
 
 // add counts the rows of the next order.
@@ -184,9 +229,7 @@ func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
 			t.Short = append(t.Short, len(t.Carried)+len(t.Short)+1)
 			continue
 		}
-		t.Carried = append(t.Carried, weights.Amount{
-			Name: row.GetName(), Key: row.GetHost(), Amount: row.GetCredit() + row.GetDebit(), Address: row.GetAddress(),
-		})
+		t.Carried = append(t.Carried, amountOf(row))
 		if answer.GetRepeated() {
 			t.Repeated++
 		} else {
@@ -195,21 +238,8 @@ func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
 	}
 }
 
-// partID returns the order ID of the part that follows the given number of rows.
-// The record knows by these IDs what has been paid, so they must never change.
-func partID(id string, before int) string {
-	if before == 0 {
-		return id
-	}
-	suffix := fmt.Sprintf(" from row %d", before+1)
-	if len(id)+len(suffix) > protocol.MaxNameSize {
-		return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), suffix)
-	}
-	return id + suffix
-}
-
 // IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id.
 func IsPartOf(orderID, id string) bool {
 	row, err := strconv.Atoi(orderID[strings.LastIndex(orderID, " ")+1:])
-	return orderID == id || err == nil && row > 1 && (row-1)%protocol.MaxTransfers == 0 && orderID == partID(id, row-1)
+	return orderID == id || err == nil && row > 1 && (row-1)%protocol.MaxTransfers == 0 && orderID == weights.PartID(id, row-1)
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,12 +23,13 @@ const (
 type recent []*pb.Params
 
 // checkTypos reports the values of p that lock nobody out, yet are likely to be slips.
-func (r recent) checkTypos(p *pb.Params, timed efforts) error {
+// pooled gives what a unit is expected to earn under some settings, once their pool is shared.
+func (r recent) checkTypos(p *pb.Params, timed efforts, pooled func(*pb.Params) float64) error {
 	found := []error{
 		r.checkWindow(p, "work", (*pb.Params).GetWorkMs),
 		r.checkWindow(p, "validation", (*pb.Params).GetValidationMs),
 		r.checkWindow(p, "escalation", (*pb.Params).GetEscalationMs),
-		r.checkReward(p, timed),
+		cmp.Or(r.checkReward(p, timed, pooled), r.checkReward(p, timed, fullReward)),
 	}
 	// A short period only runs epochs back to back.
 	if p.GetPeriodMs() > protocol.PeriodMs(r[0]) {
@@ -46,8 +48,10 @@ func (r recent) checkWindow(p *pb.Params, name string, ms func(*pb.Params) int64
 	return nil
 }
 
-func (r recent) checkReward(p *pb.Params, timed efforts) error {
-	rate := func(q *pb.Params) float64 { return timed.rewardRate(p, q) }
+func fullReward(p *pb.Params) float64 { return float64(p.GetRewardPerUnit()) }
+
+func (r recent) checkReward(p *pb.Params, timed efforts, perUnit func(*pb.Params) float64) error {
+	rate := func(q *pb.Params) float64 { return timed.rewardRate(p, q, perUnit(q)) }
 	was, is := rate(r[0]), rate(p)
 	if was > 0 && is > was && r.farFromAll(p, rate) {
 		return fmt.Errorf("the same work would earn %.0f times as much, which looks like a typo", is/was)

@@ -23,6 +23,9 @@ func (d Drafter) Fleet() *pb.OwnerOrder { return d.about(nil) }
 // Owner returns the account from which orders are drafted.
 func (d Drafter) Owner() *pb.Account { return d.owner }
 
+// Settings returns the record as orders are drafted from it.
+func (d Drafter) Settings() *pb.GetSettingsResponse { return d.now }
+
 // Deposit returns what the owner and its machines hold, apart from its earnings.
 func (d Drafter) Deposit(ctx context.Context) (uint64, error) {
 	now, machines, err := Machines(ctx, d.client, d.owner)

@@ -134,6 +134,18 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 	return machine, nil
 }
 
+// CheckNeverCounted returns nil if an order that is refused now was not carried out before, in this network or an earlier one.
+func CheckNeverCounted(ctx context.Context, c *client.Client, order *pb.OwnerOrder, refusal error) error {
+	if pb.ReasonOf(refusal) == pb.Reason_REASON_CONFLICT {
+		return nil // it is void, or another order is known to have its nonce
+	}
+	owner, err := confirmedAccount(ctx, c, order.GetOwner())
+	if err == nil && owner.GetNonce() >= order.GetNonce() {
+		return ErrInDoubt
+	}
+	return err
+}
+
 func confirmedAccount(ctx context.Context, c *client.Client, key []byte) (*pb.Account, error) {
 	answer, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(key)})
 	return answer.GetAccount(), err

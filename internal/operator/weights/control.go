@@ -44,7 +44,10 @@ func (c *control) add(column string, value uint64) {
 
 // doubt returns an error that asks for a column's control total, unless there is one. remedy is the other way out.
 func (c *control) doubt(column, what, remedy string) error {
-	flag := totalFlags[column]
+	flag, hasFlag := totalFlags[column]
+	if !hasFlag {
+		return fmt.Errorf("%s: if so, %s; if not, put one of them in quotes", what, remedy)
+	}
 	if _, given := c.totals[flag]; given {
 		return nil
 	}

@@ -4,20 +4,21 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/currency"
 )
 
 // grouped matches cells that begin with one number in groups, such as 2,500, $1,200.50 or 1,00,000.
-var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc})?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
+var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc}\pZ?)?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
 
-// afterCurrencyCode returns a text without the code of ISO 4217, such as USD, that it may begin with.
-func afterCurrencyCode(text string) string {
+// afterSign returns a text without what may stand before a sum: a code of ISO 4217, such as USD, and signs or spaces.
+func afterSign(text string) string {
 	const letters = 3
-	if unit, err := currency.ParseISO(text[:min(len(text), letters)]); err == nil {
-		return strings.TrimSpace(strings.TrimPrefix(text, unit.String()))
+	if _, err := currency.ParseISO(text[:min(len(text), letters)]); err == nil {
+		text = text[letters:]
 	}
-	return text
+	return strings.TrimLeftFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 // fromLastDigits returns the digits with which a text ends.
@@ -27,11 +28,15 @@ func fromLastDigits(text string) string {
 
 // checkUnsplit doubts the first figure at or after digits that may be one number, which its comma has split. text is the row as it is in the file.
 // The digits must be bare, unless the row is overlong: it has more cells than another, which no program would have saved.
+// Nor need they be if the row would still have an amount with them joined, since either reading would then move funds.
 func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool) error {
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
 		rest := "," + strings.Join(cells[i+1:], ",")
-		match := grouped.FindStringSubmatch(afterCurrencyCode(cells[i] + rest))
-		if match == nil && overlong {
+		match := grouped.FindStringSubmatch(cells[i] + rest)
+		if match == nil {
+			match = grouped.FindStringSubmatch(afterSign(cells[i]) + rest)
+		}
+		if match == nil && (overlong || s.hasAmountIfJoined(cells, i)) {
 			match = grouped.FindStringSubmatch(fromLastDigits(cells[i]) + rest)
 		}
 		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
@@ -57,6 +62,19 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 		}
 	}
 	return nil
+}
+
+// dateOrDecimal matches a cell whose last digits cannot start a number.
+var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
+
+// hasAmountIfJoined reports whether a row has a whole amount if one of its cells, which is not its key, is joined with the next.
+func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
+	amount, hasAmount := s.positions["amount"]
+	if key, hasKey := s.positions["key"]; !hasAmount || amount+1 >= len(cells) || hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
+		return false
+	}
+	_, err := parseWhole(cells[amount+1])
+	return err == nil
 }
 
 // firstFigure returns the first column of figures from one position up to another, or "".
@@ -115,20 +133,14 @@ func runFromTop(above, run int) bool { return run > 1 && run == above }
 func noRun(int, int) bool { return false }
 
 // checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
-// A figure that two rows have without being sums is an ordinary one.
 func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
-	runs, holders := addsUp(figures), map[uint64]int{}
-	for i, f := range figures {
-		if runs[i] <= 1 {
-			holders[f.value]++
-		}
-	}
+	runs := addsUp(figures)
 	for i, f := range figures {
 		isSum := runs[i] > 0 || f.value == c.sums[column]-f.value
 		if f.hasKey || f.value == 0 || !isSum {
 			continue
 		}
-		if within(i, runs[i]) && holders[f.value] < 2 || mentionsTotal.MatchString(f.name) {
+		if within(i, runs[i]) || mentionsTotal.MatchString(f.name) {
 			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
 			return c.doubt(column, what, "delete it")
 		}

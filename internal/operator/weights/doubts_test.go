@@ -7,68 +7,63 @@ import (
 
 func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 	for sheet, want := range map[string]string{
-		"name,N,note\nb,2,500":                                                "line 2: 2,500 may be one number",
-		"name,N,note\na,1,000\nb,2,500.00,":                                   "line 2: 1,000 may be",
-		"name,N,note\na,1000,first\n\nb,2,500":                                "line 4: 2,500 may be",
-		"name,N,note\na,1000,2026\nb,2,500\nc,7":                              "line 3: 2,500 may be",
-		"name,N,note,by\nb,12,500,gift":                                       "line 2: 12,500 may be",
-		"name,N,note,by\nb,1,000,000":                                         "line 2: 1,000 may be",
-		"name,N,balance\na,900\nb,2,500":                                      "line 3: 2,500 may be",
-		"N,name,note\n2,500,b":                                                "line 2: 2,500 may be",
-		"name,hours,N,note\na,8,70,x\nb,1,200,70":                             "line 3: 1,200 may be",
-		"name,N,note\nb,2,500 (March bonus)":                                  "line 2: 2,500 may be",
-		"name,N,note,by\nb,1,00,000":                                          "line 2: 1,00,000 may be",
-		"name,host,N,note\nb," + usableKey + ",2,500":                         "line 2: 2,500 may be",
-		"host,name,N,total\n" + usableKey + ",b,2,500":                        "line 2: 2,500 may be",
-		"name,N,note\na,900\nb,2,500 (March bonus)":                           "line 3: 2,500 may be",
-		"name,N,note\na,900\nb,2,500.00":                                      "line 3: 2,500.00 may be",
-		"name,N,hours,invoice\na,500,12,101\nb,700,24,102":                    "",
-		"name,N,note\na,900,12 GPU hours\nb,2,500":                            "line 3: 2,500 may be",
-		"name,N,note\nb,2,500th job":                                          "line 2: 2,500 may be",
-		"name,N,note\nb,2, 500":                                               "",
-		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                               "",
-		"name;N;note\nb;2;500":                                                "",
-		"name,N,note\na,2500,500\nb,2,50\nc,2,5000\nd,9":                      "",
-		"name,N,invoice\na,7000,499\nb,2,500":                                 "line 3: 2,500 may be",
-		"N,note,name\n2,500,b":                                                "line 2: 2,500 may be",
-		"name,rack,N,note\nb,2,500,gift":                                      "line 2: 2,500 may be",
-		"name,N,rack,slot\nb,7000,2,500":                                      "",
-		"epoch,host,name,N,total\n1," + usableKey + ",b,2,500":                "line 2: 2,500 may be",
-		"name,N,note\nb,2,500USD":                                             "line 2: 2,500 may be",
-		"name,N,balance\na,900,5000\nb,2,500":                                 "line 3: 2,500 may be",
-		"key,N,name\n" + usableKey + ",2,500":                                 "line 2: 2,500 may be",
-		"name,price,N,note\nb,$1,200,70":                                      "line 2: $1,200 may be",
-		"name,N,hours\n7,500,12":                                              "",
-		"name,N,address\nb,100,192.168.1.1\nc,100,123abc4f":                   "",
-		"name,N,id\nb,500,550e8400-e29b-41d4-a716-446655440000":               "",
-		"name,rack,N,invoice\na,us-east-1,500,7\nb,H100,500,8\nc,INV-7,500,9": "",
-		"name,N,address\nb,500,192.168.1.1:80\nc,500,192.168.1.0/24":          "",
-		"name,N,note\nb,2,500.50":                                             "line 2: 2,500.50 may be",
-		"name,N,note\nb,2,500/-":                                              "line 2: 2,500 may be",
-		"name,N,note\nb,2,500(1)":                                             "line 2: 2,500 may be",
-		"name,N,note\nb,2,500€":                                               "line 2: 2,500 may be",
-		"name,N,note,by\nb,12,34,567.89":                                      "line 2: 12,34,567.89 may be",
-		"name,price,N,note\nb,US$1,200,70":                                    "line 2: US$1,200 may be",
-		"name,date,N,invoice\nb,2027-01-17,500,1042":                          "",
-		"name,hours,N,date\nb,12,500,2027-01-17":                              "line 2: 12,500 may be",
-		"name,rate,N,invoice\nb,1.5,500,1042":                                 "",
-		"name,N,invoice\nrack 1,500,1042":                                     "",
-		"name,N,total,order,host\nb,2,500,," + usableKey:                      "line 2: 2,500 may be",
-		"N,total,key,name\n2,500," + usableKey + ",b":                         "line 2: 2,500 may be",
-		"name,note,N\nb,2,500":                                                "line 2: 2,500 may be",
-		"name,N,note,key\nb,2,500," + usableKey:                               "line 2: 2,500 may be",
-		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000":           "",
-		"name,gpu,N,invoice\na,GH200,850,72\nb,Jan 5,850,INV-1042":            "",
-		"N,name\n2,500":                                                       "",
-		"name,price,N,note\nb,USD 1,200,70":                                   "line 2: 1,200 may be",
-		"name,price,N,note\nb,USD1,200,70":                                    "line 2: 1,200 may be",
-		"name,price,N,note\na,RM900,50\nb,RM1,200,70":                         "line 3: 1,200 may be",
-		"name,price,N,note\nb,R1,200,70\na,R900,50":                           "line 2: 1,200 may be",
-		"name,price,N,note\na,90,50\nb,approx.1,200,70":                       "line 3: 1,200 may be",
-		"name,price,N,note\na,90,50\nb,2 x 1,200,70":                          "line 3: 1,200 may be",
-		"name,region,N,note\na,nyc3,50,\n,\nb,fra1,850,70":                    "",
-		"name,region,N,note\na,nyc3,50,x\nb,fra1,850":                         "",
-		"name,region,N,note\nb,FRA1,850,70":                                   "",
+		"name,N,note\nb,2,500":                                       "line 2: 2,500 may be one number",
+		"name,N,note\na,1,000\nb,2,500.00,":                          "line 2: 1,000 may be",
+		"name,N,note\na,1000,first\n\nb,2,500":                       "line 4: 2,500 may be",
+		"name,N,note\na,1000,2026\nb,2,500\nc,7":                     "line 3: 2,500 may be",
+		"name,N,note,by\nb,12,500,gift":                              "line 2: 12,500 may be",
+		"name,N,note,by\nb,1,000,000":                                "line 2: 1,000 may be",
+		"name,N,balance\na,900\nb,2,500":                             "line 3: 2,500 may be",
+		"N,name,note\n2,500,b":                                       "line 2: 2,500 may be",
+		"name,hours,N,note\na,8,70,x\nb,1,200,70":                    "line 3: 1,200 may be",
+		"name,N,note\nb,2,500 (March bonus)":                         "line 2: 2,500 may be",
+		"name,N,note,by\nb,1,00,000":                                 "line 2: 1,00,000 may be",
+		"name,host,N,note\nb," + usableKey + ",2,500":                "line 2: 2,500 may be",
+		"host,name,N,total\n" + usableKey + ",b,2,500":               "line 2: 2,500 may be",
+		"name,N,note\na,900\nb,2,500 (March bonus)":                  "line 3: 2,500 may be",
+		"name,N,note\na,900\nb,2,500.00":                             "line 3: 2,500.00 may be",
+		"name,N,hours,invoice\na,500,12,101\nb,700,24,102":           "",
+		"name,N,note\na,900,12 GPU hours\nb,2,500":                   "line 3: 2,500 may be",
+		"name,N,note\nb,2,500th job":                                 "line 2: 2,500 may be",
+		"name,N,note\nb,2, 500":                                      "",
+		"name,N,note\nb,2,\"500\"\nc,\"3\",500":                      "",
+		"name;N;note\nb;2;500":                                       "",
+		"name,N,note\na,2500,500\nb,2,50\nc,2,5000\nd,9":             "",
+		"name,N,invoice\na,7000,499\nb,2,500":                        "line 3: 2,500 may be",
+		"N,note,name\n2,500,b":                                       "line 2: 2,500 may be",
+		"name,rack,N,note\nb,2,500,gift":                             "line 2: 2,500 may be",
+		"name,N,rack,slot\nb,7000,2,500":                             "",
+		"epoch,host,name,N,total\n1," + usableKey + ",b,2,500":       "line 2: 2,500 may be",
+		"name,N,note\nb,2,500USD":                                    "line 2: 2,500 may be",
+		"name,N,balance\na,900,5000\nb,2,500":                        "line 3: 2,500 may be",
+		"key,N,name\n" + usableKey + ",2,500":                        "line 2: 2,500 may be",
+		"name,price,N,note\nb,$1,200,70":                             "line 2: $1,200 may be",
+		"name,N,hours\n7,500,12":                                     "",
+		"name,N,address\nb,100,192.168.1.1\nc,100,123abc4f":          "",
+		"name,N,id\nb,500,550e8400-e29b-41d4-a716-446655440000":      "",
+		"name,N,address\nb,500,192.168.1.1:80\nc,500,192.168.1.0/24": "",
+		"name,N,note\nb,2,500.50":                                    "line 2: 2,500.50 may be",
+		"name,N,note\nb,2,500/-":                                     "line 2: 2,500 may be",
+		"name,N,note\nb,2,500(1)":                                    "line 2: 2,500 may be",
+		"name,N,note\nb,2,500€":                                      "line 2: 2,500 may be",
+		"name,N,note,by\nb,12,34,567.89":                             "line 2: 12,34,567.89 may be",
+		"name,price,N,note\nb,US$1,200,70":                           "line 2: US$1,200 may be",
+		"name,date,N,invoice\nb,2027-01-17,500,1042":                 "",
+		"name,hours,N,date\nb,12,500,2027-01-17":                     "line 2: 12,500 may be",
+		"name,rate,N,invoice\nb,1.5,500,1042":                        "",
+		"name,N,invoice\nrack 1,500,1042":                            "",
+		"name,N,total,order,host\nb,2,500,," + usableKey:             "line 2: 2,500 may be",
+		"N,total,key,name\n2,500," + usableKey + ",b":                "line 2: 2,500 may be",
+		"name,note,N\nb,2,500":                                       "line 2: 2,500 may be",
+		"name,N,note,key\nb,2,500," + usableKey:                      "line 2: 2,500 may be",
+		"N,name\n2,500":                                              "",
+		"name,price,N,note\nb,USD 1,200,70":                          "line 2: 1,200 may be",
+		"name,price,N,note\nb,USD1,200,70":                           "line 2: 1,200 may be",
+		"name,price,N,note\na,RM900,50\nb,RM1,200,70":                "line 3: 1,200 may be",
+		"name,price,N,note\nb,R1,200,70\na,R900,50":                  "line 2: 1,200 may be",
+		"name,price,N,note\na,90,50\nb,approx.1,200,70":              "line 3: 1,200 may be",
+		"name,price,N,note\na,90,50\nb,2 x 1,200,70":                 "line 3: 1,200 may be",
+		"name,region,N,note\na,nyc3,50,x\nb,fra1,850":                "",
 	} {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
@@ -147,7 +142,7 @@ func TestASubtotalIsDoubtedUnderAnyName(t *testing.T) {
 		"n1,9\nn2,100\nn3,200\nn4,300\nn5,50":               {"n4", ""},
 		"a,5\nNorth hall,5\nb,70":                           {},
 		"a,5\nb,5\nc,5\nd,5\ne,5\nf,5":                      {},
-		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {},
+		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {"big-1", "big-1"},
 	} {
 		_, _, hostsErr := importHosts(t, "name,weight\n"+rows)
 		_, _, amountsErr := ReadAmounts(strings.NewReader("name,amount\n"+rows), false, nil)
@@ -188,4 +183,33 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 		_, _, err := ReadHostsFile(saved(t, c.sheet), c.totals)
 		expectError(t, c.sheet, err, c.want)
 	}
+}
+
+func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
+	for _, price := range []string{"RM1", "R1", "approx.1", "2 x 1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
+		sheet := "name,price,amount,note\na," + price + ",200,70\n"
+		_, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
+		expectError(t, sheet, err, "1,200 may be one number")
+	}
+	for _, price := range []string{"$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
+		_, _, err := importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")
+		expectError(t, price, err, "1,200 may be one number")
+	}
+	// These have the same shape. As lists of hosts they are ordinary.
+	for _, sheet := range []string{
+		"name,rack,N,invoice\na,us-east-1,500,7\nb,H100,500,8\nc,INV-7,500,9",
+		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000",
+		"name,gpu,N,invoice\na,GH200,850,72\nb,Jan 5,850,INV-1042",
+		"name,region,N,note\na,nyc3,50,\n,\nb,fra1,850,70",
+		"name,region,N,note\nb,FRA1,850,70",
+	} {
+		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
+		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
+		_, _, amountsErr := ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false, nil)
+		expectError(t, sheet, weightsErr, "")
+		expectError(t, sheet, hostsErr, "")
+		expectError(t, sheet, amountsErr, "give --total")
+	}
+	_, _, err := ReadAmounts(strings.NewReader("key,amount,invoice\n"+strings.Repeat("a1", 32)+",500,7"), true, nil)
+	expectError(t, "a key that ends in a digit", err, "")
 }

@@ -1,14 +1,9 @@
 package weights
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
-
-	"kestrelgrid.example/assay/internal/support/textfile"
 )
 
 // FleetRow is one row of an owner's file of changes.
@@ -18,55 +13,36 @@ type FleetRow struct {
 	Allowance *uint64
 }
 
-var fleetColumns = []string{"machine", "allowance", "new_key"}
+var fleetLayout = layout{
+	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", figures: []string{"allowance"},
+	columns: []string{"machine", "allowance", "new_key"}, required: [][]string{{"machine"}, {"allowance", "new_key"}},
+}
 
-// ReadFleetFile reads a CSV file with the columns machine, and allowance or new_key or both.
-// It may have no other, so a comma in a number cannot go unnoticed.
-func ReadFleetFile(path string) (rows []FleetRow, err error) {
+// ReadFleetFile reads a file with the columns machine, and allowance or new_key or both. It takes all the spellings that Read does.
+func ReadFleetFile(path string) (rows []FleetRow, ignored Ignored, err error) {
+	add := func(r record, _ int) error {
+		row, err := parseFleetRow(r)
+		rows = append(rows, row)
+		return err
+	}
 	err = withFile(path, func(r io.Reader) error {
-		rows, err = readFleet(r)
+		ignored, err = scan(r, fleetLayout, newControl(nil), add)
 		return err
 	})
-	return rows, err
+	return rows, ignored, err
 }
 
-func readFleet(r io.Reader) (rows []FleetRow, _ error) {
-	lines, err := csv.NewReader(textfile.Decode(r)).ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	if len(lines) < 2 {
-		return nil, errors.New("it needs a header, such as machine,allowance, and a row for each machine")
-	}
-	for i, line := range lines[1:] {
-		cells := map[string]string{}
-		for column, title := range lines[0] {
-			title = strings.ToLower(strings.TrimSpace(title))
-			if _, twice := cells[title]; twice || !slices.Contains(fleetColumns, title) {
-				return nil, fmt.Errorf("the column %.40q is there twice, or is not one of %v", title, fleetColumns)
-			}
-			cells[title] = strings.TrimSpace(line[column])
-		}
-		row, err := parseFleetRow(cells)
-		if err != nil {
-			return nil, fmt.Errorf("row %d: %w", i+1, err)
-		}
-		rows = append(rows, row)
-	}
-	return rows, nil
-}
-
-func parseFleetRow(cells map[string]string) (FleetRow, error) {
-	row := FleetRow{Machine: Name(cells["machine"]), NewKey: cells["new_key"]}
-	if row.Machine == "" || cells["allowance"]+row.NewKey == "" {
+func parseFleetRow(r record) (FleetRow, error) {
+	row := FleetRow{Machine: Name(r.name), NewKey: r.newKey}
+	if row.Machine == "" || r.allowance+r.newKey == "" {
 		return row, errors.New("it needs a machine, and an allowance or a new key")
 	}
-	if cells["allowance"] == "" {
+	if r.allowance == "" {
 		return row, nil
 	}
-	allowance, err := parseWhole(cells["allowance"])
+	allowance, err := parseWhole(r.allowance)
 	if err != nil {
-		return row, fmt.Errorf("allowance %.40q %w", cells["allowance"], err)
+		return row, fmt.Errorf("allowance %.40q %w", r.allowance, err)
 	}
 	row.Allowance = &allowance
 	return row, nil

@@ -17,6 +17,8 @@ type layout struct {
 	figures []string
 	// escaped is set if names beside a key are read as the product writes them for spreadsheets.
 	escaped bool
+	// nameTitle is the title of the column of names, if that is not "name".
+	nameTitle string
 }
 
 // spellings gives each column's other titles, without case, spaces or punctuation.
@@ -26,6 +28,11 @@ var spellings = map[string]*regexp.Regexp{
 	"key":     regexp.MustCompile(`^(host)?(ed25519)?(pub|public)?key(ed25519)?(hex|base64)?$`),
 	"balance": regexp.MustCompile(`^(opening|starting|initial)?balance((in)?credits)?$`),
 	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
+
+	"id":        regexp.MustCompile(`^(order|payment|deposit)?id$`),
+	"machine":   regexp.MustCompile(`^(machine(name)?|name|host(name)?)$`),
+	"allowance": regexp.MustCompile(`^allowance((in)?credits)?$`),
+	"new_key":   regexp.MustCompile(`^(new)?key$`),
 
 	EarningsColumn: regexp.MustCompile(`^onlyearnings$`),
 	AddressColumn:  regexp.MustCompile(`^signedaddress$`),

@@ -17,6 +17,7 @@ import (
 // A record is the text of one row's cells. A missing cell is empty.
 type record struct {
 	name, weight, key, balance, amount, earnings, address string
+	id, allowance, newKey                                 string
 	// untrimmed is the name's cell with its spaces.
 	untrimmed string
 }

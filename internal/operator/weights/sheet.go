@@ -85,6 +85,9 @@ func openSheet(r io.Reader, l layout, c *control) (*sheet, error) {
 			if s.positions, s.others, err = l.locate(header); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
+			if at, found := s.positions[l.nameTitle]; found {
+				s.positions["name"] = at
+			}
 			s.narrowest = fewestCells(newReader(rest, separator))
 			s.findKeysUnderHost(header, rest)
 			return s, nil
@@ -134,17 +137,19 @@ func newReader(text string, separator rune) *csv.Reader {
 	return reader
 }
 
-// next returns the next record that is not blank and its line, or io.EOF.
+// next returns the next record that is not blank and its line, or io.EOF. After any other error it goes on with the next row.
 func (s *sheet) next() (record, int, error) {
 	for {
 		from := s.reader.InputOffset()
 		cells, err := s.reader.Read()
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			return record{}, 0, fmt.Errorf("line %d: %w", s.above+syntax.StartLine, syntax.Err)
+			s.resumeAfter(syntax.StartLine)
+			return record{}, 0, fmt.Errorf("line %d: %w", s.above, syntax.Err)
 		}
 		if err != nil {
 			return record{}, 0, err
 		}
+		id := s.idOf(cells, s.text[from:s.reader.InputOffset()])
 		var untrimmed string
 		if i, found := s.positions["name"]; found && i < len(cells) {
 			untrimmed = cells[i]
@@ -179,8 +184,30 @@ func (s *sheet) next() (record, int, error) {
 		return record{
 			name: name, weight: cell("weight"), key: cell("key"), balance: cell("balance"),
 			amount: cell("amount"), earnings: cell(EarningsColumn), address: cell(AddressColumn), untrimmed: untrimmed,
+			id: id, allowance: cell("allowance"), newKey: cell("new_key"),
 		}, line, nil
 	}
+}
+
+// idOf returns a row's ID. Spaces around it are part of it only within quotes. text is the row as it is in the file.
+func (s *sheet) idOf(cells []string, text string) string {
+	i, found := s.positions["id"]
+	switch {
+	case !found || i >= len(cells):
+		return ""
+	case strings.Contains(text, `"`+strings.ReplaceAll(cells[i], `"`, `""`)+`"`):
+		return cells[i]
+	}
+	return strings.TrimSpace(cells[i])
+}
+
+// resumeAfter goes on below one of the reader's lines, since a quote that is never closed has taken in the later ones.
+func (s *sheet) resumeAfter(line int) {
+	for range line {
+		_, s.text, _ = strings.Cut(s.text, "\n")
+	}
+	s.above += line
+	s.reader = newReader(s.text, s.reader.Comma)
 }
 
 // trim removes the spaces around each cell, and the empty cells at the end.

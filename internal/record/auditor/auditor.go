@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
+	"maps"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -40,6 +41,10 @@ type progress struct {
 	Epoch   uint64 `json:"epoch"`
 	// After is the hash of the checkpoint that it ended with, or empty if it failed.
 	After string `json:"after"`
+	// First is the epoch with which the audit began. It is stored at the first look, so that no outage can move it.
+	First uint64 `json:"first,omitempty"`
+	// Unwatched is set if the audit has gone on without the bank's file.
+	Unwatched bool `json:"unwatched,omitempty"`
 	matching
 }
 
@@ -54,6 +59,8 @@ type Auditor struct {
 	metrics metrics
 	last    progress
 	overdue map[deposit]bool
+	// bankTrouble is what was last wrong with the bank's file.
+	bankTrouble string
 }
 
 // Open returns an auditor that goes on from where its folder says. The folder is the operating system's, and the caller has locked it.
@@ -61,7 +68,7 @@ func Open(c *client.Client, dir disk.FS, log *slog.Logger) (*Auditor, error) {
 	a := &Auditor{client: c, dir: dir, log: log, metrics: newMetrics(dir)}
 	text, err := disk.ReadFile(dir, progressFile)
 	if err == nil && json.Unmarshal(text, &a.last) != nil {
-		err = disk.Corrupt(dir, progressFile, "delete it, and the audit starts from the last settled epoch")
+		err = disk.Corrupt(dir, progressFile, "delete it, and the audit starts afresh")
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -89,8 +96,7 @@ func (a *Auditor) Run(ctx context.Context) {
 	}
 }
 
-// auditNext reports whether there was an epoch to audit. The first is the last that has settled,
-// but an auditor that has matched deposits in an earlier network leaves out no epoch of its successor.
+// auditNext reports whether there was an epoch to audit.
 func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	now, err := a.client.Watch(ctx, new(pb.WatchRequest))
 	if err != nil {
@@ -100,14 +106,15 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	a.metrics.settled.Set(float64(settled))
 	a.metrics.timeOffset.Set(time.Until(time.UnixMilli(now.GetNow())).Seconds())
 	a.matchDeposits(time.UnixMilli(now.GetNow()))
-	if settled <= a.last.Epoch {
+	if err := a.begin(ctx, settled); err != nil {
+		return false, err
+	}
+	next := a.last
+	next.Epoch, next.Unwatched = max(next.Epoch+1, next.First), a.Deposits == ""
+	if settled < next.Epoch {
 		return false, nil
 	}
-	next := progress{Network: a.last.Network, Epoch: a.last.Epoch + 1, matching: a.last.matching}
-	if a.last.Epoch == 0 && a.last.Seen.Due.IsZero() {
-		next.Epoch = settled
-	}
-	signed := &signedCredits{network: a.client.Network()}
+	signed := &signedCredits{network: a.client.Network(), files: maps.Collect(maps.All(a.last.Files))}
 	next.After, err = a.audit(ctx, next.Epoch, signed)
 	if a.Deposits != "" {
 		next.matching = a.last.after(signed)

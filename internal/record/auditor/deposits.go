@@ -3,17 +3,12 @@ package auditor
 import (
 	"bytes"
 	"cmp"
-	"encoding/csv"
 	"encoding/hex"
-	"errors"
-	"fmt"
-	"io"
-	"os"
+	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
+	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -23,8 +18,6 @@ import (
 
 // patienceDivisor is the part of the payout delay within which the bank must list a credit. The rest is left for answering the alert.
 const patienceDivisor = 3
-
-var depositColumns = []string{"id", "key", "amount"}
 
 // deposit is all that one order credits to one account.
 type deposit struct {
@@ -40,6 +33,16 @@ type credit struct {
 	Due    time.Time `json:"due"`
 	// Machines are those of an owner that has inherited a credit, which may have been made to any of them.
 	Machines []string `json:"machines,omitempty"`
+	// InFile is set if the order is a part of a file. It has the file's ID, and all that the parts so far credit to the account.
+	InFile deposit `json:"in_file,omitzero"`
+}
+
+// openFile is a file of credits whose last part is still to come.
+type openFile struct {
+	ID   string `json:"id"`
+	Rows int    `json:"rows"`
+	// Credited is by key, in hex.
+	Credited map[string]uint64 `json:"credited"`
 }
 
 // matching is how far credits have been matched. It outlives a network, as they do.
@@ -49,6 +52,8 @@ type matching struct {
 	Seen      seen     `json:"seen,omitzero"`
 	// Unseen has the IDs of the inherited orders that the auditor never saw.
 	Unseen map[string]bool `json:"unseen,omitempty"`
+	// Files are by the ID of their next part. Any other order with such an ID is matched by itself, or a thief could use a row twice.
+	Files map[string]openFile `json:"files,omitempty"`
 }
 
 // after returns the matching with one more epoch.
@@ -57,10 +62,15 @@ func (m matching) after(epoch *signedCredits) matching {
 		m.Unseen = nil
 	}
 	m.Unmatched = slices.Concat(m.Unmatched, epoch.credits)
+	m.Files = epoch.files
 	if epoch.before.GetEpoch() == 1 {
 		m.Unseen = m.Seen.newOrders(epoch.before)
 		if len(m.Unseen) > 0 {
 			m.Unmatched = append(m.Unmatched, m.Seen.newCredits(epoch.before)...)
+		}
+		// An auditor that never saw the earlier network cannot tell recent orders from old ones, whose deposits could cover a false sum.
+		if m.Seen.Due.IsZero() {
+			m.Unseen = nil
 		}
 	}
 	if epoch.after == nil {
@@ -87,6 +97,7 @@ type signedCredits struct {
 	// payoutDelayMs is the one in force at the last order.
 	payoutDelayMs uint64
 	credits       []credit
+	files         map[string]openFile
 }
 
 func (s *signedCredits) noteCheckpoint(item *pb.ExportResponse) {
@@ -100,10 +111,6 @@ func (s *signedCredits) operatorAt(c *pb.Checkpoint) []byte {
 
 func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
 	s.payoutDelayMs = cmp.Or(o.GetPayoutDelayMs(), s.payoutDelayMs, s.before.GetPayoutDelayMs())
-	signer := protocol.SigningKey(s.network.GetOperatorKey(), o.GetSigner())
-	if bytes.Equal(signer, s.operatorAt(s.before)) || bytes.Equal(signer, s.operatorAt(s.after)) {
-		return
-	}
 	amounts := map[string]uint64{}
 	for row, t := range o.GetTransfers() {
 		if _, leftOut := slices.BinarySearch(short, uint32(row)); t.GetCredit() > 0 && !leftOut {
@@ -111,10 +118,35 @@ func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
 			amounts[key] += min(t.GetCredit(), ^amounts[key])
 		}
 	}
-	due := dueAfter(stamp, s.payoutDelayMs)
-	for key, amount := range amounts {
-		s.credits = append(s.credits, credit{deposit: deposit{o.GetId(), key, amount}, Signer: hex.EncodeToString(signer), Due: due})
+	file := s.notePart(o, amounts)
+	signer := protocol.SigningKey(s.network.GetOperatorKey(), o.GetSigner())
+	if bytes.Equal(signer, s.operatorAt(s.before)) || bytes.Equal(signer, s.operatorAt(s.after)) {
+		return
 	}
+	for key, amount := range amounts {
+		c := credit{deposit: deposit{o.GetId(), key, amount}, Signer: hex.EncodeToString(signer), Due: dueAfter(stamp, s.payoutDelayMs)}
+		if file.ID != "" {
+			c.InFile = deposit{file.ID, key, file.Credited[key]}
+		}
+		s.credits = append(s.credits, c)
+	}
+}
+
+// notePart returns the file of which an order is a part, if any, with the order's amounts added.
+func (s *signedCredits) notePart(o *pb.Order, amounts map[string]uint64) openFile {
+	before, continues := s.files[o.GetId()]
+	if len(amounts) == 0 || !continues && !weights.HasLaterPart(o) {
+		return openFile{}
+	}
+	file := openFile{cmp.Or(before.ID, o.GetId()), before.Rows + protocol.MaxTransfers, maps.Clone(amounts)}
+	for key, amount := range before.Credited {
+		file.Credited[key] += min(amount, ^file.Credited[key])
+	}
+	delete(s.files, o.GetId())
+	if weights.HasLaterPart(o) {
+		s.files[weights.PartID(file.ID, file.Rows)] = file
+	}
+	return file
 }
 
 // matchDeposits drops the credits that the bank's file lists, and reports those that are overdue. A file that cannot be read lists none.
@@ -122,12 +154,9 @@ func (a *Auditor) matchDeposits(now time.Time) {
 	if a.Deposits == "" || len(a.last.Unmatched) == 0 {
 		return
 	}
-	confirmed, err := readDeposits(a.Deposits)
-	if err != nil {
-		a.log.Warn("cannot read the bank's deposits", "reason", err)
-	}
-	paid := paidUnder(a.last.Unseen, confirmed)
-	a.last.Unmatched = slices.DeleteFunc(a.last.Unmatched, func(c credit) bool { return confirmed[c.deposit] || c.isInheritedAndPaid(paid) })
+	confirmed := a.readBank()
+	paid := paidUnder(a.last.Unseen, confirmed.rows)
+	a.last.Unmatched = slices.DeleteFunc(a.last.Unmatched, func(c credit) bool { return confirmed.lists(c) || c.isInheritedAndPaid(paid) })
 	overdue := map[deposit]bool{}
 	for _, c := range a.last.Unmatched {
 		if now.Before(c.Due) {
@@ -140,38 +169,4 @@ func (a *Auditor) matchDeposits(now time.Time) {
 	}
 	a.overdue = overdue
 	a.metrics.unmatched.Set(float64(len(overdue)))
-}
-
-// CheckDeposits reports what is wrong with a file of deposits.
-func CheckDeposits(path string) error {
-	_, err := readDeposits(path)
-	return err
-}
-
-// readDeposits returns the rows before any error.
-func readDeposits(path string) (map[deposit]bool, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	rows, deposits := csv.NewReader(file), map[deposit]bool{}
-	if header, err := rows.Read(); err != nil || !slices.Equal(header, depositColumns) {
-		return nil, fmt.Errorf("%s must start with the line %s", path, strings.Join(depositColumns, ","))
-	}
-	for {
-		row, err := rows.Read()
-		if errors.Is(err, io.EOF) {
-			return deposits, nil
-		}
-		if err != nil {
-			return deposits, fmt.Errorf("%s: %w", path, err)
-		}
-		key, isKey := protocol.ParseKey(protocol.CanonicalHost(row[1]))
-		amount, err := strconv.ParseUint(row[2], 10, 64)
-		if !isKey || err != nil {
-			return deposits, fmt.Errorf("%s: deposit %q needs a public key and a whole amount", path, row[0])
-		}
-		deposits[deposit{row[0], hex.EncodeToString(key[:]), amount}] = true
-	}
 }

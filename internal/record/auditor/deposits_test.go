@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +16,9 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const delay = 72 * time.Hour
@@ -72,6 +75,19 @@ func (m *market) wantAlerts(after time.Duration, want ...uint64) {
 	}
 }
 
+// refound founds a new network from the end of epoch 2, and settles two epochs of it.
+func (m *market) refound() {
+	var last *pb.Checkpoint
+	for item, err := range m.Client.Export(m.t.Context(), 2) {
+		if after := get(item, err).GetAfter(); after != nil {
+			last = after
+		}
+	}
+	m.Cluster = keepertest.New(m.t, keepertest.Options{From: last})
+	m.Play()
+	m.Play()
+}
+
 func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testing.T) {
 	m := newMarket(t)
 	m.deposit("seen", 0, 100)
@@ -83,16 +99,7 @@ func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testi
 	m.deposit("unseen cover", 3, 40)
 	m.forge("under cover", 3, 1)
 	m.Play()
-	var last *pb.Checkpoint
-	for item, err := range m.Client.Export(t.Context(), 2) {
-		if after := get(item, err).GetAfter(); after != nil {
-			last = after
-		}
-	}
-
-	m.Cluster = keepertest.New(t, keepertest.Options{From: last})
-	m.Play()
-	m.Play()
+	m.refound()
 	m.wantAlerts(delay/2, 7, 41, 100)
 	m.bank += fmt.Sprintf(",%x,41\n", m.Hosts[3].Public())
 	m.wantAlerts(delay/2, 7, 100)
@@ -125,4 +132,64 @@ func TestAnInheritedHoldIsCoveredByMachinesDepositsButNotByAHoldThatHasEnded(t *
 			t.Errorf("with a payment for key %s, covered is %v", key, got)
 		}
 	}
+}
+
+func TestAnAuditorSeesEveryHeldCreditWheneverItBegan(t *testing.T) {
+	m := newMarket(t)
+	early, withoutBank := m.dir, t.TempDir()
+	m.wantAlerts(0)
+	m.forge("false", 0, 7)
+	m.deposit("true", 1, 9)
+	for range 3 {
+		m.Play()
+	}
+	get(get(Open(m.Client, get(disk.OS(withoutBank)), slog.New(slog.DiscardHandler))).auditNext(t.Context()))
+	for _, m.dir = range []string{early, withoutBank, t.TempDir()} {
+		m.wantAlerts(delay/2, 7)
+	}
+
+	// A new auditor goes no further back than holds last, and one that has begun leaves out nothing.
+	m.forge("later", 0, 8)
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond))
+	for range 3 {
+		m.Play()
+	}
+	m.dir = t.TempDir()
+	m.wantAlerts(delay)
+	m.dir = early
+	m.wantAlerts(delay, 7, 8)
+}
+
+func TestAFileIsMatchedUnderItsIDAndNoRowTwice(t *testing.T) {
+	m := newMarket(t)
+	get(0, m.AsOperator().Grant(t.Context(), &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1_000_000}, m.clerk))
+	rows := slices.Repeat([]weights.Amount{{Key: m.Hosts[0].Public(), Amount: 2}}, protocol.MaxTransfers+1)
+	rows = append(rows, weights.Amount{Key: m.Hosts[1].Public(), Amount: 5})
+	get(m.AsOperator().With(m.clerk).Transfer(t.Context(), "batch", rows, operator.Credit))
+	m.bank = strings.Repeat(fmt.Sprintf("batch,%x,2\n", m.Hosts[0].Public()), protocol.MaxTransfers+1)
+	m.bank += fmt.Sprintf("Total,,\nbatch,%x,5\n", m.Hosts[1].Public())
+	m.deposit("single", 2, 30)
+	m.forge("single from row 10001", 2, 30)
+	m.forge("batch from row 20001", 1, 5)
+	m.Play()
+	m.wantAlerts(delay/2, 5, 30)
+}
+
+func TestOldDepositsCoverNoInheritedSumForAnAuditorWithNoFolder(t *testing.T) {
+	m := newMarket(t)
+	m.deposit("long ago", 0, 100)
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond))
+	m.Play()
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	m.forge("false", 0, 90)
+	m.Play()
+	m.refound()
+	m.wantAlerts(delay/2, 90)
+}
+
+func TestKnownIssueALaggingAuditorTakesANewHoldForAnEndedOne(t *testing.T) {
+	// The hold that was seen has ended. The false one is as large, and has aged since the auditor last looked.
+	before := seen{Held: map[string][]*pb.Held{"01": {{Amount: 9, WaitMs: 5}}}}
+	credits := before.newCredits(&pb.Checkpoint{Accounts: []*pb.Account{{Key: []byte{1}, Payee: &pb.Payee{Held: []*pb.Held{{Amount: 9, WaitMs: 5}}}}}})
+	knownbug.Want(t, len(credits) == 1, "after a refounding, the new credits are %v", credits)
 }

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestAnOrderThatIsCarriedOutNeverExitsAsRefused(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	before := balanceOf(t, c, "host-0")
+	expectLostAnswer(t, c, creditCommand(), "--id", "a", "host-0", "70")
+	expectOn(t, c, debitCommand(), exitUnavailable, "no receipt yet", "--id", "b", "host-0", "5", "--receipt", filepath.Join(fileHolding(t, ""), "paid"))
+	expectBalance(t, c, "host-0", before+65)
+	for range 2 {
+		expectOn(t, c, classCommand(), 0, "begins", "add", "gpu")
+	}
+	expectOn(t, c, classCommand(), exitBadInput, "", "add", "gpu", "--max-claims", "7")
+	c.Play()
+	for range 2 {
+		expectOn(t, c, classCommand(), 0, "ends", "retire", "gpu")
+	}
+}
+
+func TestASentDraftNamesTheRowsThatWereLeftOut(t *testing.T) {
+	t.Parallel()
+	c, draft := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "draft.json")
+	order := &pb.Order{Id: "week", Epoch: 1, SkipShort: true, Transfers: []*pb.Transfer{
+		{Host: c.Hosts[0].Public(), Debit: 1}, {Host: c.Hosts[1].Public(), Debit: 1 << 60},
+	}}
+	noError(t, signing.WriteDraft(draft, &pb.Draft{
+		Network: protocol.NetworkID(c.Network), Papers: []*pb.Paper{{Key: c.Operator.Public(), Kind: &pb.Paper_Order{Order: order}}},
+	}))
+	expectOn(t, c, draftCommand(), 0, "It is signed", "sign", draft, "--yes", "--key", c.Layout.OperatorKey())
+	for range 2 {
+		expectOn(t, c, draftCommand(), exitBadAnswer, "1 of 2 rows are left out", "send", draft)
+	}
+}
+
+func TestARepeatedResetOfThePoolKeepsTheWork(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, paramsCommand(), 0, "", "--reward-pool", "1000000", "--force", "--at-once")
+	for range 2 {
+		expectOn(t, c, paramsCommand(), 0, "", "--reset-pool", "--at-once")
+		if resets := c.Epoch().GetParams().GetPoolResets(); resets != 1 {
+			t.Fatalf("the open epoch's pool has been reset %d times", resets)
+		}
+	}
+}
+
+func TestUndoingACreditThatIsStakedTakesNoEarnings(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	stake := fmt.Sprint(protocol.Stake(c.Epoch().GetParams(), keepertest.Score))
+	expectOn(t, c, debitCommand(), 0, "", "--id", "empty", "host-0", fmt.Sprint(balanceOf(t, c, "host-0")))
+	expectOn(t, c, creditCommand(), 0, "", "--id", "slip", "host-0", stake)
+	c.Seal(c.Hosts...)
+	expectOn(t, c, creditCommand(), 0, "", "--id", "earned", "--earnings", "--force", "host-0", stake)
+	expectOn(t, c, debitCommand(), exitBadInput, `such as "slip", add --deposit`, "--id", "undo", "host-0", stake)
+}
+
+func TestAPayoutSaysWhatItsKeysLimitHoldsBack(t *testing.T) {
+	t.Parallel()
+	c, dir := keepertest.New(t, keepertest.Options{Hosts: 3}), t.TempDir()
+	keyFile, key := newKeyFile(t, c)
+	for _, h := range c.Hosts {
+		expectOn(t, c, creditCommand(), 0, "", "--id", h.Name, "--earnings", "--force", h.Name, "100")
+	}
+	due := func(code int, text, name string, flags ...string) {
+		t.Helper()
+		expectOn(t, c, payoutsCommand(), code, text, append([]string{"due", "--payments-key", keyFile, "--out", filepath.Join(dir, name)}, flags...)...)
+	}
+	due(exitBadInput, "has no grant", "early")
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "debit", "--limit", "150")
+	due(0, "Accounts in it: 2", "first", "--min", "60")
+	expectOn(t, c, debitCommand(), 0, "2 debited", "--payments-key", keyFile, "--id", "first", "--csv", filepath.Join(dir, "first"), "--total", "150")
+	due(exitBadAnswer, "Held back: 150, which is over what is left of the key's daily limit", "second")
+	expectOn(t, c, payoutsCommand(), 0, "", "delay", "1s")
+	due(exitBadAnswer, "Held back: 150, until its hosts or owners have an address", "third")
+}
+
+func TestRowsOverTheKeysLimitHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	c, receipt := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "paid")
+	keyFile, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "debit", "--limit", "20000")
+	expectOn(t, c, creditCommand(), 0, "", "--id", "earned", "--earnings", "--force", "host-1", "90000")
+	row := func(amount int) string { return fmt.Sprintf("%x,%d,yes\n", c.Hosts[1].Public(), amount) }
+	file := fileHolding(t, "key,amount,only_earnings\n"+strings.Repeat(row(1), protocol.MaxTransfers)+row(50_000)+row(1))
+	for _, outcome := range []string{"10000 debited now", "10000 already"} {
+		expectOn(t, c, debitCommand(), 0, outcome, "--payments-key", keyFile, "--id", "week", "--csv", file, "--receipt", receipt)
+	}
+	expectEarnings(t, c, "host-1", 80_000)
+}

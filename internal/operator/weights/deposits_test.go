@@ -1,0 +1,44 @@
+package weights
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// savedForms returns a plain file as spreadsheets and people also save it.
+func savedForms(plain string) []string {
+	header, rows, _ := strings.Cut(plain, "\n")
+	return []string{
+		plain, "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"), strings.ReplaceAll(plain, ",", ";"), strings.ReplaceAll(plain, ",", " , "),
+		strings.ToUpper(header) + "\n" + rows, header + "\n,,\n" + rows + "\n\n", "March\n\n" + plain, strings.ReplaceAll(plain, "\n", ",note\n"),
+	}
+}
+
+func TestTheBanksAndTheFleetsFilesAreReadAsTheyAreSaved(t *testing.T) {
+	for _, text := range savedForms("id,key,amount\ninvoice-1," + usableKey + ",500\n") {
+		rows, skipped, err := ReadDepositsFile(saved(t, text))
+		if err != nil || skipped != nil || len(rows) != 1 || fmt.Sprintf("%s %x %d", rows[0].ID, rows[0].Key, rows[0].Amount) != "invoice-1 "+usableKey+" 500" {
+			t.Errorf("%q gives %v, %v, %v", text, rows, skipped, err)
+		}
+	}
+	for _, text := range savedForms("machine,allowance\n7,500\n") {
+		rows, _, err := ReadFleetFile(saved(t, text))
+		if err != nil || len(rows) != 1 || rows[0].Machine != "7" || *rows[0].Allowance != 500 {
+			t.Errorf("%q gives %v, %v", text, rows, err)
+		}
+	}
+	_, _, err := ReadFleetFile(saved(t, "machine,allowance,note\nm1,60,000\n"))
+	expectError(t, "a split allowance", err, "line 2: 60,000 may be one number")
+}
+
+func TestABadRowOfTheBanksCostsOnlyItself(t *testing.T) {
+	for _, bad := range []string{"x,nokey,5", "x," + usableKey + ",-5", "Total,,900", `"open,quote,5`, `a"b,c,5`, "a,b,c,d"} {
+		rows, skipped, err := ReadDepositsFile(saved(t, fmt.Sprintf("id,key,amount\n%[1]s\n\" a\",%[2]s,1\n%[1]s\n,%[2]s,2\n", bad, usableKey)))
+		if err != nil || len(rows) != 2 || rows[0].ID != " a" || rows[1].Amount != 2 || len(skipped) != 2 {
+			t.Fatalf("%q gives %v, %v, %v", bad, rows, skipped, err)
+		}
+		expectError(t, bad, skipped[0], "line 2: ")
+		expectError(t, bad, skipped[1], "line 4: ")
+	}
+}

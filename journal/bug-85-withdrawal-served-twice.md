@@ -1,0 +1,13 @@
+# Bug 85: a withdrawal was served twice, or never
+
+Model testers found these on real processes.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| A withdrawal exited with 3, a payout served it, and the advised repeat asked again. | The repeat was a new signed message. | The command keeps the signed message in a file until it has told the outcome, and a repeat sends that. If the record no longer tells, it asks nothing and exits with 3. | `TestARepeatedWithdrawalIsServedOnce` |
+| One that was paid by hand stayed open, and was paid again. | Under rules 5 only a debit with an address lowers the request. | The command refuses such a debit, and names the way. | `TestAWithdrawalIsNotPaidByHandAndAgain` |
+| With no payout delay it stopped the host, and was never listed. | Only addresses needed a delay. | The commands refuse it. | `TestAWithdrawalThatNoPayoutWouldServeIsRefused` |
+
+An ID for each withdrawal was not built: it needs new rules, and a new argument in every script.
+
+**Cost.** The host's folder, or that of the owner's key, must be writable. A command that is killed between removing the file and its exit has printed its success, and its repeat is a new request. Debits with no address cost a look-up for each account.

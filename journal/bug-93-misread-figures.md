@@ -1,0 +1,11 @@
+# Bug 93: a split price, a subtotal and a mistyped pool passed
+
+Model testers found these on real processes.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `b,$ 1,200,70` credited 200. | Only bare digits, or a few signs, were doubted. | A row that has a whole amount in both readings needs `--total`. | `TestARowThatHasAnAmountInBothReadingsNeedsATotal` |
+| A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. | `TestASubtotalIsDoubtedUnderAnyName` |
+| Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
+
+**Cost.** More sound files need a total. In a list of hosts `b,RM1,200,70` is still read by the CSV standard, since `b,GH200,850,72` is ordinary there and has the same shape.
