@@ -161,6 +161,7 @@ func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
 	disks := map[uint64]*backupDisk{1: newBackupDisk(t), 2: newBackupDisk(t)}
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if d := disks[id]; d != nil {
+			get(0, get(backup.OpenOrCreate(d.folder, config.Network, config.Genesis)).Close())
 			d.feedFrom(config)
 		}
 	}})

@@ -47,13 +47,20 @@ answers. What could be copied is kept.` + placeHelp,
 	}
 	data, asJSON := dataFlag(cmd), jsonFlag(cmd)
 	genesisFile := cmd.Flags().String("genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
-	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup")
+	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup, which remembers it")
 	keepers := cmd.Flags().String("bucket", "", "the `URL` of the bucket that has the keeper's old epochs")
 	verify := cmd.Flags().Bool("verify", false, "also read back all that was copied before, and compare it with this keeper's")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, genesis, err := file.readWithGenesis(*genesisFile)
 		if err != nil {
 			return err
+		}
+		survey, err := surveyKeepers(cmd.Context(), file)
+		if err != nil {
+			return err
+		}
+		if err := backup.CheckInPlace(args[0], *data, furthestOf(survey).GetBackups(), *verify); err != nil {
+			return badIfDamaged(err)
 		}
 		b, err := backup.OpenOrCreate(args[0], network, genesis)
 		if err != nil {
@@ -63,9 +70,10 @@ answers. What could be copied is kept.` + placeHelp,
 		if b.KeepersBucket, err = openBucket(cmd.Context(), "bucket", *keepers); err != nil {
 			return err
 		}
-		survey, err := surveyKeepers(cmd.Context(), file)
-		if err != nil {
-			return err
+		if cmd.Flags().Changed("keep-openings") {
+			if err := b.SetRetention(*keep); err != nil {
+				return badIfDamaged(err)
+			}
 		}
 		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
 		b.Witness = furthestOf(survey)

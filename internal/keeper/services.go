@@ -87,7 +87,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
-		Clock: k.config.Clock, Mover: k.mover,
+		Clock: k.config.Clock, Mover: k.mover, BackupTrouble: k.feeder.Trouble,
 	})
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,

@@ -189,11 +189,11 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 	}
 }
 
-func (f *Feeder) listed(ctx context.Context, id uint64) (bool, error) {
+func (f *Feeder) listed(ctx context.Context) ([]*pb.Backup, error) {
 	if err := f.Barrier(ctx); err != nil {
-		return false, err
+		return nil, err
 	}
-	return f.Core.View().Backup(id) != nil, nil
+	return f.Core.View().Backups(), nil
 }
 
 // awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be started anew.

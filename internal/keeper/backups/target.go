@@ -17,8 +17,8 @@ type Log struct {
 	Entries func(from, to uint64) iter.Seq2[replica.Entry, error]
 }
 
-// Listed reports whether the record, as a quorum has it, lists a backup.
-type Listed func(ctx context.Context, id uint64) (bool, error)
+// Listed returns the backups that the record lists, as a quorum has it.
+type Listed func(ctx context.Context) ([]*pb.Backup, error)
 
 // Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
 type Target interface {

@@ -1,9 +1,10 @@
 package metrics
 
-// backupGauges describe the backups that the record lists, whichever keeper feeds them.
+// backupGauges describe the backups that the record lists, whichever keeper feeds them, and this keeper's own.
 func backupGauges(s *Sources) []gauge {
 	return []gauge{
 		{"backups", "Backups that payments wait for.", func() float64 { return float64(len(s.Core.View().Backups())) }},
+		{"backup_failing", "Whether this keeper cannot write its own backup, or that does not count.", func() float64 { return one(s.BackupTrouble() != "") }},
 		{"backup_age_seconds", "How long before the last entry the log of the oldest backup ends.", func() (age float64) {
 			view := s.Core.View()
 			for _, b := range view.Backups() {

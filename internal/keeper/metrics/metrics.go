@@ -37,6 +37,9 @@ type Metrics struct {
 
 // Sources are the parts of a keeper that its gauges read.
 type Sources struct {
+	// BackupTrouble is backups.Feeder.Trouble.
+	BackupTrouble func() string
+
 	Core     *core.Core
 	Latest   *latest.Record
 	Health   *health.Monitor

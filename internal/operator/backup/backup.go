@@ -43,6 +43,8 @@ type Backup struct {
 	log      *Log
 	tail     tail
 	lock     io.Closer
+	// copying is the epoch that an update has got to, or 0. The files of all before it are whole.
+	copying uint64
 	// unlocked is set if another process has the lock. Files may then only be added.
 	unlocked bool
 }
@@ -67,7 +69,11 @@ func (b *Backup) Verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var damage []error
+	_, _, err = b.retention()
+	damage := []error{err}
+	if _, err := readID(ctx, b.log.store); !errors.Is(err, fs.ErrNotExist) {
+		damage = append(damage, err)
+	}
 	for _, f := range files {
 		damage = append(damage, b.archive.Verify(f))
 	}

@@ -1,15 +1,16 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
-	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The mount point of a volume that is away looks like a new folder. So a keeper notes in its data folder which backup it last fed, and where.
@@ -18,38 +19,91 @@ const (
 	fedFormat = "%d %q\n"
 )
 
-// noteFed durably notes that the folder holds the backup with an ID.
-func (s *Stream) noteFed(id uint64) error {
-	if id == s.noted {
-		return nil
+// addressOf spells out where a place is.
+func addressOf(at place) (string, error) {
+	if b, isBucket := at.(inBucket); isBucket {
+		return b.path("") + " at " + b.Server(), nil
 	}
-	note := fmt.Appendf(nil, fedFormat, id, s.place().path(""))
-	if err := disk.Replace(filepath.Join(s.Data, fedFile), note, 0o600); err != nil {
-		return err
-	}
-	s.noted = id
-	return nil
+	return filepath.Abs(at.path(""))
 }
 
-// checkNoneAwaited fails if the folder has held a backup that payments still wait for.
-func (s *Stream) checkNoneAwaited(ctx context.Context, listed backups.Listed) error {
-	path := filepath.Join(s.Data, fedFile)
+// noteFed durably notes that a place holds the backup with an ID.
+func noteFed(data string, at place, id uint64) error {
+	address, err := addressOf(at)
+	if err != nil {
+		return err
+	}
+	return disk.Replace(filepath.Join(data, fedFile), fmt.Appendf(nil, fedFormat, id, address), 0o600)
+}
+
+// fedAt returns the ID of the backup that a keeper last fed, if that was in the given place. Otherwise it returns 0.
+func fedAt(data string, at place) (id uint64, _ error) {
+	path := filepath.Join(data, fedFile)
 	note, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return 0, nil
 	} else if err != nil {
-		return err
+		return 0, err
 	}
-	var id uint64
-	var folder string
-	if _, err := fmt.Sscanf(string(note), fedFormat, &id, &folder); err != nil {
-		return &disk.CorruptError{Path: path, Reason: "it names no backup; delete it to start a new one"}
+	var noted string
+	if _, err := fmt.Sscanf(string(note), fedFormat, &id, &noted); err != nil {
+		return 0, &disk.CorruptError{Path: path, Reason: "it names no backup; delete it to start a new one"}
 	}
-	if folder != s.place().path("") {
+	address, err := addressOf(at)
+	// Version 5 noted a folder as it was typed.
+	if _, isBucket := at.(inBucket); noted == address || !isBucket && noted == at.path("") {
+		return id, err
+	}
+	return 0, err
+}
+
+// checkNotAway fails if a place that has no ID has held a backup that is still listed.
+func checkNotAway(at place, fed uint64, listed []*pb.Backup) error {
+	if fed == 0 || !slices.ContainsFunc(listed, func(b *pb.Backup) bool { return b.GetId() == fed }) {
 		return nil
 	}
-	if awaited, err := listed(ctx, id); err != nil || !awaited {
+	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay backups forget %[2]d`", at.path(""), fed)
+}
+
+// checkMayBeginIn fails for a folder with no backup in it, if it may be the mount point of a listed one.
+func checkMayBeginIn(at place, listed []*pb.Backup) error {
+	if !slices.ContainsFunc(listed, hasWorked) {
+		return nil
+	}
+	if err := at.has(manifestFile); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay backups forget %[2]d`", folder, id)
+	return errNoBackupIn(at)
+}
+
+func hasWorked(b *pb.Backup) bool { return b.GetId() != ledger.UnopenedBackup }
+
+func errNoBackupIn(at place) error {
+	return fmt.Errorf("%s holds no backup: if its volume is away, mount it again; to start one there, run `assay keeper backup` without --verify", at.path(""))
+}
+
+// CheckInPlace fails if a listed backup that a keeper has fed is missing from its place.
+// In a network that streams to a backup, it also fails for any place that is to be verified and holds none.
+func CheckInPlace(location, data string, listed []*pb.Backup, toVerify bool) error {
+	at, err := placeAt(location)
+	if err != nil {
+		return err
+	}
+	if _, err := idAt(at); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	fed, err := fedAt(data, at)
+	if err := errors.Join(err, checkNotAway(at, fed, listed)); err != nil {
+		return err
+	}
+	if streams := fed != 0 || slices.ContainsFunc(listed, hasWorked); !streams || !toVerify {
+		return nil
+	}
+	// One that was damaged may have been deleted, to be written again.
+	for _, name := range []string{manifestFile, networkFile, genesisFile} {
+		if err := at.has(name); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return errNoBackupIn(at)
 }

@@ -18,8 +18,8 @@ import (
 type Log struct {
 	store   store
 	network []byte
-	// ends has the end of each piece that reach has read and found to follow a mark.
-	ends map[link]mark
+	// outlines has each sound piece that reach has read.
+	outlines map[span]outline
 }
 
 // link is a piece, entered at a mark.
@@ -35,13 +35,30 @@ var (
 
 // LogIn returns the log that a folder holds for the network of the given ID.
 func LogIn(folder disk.FS, network []byte) *Log {
-	return &Log{store: folderStore{folder}, network: network, ends: map[link]mark{}}
+	return &Log{store: folderStore{folder}, network: network, outlines: map[span]outline{}}
 }
 
 // Append stores what it lacks of a keeper's log after a checkpoint, and returns the index and stamp that it then reaches.
 func (l *Log) Append(ctx context.Context, start *pb.Checkpoint, log backups.Log) (*pb.Backup, error) {
 	end, err := l.extend(ctx, markAt(start), log)
 	return &pb.Backup{Index: end.index, Stamp: end.stamp, Epoch: start.GetEpoch() - 1}, err
+}
+
+// appendOrConfirm is Append for a keeper that others may be ahead of. If the log passes through that keeper's last entry, it returns that entry's index and stamp.
+func (l *Log) appendOrConfirm(ctx context.Context, start *pb.Checkpoint, log backups.Log) (*pb.Backup, error) {
+	word, err := l.Append(ctx, start, log)
+	if !errors.Is(err, errBackupAhead) {
+		return word, err
+	}
+	last, err := markIn(log, log.End)
+	if err != nil {
+		return nil, err
+	}
+	if !l.hasReached(last) {
+		return nil, errBackupAhead
+	}
+	word.Index, word.Stamp = last.index, last.stamp
+	return word, nil
 }
 
 // Read passes on each entry after a checkpoint. It fails if one is damaged or missing.
@@ -109,9 +126,13 @@ func (l *Log) walk(ctx context.Context, at mark, follow func(link) (mark, error)
 	if err != nil {
 		return at, err
 	}
+	return l.walkThrough(ctx, spans, at, follow)
+}
+
+func (l *Log) walkThrough(ctx context.Context, spans []span, at mark, follow func(link) (mark, error)) (mark, error) {
 	damage := map[span]error{}
 	for _, s := range spans {
-		if s.after > at.index || s.last <= at.index {
+		if !s.continues(at.index) {
 			continue
 		}
 		end, err := follow(link{s, at})
@@ -131,21 +152,6 @@ func (l *Log) walk(ctx context.Context, at mark, follow func(link) (mark, error)
 	next := spans[unreached]
 	gap := &disk.CorruptError{Path: l.store.Path(span{at.index, next.after}.name()), Reason: "it is missing"}
 	return at, cmp.Or[error](damage[next], gap)
-}
-
-// reach returns how far the log leads from a mark. It reads no piece twice.
-func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
-	return l.walk(ctx, from, func(at link) (mark, error) {
-		if end, known := l.ends[at]; known {
-			return end, nil
-		}
-		p, err := l.readFrom(ctx, at)
-		if err != nil {
-			return mark{}, err
-		}
-		l.ends[at] = p.end()
-		return l.ends[at], nil
-	})
 }
 
 // extend stores the entries of a keeper's log that do not yet lead on from a mark, and returns where they end.
@@ -172,24 +178,27 @@ func (l *Log) extend(ctx context.Context, from mark, log backups.Log) (mark, err
 
 // checkPassesThrough refuses a keeper's log that cannot continue the backup's from a mark.
 func (l *Log) checkPassesThrough(log backups.Log, at mark) error {
-	keepers := markAt(log.Start)
 	switch {
-	case at.index < keepers.index:
+	case at.index < log.Start.GetIndex():
 		return errLacksEpochs
 	case at.index > log.End:
 		return errBackupAhead
-	case at.index > keepers.index:
-		for entry, err := range log.Entries(at.index, at.index) {
-			if err != nil {
-				return err
-			}
-			keepers = markOf(entry)
-		}
 	}
-	if !keepers.matches(at) {
+	keepers, err := markIn(log, at.index)
+	if err == nil && !keepers.matches(at) {
 		return l.ofAnotherHistory("")
 	}
-	return nil
+	return err
+}
+
+// markIn returns the mark of an entry in a keeper's log, or that of the log's start if it has no such entry.
+func markIn(log backups.Log, index uint64) (mark, error) {
+	if index > log.Start.GetIndex() {
+		for entry, err := range log.Entries(index, index) {
+			return markOf(entry), err
+		}
+	}
+	return markAt(log.Start), nil
 }
 
 func nextPiece(log backups.Log, after mark) (piece, error) {
@@ -225,11 +234,11 @@ func (l *Log) lastWithin(ctx context.Context, within span) (piece, error) {
 	return piece{}, nil
 }
 
-// Prune deletes the pieces that have nothing after an index.
+// Prune deletes the pieces that have nothing after an index, and what is left of the agreement on the ID.
 func (l *Log) Prune(ctx context.Context, through uint64) error {
 	names, err := l.store.List(ctx)
 	for _, name := range names {
-		if s, ok := spanOf(name); ok && s.last <= through {
+		if s, ok := spanOf(name); ok && s.last <= through || isSpentProposal(name, names) {
 			err = errors.Join(err, l.store.Delete(ctx, name))
 		}
 	}

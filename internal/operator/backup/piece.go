@@ -54,6 +54,9 @@ type span struct{ after, last uint64 }
 
 func (s span) name() string { return fmt.Sprintf(pieceName, s.after, s.last) }
 
+// continues reports whether a piece has the entry after an index.
+func (s span) continues(index uint64) bool { return s.after <= index && index < s.last }
+
 // spanOf reads a name that starts as a piece's does.
 func spanOf(name string) (s span, ok bool) {
 	_, err := fmt.Sscanf(name, pieceName, &s.after, &s.last)

@@ -3,11 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,8 +31,6 @@ type place interface {
 	// lock fails with disk.ErrLocked if another process has the lock: at once, or with a context when that ends.
 	lock() (io.Closer, error)
 	awaitLock(context.Context) (io.Closer, error)
-	// newID returns a number for a backup that starts here.
-	newID() uint64
 }
 
 // placeAt takes a folder or a bucket's URL.
@@ -80,8 +75,6 @@ func (f inFolder) awaitLock(ctx context.Context) (io.Closer, error) {
 	return disk.LockContext(ctx, string(f))
 }
 
-func (inFolder) newID() uint64 { return rand.Uint64() }
-
 // inBucket has no lock. Its keepers agree on the ID without one, and Books notices one that still writes.
 type inBucket struct {
 	*bucket.Bucket
@@ -103,7 +96,12 @@ func (b inBucket) has(name string) error {
 func (b inBucket) read(name string) ([]byte, error) { return disk.ReadFile(b.Folder(b.scratch), name) }
 
 func (b inBucket) write(name string, data []byte, _ fs.FileMode) error {
-	return b.Put(name, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
+	content := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+	// Some stores take only one write a second to a name.
+	if b.Compare(name, content) == nil {
+		return nil
+	}
+	return b.Put(name, content)
 }
 
 func (b inBucket) sub(name string) (disk.FS, error) { return b.Folder(b.scratch).Sub(name) }
@@ -122,14 +120,9 @@ func (b inBucket) archiveToExtend(proven uint64) (disk.FS, error) {
 // isUnused also passes a backup that has lost its manifest. Whose it is, is checked later.
 func (b inBucket) isUnused() (bool, error) {
 	names, err := b.List()
-	return !slices.ContainsFunc(names, func(name string) bool { return name != networkFile && name != genesisFile }), err
+	return !slices.ContainsFunc(names, func(name string) bool { return name != networkFile && name != genesisFile && name != retentionFile }), err
 }
 
 func (inBucket) lock() (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func (b inBucket) awaitLock(context.Context) (io.Closer, error) { return b.lock() }
-
-func (b inBucket) newID() uint64 {
-	sum := sha256.Sum256([]byte(b.Server() + " " + b.Path("")))
-	return binary.BigEndian.Uint64(sum[:])
-}

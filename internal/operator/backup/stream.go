@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"path"
-	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
@@ -16,13 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-)
-
-const (
-	// idFile has the number under which the record lists the backup. Only one that a keeper has streamed to has it.
-	idFile = "id"
-	// An ID has nine digits.
-	leastID, mostID = 100_000_000, 999_999_999
 )
 
 // Stream is a backup as a running keeper feeds it. Other keepers can feed it too, and commands can read it.
@@ -39,95 +29,141 @@ type Stream struct {
 	// log follows start, which is the end of the backup's last epoch. These belong to Append.
 	log   *Log
 	start *pb.Checkpoint
-	// noted is the ID that Append last put in fedFile.
-	noted uint64
+	// id is that of the backup which those are of. It is noted in fedFile.
+	id uint64
 	// doubted is that of inBucket. Only CopyEpochs changes it.
 	doubted atomic.Uint64
 }
 
-func (s *Stream) place() place {
+// pin returns the place as it is now, and a function that lets go of it. A folder that stayed open could not be unmounted.
+func (s *Stream) pin() (_ place, release func() error, _ error) {
 	if s.Bucket != nil {
-		return inBucket{Bucket: s.Bucket, scratch: s.Data, doubted: s.doubted.Load()}
+		return inBucket{Bucket: s.Bucket, scratch: s.Data, doubted: s.doubted.Load()}, func() error { return nil }, nil
 	}
-	return inFolder(s.Folder)
+	held, err := disk.Pin(s.Folder)
+	return inPinned{inFolder(s.Folder), held}, held.Close, err
+}
+
+// pinBackup is pin for a place that holds a backup with an ID. For any other it fails with fs.ErrNotExist.
+func (s *Stream) pinBackup() (_ place, id uint64, release func() error, _ error) {
+	at, release, err := s.pin()
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	id, err = idAt(at)
+	if err != nil {
+		return nil, 0, nil, errors.Join(err, release())
+	}
+	return at, id, release, nil
 }
 
 // CopyEpochs implements [backups.Target].
 func (s *Stream) CopyEpochs(ctx context.Context, listed backups.Listed) error {
-	if err := s.create(ctx, listed); err != nil {
+	at, _, release, err := s.pinBackup()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := s.create(ctx, listed); err != nil {
+			return err
+		}
+		at, _, release, err = s.pinBackup()
+	}
+	if err != nil {
 		return err
 	}
-	b, err := openShared(ctx, s.place(), s.Network, s.Genesis)
+	return errors.Join(s.copyEpochsTo(ctx, at), release())
+}
+
+func (s *Stream) copyEpochsTo(ctx context.Context, at place) error {
+	b, err := openShared(ctx, at, s.Network, s.Genesis)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
 	b.KeepersBucket = s.KeepersBucket
+	if err := b.raiseRetention(s.KeepOpenings); err != nil {
+		return err
+	}
 	u, err := b.newUpdate(s.Data, s.KeepOpenings)
 	if err != nil {
 		return err
 	}
-	first := max(b.Epoch, 1)
 	err = u.run(ctx)
-	if errors.Is(err, bucket.ErrFailed) {
-		s.doubted.CompareAndSwap(0, first)
-	} else if err == nil {
+	if err == nil {
 		s.doubted.Store(0)
+	} else if errors.Is(err, bucket.ErrFailed) && b.copying > 0 {
+		s.doubted.Store(b.copying)
 	}
 	return err
 }
 
-// create starts the backup and gives it an ID, unless it has one. That takes the lock, so that keepers agree on the ID.
+// create starts the backup and gives it an ID, unless the place may be that of a listed one which is away.
 func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
-	if err := s.place().has(path.Join(entriesFolder, idFile)); !errors.Is(err, fs.ErrNotExist) {
+	var at place = inFolder(s.Folder)
+	if s.Bucket != nil {
+		at = inBucket{Bucket: s.Bucket, scratch: s.Data}
+	}
+	if err := s.checkMayCreate(ctx, at, listed); err != nil {
 		return err
 	}
-	if err := s.checkNoneAwaited(ctx, listed); err != nil {
-		return err
-	}
-	b, err := openOrCreate(s.place(), s.Network, s.Genesis)
+	b, err := openOrCreate(at, s.Network, s.Genesis)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
-	if _, err := readID(ctx, b.log.store); !errors.Is(err, fs.ErrNotExist) {
+	return giveID(ctx, b.log.store)
+}
+
+func (s *Stream) checkMayCreate(ctx context.Context, at place, listed backups.Listed) error {
+	fed, err := fedAt(s.Data, at)
+	if err != nil || fed == 0 && s.Bucket != nil {
 		return err
 	}
-	return b.log.store.Put(ctx, idFile, fmt.Appendln(nil, leastID+b.place.newID()%(mostID-leastID+1)))
+	list, err := listed(ctx)
+	if err := errors.Join(err, checkNotAway(at, fed, list)); err != nil || s.Bucket != nil {
+		return err
+	}
+	return checkMayBeginIn(at, list)
 }
 
-func readID(ctx context.Context, s store) (uint64, error) {
-	text, err := s.Get(ctx, idFile)
-	if err != nil {
-		return 0, err
-	}
-	id, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-	if err != nil || id < leastID {
-		return 0, &disk.CorruptError{Path: s.Path(idFile), Reason: "it holds no backup's ID"}
-	}
-	return id, nil
-}
-
-// Append implements [backups.Target]. It finds out anew each time what the folder holds, since it may have been swapped or emptied.
+// Append implements [backups.Target]. It finds out anew each time what the place holds, since it may have been swapped or emptied.
 func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
-	if err := s.findStart(); err != nil {
-		return nil, err
-	}
-	id, err := readID(ctx, s.log.store)
+	at, id, release, err := s.pinBackup()
 	if err != nil {
 		return nil, err
 	}
-	if err := s.noteFed(id); err != nil {
+	word, err := s.appendTo(ctx, at, id, log)
+	return word, errors.Join(err, release())
+}
+
+func (s *Stream) appendTo(ctx context.Context, at place, id uint64, log backups.Log) (*pb.Backup, error) {
+	if id != s.id {
+		if err := noteFed(s.Data, at, id); err != nil {
+			return nil, err
+		}
+		s.id, s.start = id, nil
+	}
+	if err := s.findStart(at); err != nil {
 		return nil, err
 	}
-	word, err := s.log.Append(ctx, s.start, log)
-	word.Id = id
-	return word, explainForeign(err, s.Data, s.place().path(""))
+	entries, err := at.sub(entriesFolder)
+	if err != nil {
+		return nil, err
+	}
+	s.log.store = folderStore{entries}
+	word, err := s.log.appendOrConfirm(ctx, s.start, log)
+	if err != nil {
+		return nil, explainForeign(err, s.Data, at.path(""))
+	}
+	// A bucket cannot be held open, and a folder that is can still be emptied.
+	word.Id, err = idAt(at)
+	if err == nil && word.GetId() != id {
+		err = fmt.Errorf("backup %d took the place of backup %d in %s during a write", word.GetId(), id, at.path(""))
+	}
+	return word, err
 }
 
 // findStart reads where the backup's last epoch ends. It needs no lock, since the manifest is written after the epochs that it names.
-func (s *Stream) findStart() error {
-	b := &Backup{place: s.place(), Network: s.Network}
+func (s *Stream) findStart(at place) error {
+	b := &Backup{place: at, Network: s.Network}
 	err := b.readManifest()
 	if err != nil || b.Epoch+1 == s.start.GetEpoch() {
 		return err

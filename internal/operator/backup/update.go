@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,11 +25,14 @@ const (
 )
 
 // Update copies the epochs and committed entries that the backup lacks from a data folder, which a keeper may be using. It checks each
-// byte that it copies, and that it continues the backup's history. It keeps the openings of the last keepOpenings epochs.
+// byte that it copies, and that it continues the backup's history. It keeps the openings of at least the last keepOpenings epochs.
 //
 // It returns nil only if the backup then holds every epoch that the keeper has archived, and at least AtLeast.
 // After an error the backup has all epochs up to the first that could not be copied.
 func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) error {
+	if err := b.raiseRetention(keepOpenings); err != nil {
+		return err
+	}
 	u, err := b.newUpdate(data, keepOpenings)
 	if err != nil {
 		return err
@@ -73,7 +78,7 @@ func (u update) run(ctx context.Context) error {
 		return err
 	}
 	if !u.unlocked {
-		if err := u.archive.Prune(u.firstOpenings); err != nil {
+		if err := u.pruneOpenings(); err != nil {
 			return err
 		}
 	}
@@ -137,6 +142,7 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 	if err != nil {
 		return nil, nil, err
 	}
+	u.copying = first
 	for number := first; number <= u.last; number++ {
 		if number > max(u.from.last, u.Epoch) {
 			return nil, skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
@@ -147,7 +153,7 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 		if err != nil {
 			return nil, skipped, err
 		}
-		u.Epoch = max(u.Epoch, number)
+		u.Epoch, u.copying = max(u.Epoch, number), number+1
 	}
 	return end, skipped, nil
 }
@@ -160,7 +166,7 @@ func (u update) checkAgainstLog(ctx context.Context, before, after *pb.Checkpoin
 	}
 	// The piece may have more entries than the epoch, which leaves out those that the rules skipped.
 	covered := held.span()
-	return u.from.joined.Export(u.Network, before.GetEpoch(), false, func(item *pb.ExportResponse) error {
+	err = u.from.joined.Export(u.Network, before.GetEpoch(), false, func(item *pb.ExportResponse) error {
 		at := mark{index: item.GetEntry().GetIndex(), stamp: item.GetEntry().GetStamp()}
 		if item.GetEntry() == nil || at.index < covered.after || at.index > covered.last {
 			return nil
@@ -172,6 +178,34 @@ func (u update) checkAgainstLog(ctx context.Context, before, after *pb.Checkpoin
 		}
 		return nil
 	})
+	if err != nil || len(held.entries) == 0 {
+		return err
+	}
+	return u.checkSkipped(ctx, before, held.after.index, covered)
+}
+
+// checkSkipped replays the backup's log from a checkpoint. It fails unless the rules skip all of a piece's entries after an index.
+func (u update) checkSkipped(ctx context.Context, from *pb.Checkpoint, after uint64, in span) error {
+	replayed, err := ledger.New(u.Network, from, ledger.CombineBLS)
+	if err != nil {
+		return err
+	}
+	err = u.log.Read(ctx, from, func(e replica.Entry) error {
+		applied, err := replayed.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
+		switch {
+		case err != nil:
+			return err
+		case e.Index > after && applied.Skipped == nil:
+			return u.log.ofAnotherHistory(in.name())
+		case e.Index >= in.last:
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
 }
 
 // wants reports whether a file is to be copied.

@@ -31,9 +31,13 @@ func LockContext(ctx context.Context, path string) (io.Closer, error) {
 
 // LockAs is LockContext for one job in a folder that has other uses. The name is that of the job's lock file.
 func LockAs(ctx context.Context, path, name string) (io.Closer, error) {
+	return awaitLock(ctx, func() (io.Closer, error) { return tryLock(path, name) })
+}
+
+func awaitLock(ctx context.Context, try func() (io.Closer, error)) (io.Closer, error) {
 	giveUp := time.Now().Add(lockPatience)
 	for {
-		lock, err := tryLock(path, name)
+		lock, err := try()
 		if !errors.Is(err, ErrLocked) || time.Now().After(giveUp) || ctx.Err() != nil {
 			return lock, err
 		}
@@ -50,10 +54,7 @@ func tryLock(path, name string) (io.Closer, error) {
 		return nil, err
 	}
 	if folder := openIfHosted(path); folder != nil {
-		// Whatever keeps the file from being made here, the lock below reports.
-		if file, err := folder.createNew(name); err == nil {
-			_ = file.Close()
-		}
+		folder.touch(name)
 		_ = folder.Close()
 	}
 	lock := flock.New(filepath.Join(path, name))

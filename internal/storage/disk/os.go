@@ -62,13 +62,17 @@ func (d osFolder) List() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	return filesAmong(entries), nil
+}
+
+func filesAmong(entries []fs.DirEntry) []string {
 	names := make([]string, 0, len(entries))
 	for _, entry := range entries {
 		if !entry.IsDir() {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, nil
+	return names
 }
 
 func (d osFolder) Sync() error { return syncPath(string(d)) }

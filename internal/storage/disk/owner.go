@@ -53,6 +53,13 @@ func (h *hosted) createNew(name string) (*os.File, error) {
 	return file, err
 }
 
+// touch makes a lock's file if that is missing. Whatever keeps it from being made, the lock reports.
+func (h *hosted) touch(name string) {
+	if file, err := h.createNew(name); err == nil {
+		_ = file.Close()
+	}
+}
+
 // create makes a file in the place of any other.
 func (h *hosted) create(name string) (*os.File, error) {
 	if err := h.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// parallelReads is how many pieces are read at once. One by one, a keeper that is far from the store reads them more slowly than others write them.
+const parallelReads = 16
+
+// outline is what is remembered of a sound piece: the mark before it, and those of its entries.
+type outline []mark
+
+func outlineOf(p piece) outline {
+	o := outline{p.after}
+	for _, entry := range p.entries {
+		o = append(o, markOf(entry))
+	}
+	return o
+}
+
+func (o outline) passesThrough(m mark) bool { return slices.ContainsFunc(o, m.matches) }
+
+// reach returns how far the log leads from a mark. It reads no sound piece twice.
+func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
+	spans, err := l.spansAfter(ctx, from.index)
+	if err != nil {
+		return from, err
+	}
+	if err := l.readAhead(ctx, spans, from.index); err != nil {
+		return from, err
+	}
+	return l.walkThrough(ctx, spans, from, func(at link) (mark, error) {
+		if l.outlines[at.span] == nil {
+			p, err := l.read(ctx, at.span)
+			if err != nil {
+				return mark{}, err
+			}
+			l.outlines[at.span] = outlineOf(p)
+		}
+		o := l.outlines[at.span]
+		if !o.passesThrough(at.from) {
+			return mark{}, l.ofAnotherHistory(at.name())
+		}
+		return o[len(o)-1], nil
+	})
+}
+
+// readAhead outlines the pieces that a walk from an index takes if none is damaged. It leaves damage to the walk.
+func (l *Log) readAhead(ctx context.Context, spans []span, index uint64) error {
+	var unread []span
+	for _, s := range spans {
+		if !s.continues(index) {
+			continue
+		}
+		index = s.last
+		if l.outlines[s] == nil {
+			unread = append(unread, s)
+		}
+	}
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelReads)
+	for _, s := range unread {
+		reads.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			p, err := l.read(ctx, s)
+			if isDamage(err) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			l.outlines[s] = outlineOf(p)
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+// hasReached reports whether reach has come through a mark.
+func (l *Log) hasReached(m mark) bool {
+	for s, o := range l.outlines {
+		if s.after <= m.index && m.index <= s.last && o.passesThrough(m) {
+			return true
+		}
+	}
+	return false
+}

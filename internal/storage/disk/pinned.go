@@ -1,0 +1,138 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Pinned is a folder that is held open. Every call reaches that very folder, even if its path has come to stand for
+// another, as it does when a volume is unmounted. It follows no link out of the folder.
+type Pinned struct {
+	root *os.Root
+	// hosted is set if what is made here must be given to the folder's owner.
+	hosted *hosted
+	// within is the subfolder that this stands for, or ".".
+	within string
+}
+
+// Pin opens a folder that exists.
+func Pin(path string) (Pinned, error) {
+	if folder := openIfHosted(path); folder != nil {
+		return Pinned{root: folder.Root, hosted: folder, within: "."}, nil
+	}
+	root, err := os.OpenRoot(path)
+	return Pinned{root: root, within: "."}, err
+}
+
+// Close lets go of the folder and its subfolders.
+func (p Pinned) Close() error { return p.root.Close() }
+
+func (p Pinned) at(name string) string { return filepath.Join(p.within, name) }
+
+// named adds the folder to an error, which names a file only within it.
+func (p Pinned) named(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", p.root.Name(), err)
+}
+
+// Path implements [FS].
+func (p Pinned) Path(name string) string { return filepath.Join(p.root.Name(), p.at(name)) }
+
+// Create implements [FS].
+func (p Pinned) Create(name string) (File, error) {
+	if p.hosted != nil {
+		return p.opened(p.hosted.create(p.at(name)))
+	}
+	return p.opened(p.root.OpenFile(p.at(name), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600))
+}
+
+// Open implements [FS].
+func (p Pinned) Open(name string) (File, error) { return p.opened(p.root.Open(p.at(name))) }
+
+// Edit implements [FS].
+func (p Pinned) Edit(name string) (File, error) {
+	return p.opened(p.root.OpenFile(p.at(name), os.O_RDWR, 0))
+}
+
+func (p Pinned) opened(file *os.File, err error) (File, error) {
+	if err != nil {
+		return nil, p.named(err)
+	}
+	return osFile{file}, nil
+}
+
+// Rename implements [FS].
+func (p Pinned) Rename(from, to string) error { return p.named(p.root.Rename(p.at(from), p.at(to))) }
+
+// Remove implements [FS].
+func (p Pinned) Remove(name string) error { return p.named(p.root.Remove(p.at(name))) }
+
+// Chmod changes a file's mode.
+func (p Pinned) Chmod(name string, mode fs.FileMode) error {
+	return p.named(p.root.Chmod(p.at(name), mode))
+}
+
+// List implements [FS].
+func (p Pinned) List() ([]string, error) {
+	entries, err := fs.ReadDir(p.root.FS(), filepath.ToSlash(p.within))
+	if err != nil {
+		return nil, p.named(err)
+	}
+	return filesAmong(entries), nil
+}
+
+// Sync implements [FS].
+func (p Pinned) Sync() error {
+	folder, err := p.root.Open(p.within)
+	if err != nil {
+		return p.named(err)
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Sub implements [FS].
+func (p Pinned) Sub(name string) (FS, error) {
+	sub := p
+	sub.within = p.at(name)
+	if err := p.mkdir(sub.within); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, p.named(err)
+	}
+	return sub, p.Sync()
+}
+
+func (p Pinned) mkdir(path string) error {
+	if p.hosted != nil {
+		return p.hosted.mkdir(path)
+	}
+	return p.root.Mkdir(path, 0o700)
+}
+
+// Lock is [LockContext] for this folder.
+func (p Pinned) Lock(ctx context.Context) (io.Closer, error) { return awaitLock(ctx, p.tryLock) }
+
+func (p Pinned) tryLock() (io.Closer, error) {
+	if p.hosted != nil {
+		p.hosted.touch(p.at(lockFile))
+	}
+	file, err := p.root.OpenFile(p.at(lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, p.named(err)
+	}
+	err = hold(file)
+	if err == nil {
+		return file, nil
+	}
+	_ = file.Close() // nothing was written
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("%s is %w", p.Path(""), ErrLocked)
+	}
+	return nil, fmt.Errorf("lock %s: %w", p.Path(""), err)
+}

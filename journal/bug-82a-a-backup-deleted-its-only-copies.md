@@ -1,0 +1,27 @@
+# A backup deleted its only copies
+
+**Found by** a model tester, in two ways.
+
+## Old proofs
+
+Keepers that began to stream to an old backup deleted the proofs of 11 epochs of 59. So did `--verify` without `--keep-openings`.
+
+**Cause.** Each writer pruned to its own number.
+
+**Fix.** The backup records the number in `keep-openings`, with a checksum. Writers only raise it, and only `assay keeper backup --keep-openings` lowers it. A backup that has epochs and no such file is not pruned. A field in the manifest would have made keepers of version 5 refuse the backup during a rolling upgrade.
+
+**Test.** `TestABackupKeepsItsProofsUntilItIsToldToKeepFewer`. **Cost.** An earlier release's backup grows until its operator gives the number once.
+
+## A confirmed debit
+
+All keepers were rolled back to just before a debit. Their next epoch replaced the piece that had it.
+
+**Cause.** Only the epoch's entries were looked up in the piece. The debit's index had become a new leader's empty entry, so nothing differed.
+
+**Fix.** If the piece goes on past the last entry that the epoch shares with it, the backup's log is replayed, and the rules must skip all of the rest. Refusing without the replay would let one unsound batch stop a sound backup.
+
+**Test.** `TestAnEpochReplacesAnEntryThatItLacksOnlyIfTheRulesSkipThat`. **Cost.** One replay of an epoch in that rare case. If an earlier piece of that epoch is damaged too, the copy stops and names it.
+
+## Not mended
+
+A faulty keeper can still damage a backup that it feeds, release a payment early if it has fewer than two fellow feeders, or invent a backup while the list is open. No fix was tried. [The options](payouts-on-four-keepers.md#what-stays) need a rule, or storage that feeders cannot overwrite.
