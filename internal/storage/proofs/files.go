@@ -148,6 +148,11 @@ func (f *files) write(deliveries []delivery) error {
 		}
 	}
 	for _, w := range written {
+		filler := fillerAt(w.size)
+		if _, err := w.WriteAt(filler, w.size); err != nil {
+			return err
+		}
+		w.size += int64(len(filler))
 		if err := w.Sync(); err != nil { // guard: sync-proofs
 			return err
 		}

@@ -90,6 +90,18 @@ func appendRecord(data []byte, digest Digest, proof []byte) []byte {
 	return data
 }
 
+// pageBytes is the largest sector that a disk is expected to tear.
+const pageBytes = 4096
+
+// fillerAt returns a record that ends a file of the given size at a page, so that no later write touches a sector that was synced.
+// It fails its checksum, so every release passes over it.
+func fillerAt(size int64) []byte {
+	used := (size + int64(recordHeadBytes)) % pageBytes
+	filler := appendRecord(nil, Digest{}, make([]byte, (pageBytes-used)%pageBytes))
+	filler[0] ^= 1
+	return filler
+}
+
 func (r record) digest() Digest { return Digest(r[digestOffset:]) }
 
 func (r record) content() []byte { return r[recordHeadBytes:] }

@@ -1,6 +1,7 @@
 package proofs
 
 import (
+	"bytes"
 	"syscall"
 	"testing"
 
@@ -98,4 +99,19 @@ func TestAnUnreadableCopyIsFetchedAgain(t *testing.T) {
 	c.start(m)
 	m.store.files.dir = badSectors{m.store.files.dir}
 	c.gather(m)
+}
+
+func TestATornSectorOfTheNextWriteRuinsNoSavedProof(t *testing.T) {
+	for _, sector := range []int64{512, 4096} {
+		c := newCluster(t, 1)
+		m := c.machines[0]
+		c.save(5, m)
+		dir := must(m.disk.Sub("openings"))
+		file := must(dir.Edit(must(dir.List())[0]))
+		must(file.WriteAt(bytes.Repeat([]byte{0xff}, int(sector)), must(file.Size())/sector*sector))
+		m.disk.Kill()
+		c.start(m)
+		c.refill(m)
+		c.expectCopies(1, 1)
+	}
 }
