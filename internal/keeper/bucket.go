@@ -47,7 +47,7 @@ func (k *Keeper) openMover() {
 	k.core.Store().Moved = k.shelf.Moved
 	k.mover = &shelving.Mover{
 		Shelf: k.shelf, Core: k.core, Mender: k.mender, OnArchive: &k.latest.OnArchive, Logger: k.log,
-		Claim: func() error { return k.config.Bucket.Claim(k.bucket, k.config.Network, k.config.Genesis) },
+		Claim: k.claimBucket,
 	}
 }
 
@@ -58,4 +58,8 @@ func (k *Keeper) keepBucket(ctx context.Context) error {
 		k.mover.Run(ctx)
 	}
 	return nil
+}
+
+func (k *Keeper) claimBucket() error {
+	return k.config.Bucket.Claim(k.bucket, k.config.Network, k.config.Genesis)
 }

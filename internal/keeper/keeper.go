@@ -257,6 +257,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.feeder = &backups.Feeder{
 		ID: k.ID(), Target: k.config.Backup, Core: k.core, Replica: k.replica, Latest: k.latest,
 		Barrier: k.health.Barrier, Submitted: k.toPropose.Send, Logger: k.log,
+		CopyFailed: func(err error) { k.mender.Report(err) },
 	}
 	k.openMender()
 	k.openMover()

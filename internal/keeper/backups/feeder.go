@@ -43,7 +43,9 @@ type Feeder struct {
 	Barrier func(context.Context) error
 	// Submitted is called when the core has more to propose.
 	Submitted func()
-	Logger    *slog.Logger
+	// CopyFailed gets each error of a copy of epochs, since the cause may be a file of the keeper's that needs a repair.
+	CopyFailed func(error)
+	Logger     *slog.Logger
 
 	streaming, copying outcome
 	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
@@ -181,6 +183,7 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 		err := f.Target.CopyEpochs(ctx, f.listed)
 		f.note(&f.copying, err)
 		if err != nil {
+			f.CopyFailed(err)
 			wake.Sleep(ctx, pauses.NextBackOff(), f.Latest.OnArchive.Wait())
 			continue
 		}

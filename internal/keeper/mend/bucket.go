@@ -58,7 +58,10 @@ func (m *Mender) move(number uint64) error {
 
 // moveFilled keeps a refill from needing room for the whole archive. What it fails to move stays for later.
 func (m *Mender) moveFilled(from *donors, number uint64) {
-	if number < from.firstKept && !from.hasFailed(ownBucket) && errors.Is(m.move(number), bucket.ErrFailed) {
+	if number >= from.firstKept || from.hasFailed(ownBucket) {
+		return
+	}
+	if from.claim() != nil || errors.Is(m.move(number), bucket.ErrFailed) {
 		from.demote(ownBucket)
 	}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	// Shelf is the archive's folder if the keeper has a bucket. The latest KeepEpochs then also stay on the disk.
 	Shelf      *shelf.Shelf
 	KeepEpochs uint64
+	// Claim marks the bucket as this network's, and fails if it holds anything else. It is needed with a Shelf.
+	Claim func() error
 	// Others returns all other keepers that may hold a file, and those of them that are heard from.
 	Others func() (all, live []uint64)
 	// Peers returns the client that reaches their peer ports.
@@ -112,6 +114,8 @@ type donors struct {
 	end *pb.Checkpoint
 	// The epochs before firstKept belong in the bucket.
 	firstKept uint64
+	// claim must succeed before a refill writes to the bucket.
+	claim func() error
 
 	mu  sync.Mutex
 	ids []uint64

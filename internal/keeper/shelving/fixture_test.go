@@ -115,6 +115,7 @@ func (a *archives) newKeeper(id uint64, d *memdisk.Disk, server *buckettest.Serv
 		Network: a.network, Archive: stored, Core: s, Shelf: files, KeepEpochs: settled - old, OnArchive: new(wake.Signal), Logger: logger,
 		Others:   func() (all, live []uint64) { return others(), others() },
 		Peers:    func() *http.Client { return &http.Client{Transport: a} },
+		Claim:    func() error { return nil },
 		UpToDate: func() bool { return true },
 	})
 	s.Mover = &shelving.Mover{Shelf: files, Claim: func() error { return nil }, Core: s, Mender: mender, OnArchive: new(wake.Signal), Logger: logger}

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -150,5 +151,59 @@ func TestAKeeperRefillsWhileItsBucketHangs(t *testing.T) {
 		k.end = &pb.Checkpoint{Epoch: 1}
 		get(0, k.Mender.Fill(t.Context(), 2, a.end))
 		a.wantWhole(k, 0)
+	})
+}
+
+func TestARefillWritesNothingToABucketThatItCannotClaim(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		k.end = &pb.Checkpoint{Epoch: 1}
+		k.Mender.Claim = func() error { return errors.New("it is another network's") }
+		get(0, k.Mender.Fill(t.Context(), 2, a.end))
+		a.wantWhole(k, 0)
+		if written := k.server.Paths(); len(written) > 0 {
+			t.Errorf("it wrote %q", written)
+		}
+	})
+}
+
+func TestARottenCopyIsMendedBeforeOrAfterItsEpochLeavesTheDisk(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.keepers[0].server.Set(pathOf(secondIndex), a.file(secondIndex))
+		for range 2 {
+			k := a.restartFirst()
+			k.server.Rot(pathOf(secondIndex))
+			a.runAWhile(k)
+			a.wantWhole(k, old)
+			if status := k.Status(); status.BadCopies == 0 || status.Trouble != nil {
+				t.Errorf("the bucket's status is %+v", status)
+			}
+		}
+	})
+}
+
+func TestAStoreThatCutsEveryReadShortHasLostNothing(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[0])
+		k := a.restartFirst()
+		for _, path := range k.server.Paths() {
+			k.server.Rot(path)
+		}
+		a.runAWhile(k)
+		if status := k.Status(); status.BadCopies > 0 || status.Trouble == nil {
+			t.Errorf("the bucket's status is %+v", status)
+		}
+	})
+}
+
+func TestKnownIssueALostOldEpochEndsRefills(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		for _, k := range a.keepers {
+			get(0, k.disk.Remove(archive.File{Epoch: 2, Part: archive.Record}.Name()))
+		}
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		k.end = &pb.Checkpoint{Epoch: 1}
+		err := k.Mender.Fill(t.Context(), 2, a.end)
+		knownbug.Want(t, err == nil, "the refill gives %v", err)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -110,6 +112,28 @@ func TestABadPlaceIsExplainedAndNotQuoted(t *testing.T) {
 	} {
 		if _, err := bucket.Open(t.Context(), place, nil); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "SESAME") {
 			t.Errorf("%s gives %v", place, err)
+		}
+	}
+}
+
+func TestOnlyTheStoresOwnAnswerSaysThatThereIsNothing(t *testing.T) {
+	for body, status := range map[string]int{
+		"<Error><Code>InternalError</Code></Error>": http.StatusOK,
+		"<html><body>maintenance</body></html>":     http.StatusOK,
+		"404 page not found":                        http.StatusNotFound,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, body)
+		}))
+		t.Cleanup(server.Close)
+		b := get(bucket.Open(t.Context(), get(buckettest.Place(t.TempDir(), server.URL, "assay")), nil))
+		_, err := b.List()
+		if status == http.StatusNotFound {
+			_, _, err = b.Range("file", 0, 1)
+		}
+		if !errors.Is(err, bucket.ErrFailed) {
+			t.Errorf("%q gives %v", body, err)
 		}
 	}
 }

@@ -84,7 +84,7 @@ func (b *Bucket) Put(name string, content *io.SectionReader) error {
 
 // Compare reads a whole file, and fails with ErrDiffers unless it has the given content.
 func (b *Bucket) Compare(name string, content *io.SectionReader) error {
-	return b.call("read", name, func(ctx context.Context, progress func()) error {
+	return b.read(name, func(ctx context.Context, progress func()) error {
 		body, _, _, err := b.client.GetObject(ctx, b.name, b.key(name), minio.GetObjectOptions{})
 		if err != nil {
 			return err
@@ -111,7 +111,7 @@ func (c comparer) Write(p []byte) (int, error) {
 
 // Range reads part of a file, and returns fewer bytes only if the file ends there. It also returns the file's size, unless it read nothing.
 func (b *Bucket) Range(name string, offset, length int64) (data []byte, size int64, _ error) {
-	err := b.call("read", name, func(ctx context.Context, _ func()) error {
+	err := b.read(name, func(ctx context.Context, _ func()) error {
 		var options minio.GetObjectOptions
 		if err := options.SetRange(offset, offset+length-1); err != nil {
 			return err
@@ -136,9 +136,11 @@ func (b *Bucket) Range(name string, offset, length int64) (data []byte, size int
 	return data, size, err
 }
 
+func (b *Bucket) listPrefix() string { return strings.TrimPrefix(b.prefix+"/", "/") }
+
 // List returns the sorted names of the files, without those under longer prefixes.
 func (b *Bucket) List() (names []string, _ error) {
-	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	prefix := b.listPrefix()
 	err := b.call("list", "", func(ctx context.Context, progress func()) error {
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
 			if object.Err != nil {

@@ -1,6 +1,7 @@
 // Package bucket keeps files in S3-compatible object storage. It believes no write until it has read it back.
 //
-// A missing file is an error that matches fs.ErrNotExist. Any other failure of the store matches ErrFailed.
+// A missing file is an error that matches fs.ErrNotExist, and one that has rotted in the store is a *disk.CorruptError.
+// Any other failure of the store matches ErrFailed.
 package bucket
 
 import (
@@ -65,7 +66,8 @@ func Open(ctx context.Context, place string, connect dial.Func) (*Bucket, error)
 	}
 	context.AfterFunc(ctx, transport.CloseIdleConnections)
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: secure, Transport: transport, Region: cmp.Or(at.Query().Get("region"), defaultRegion), MaxRetries: tries,
+		Creds: keys, Secure: secure, Transport: strictTransport{transport},
+		Region: cmp.Or(at.Query().Get("region"), defaultRegion), MaxRetries: tries,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's endpoint: %w", err)

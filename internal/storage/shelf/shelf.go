@@ -115,7 +115,10 @@ func (s *Shelf) fetch(stub *stub, offset, length int64) ([]byte, error) {
 		return nil, ErrNoBucket
 	}
 	data, _, err := s.bucket.Range(stub.name, offset, length)
+	rot, rotten := errors.AsType[*disk.CorruptError](err)
 	switch {
+	case rotten:
+		return nil, s.badCopy(stub, "is rotten: "+rot.Reason)
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, s.badCopy(stub, "is missing")
 	case err != nil:

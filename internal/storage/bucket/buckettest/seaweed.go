@@ -5,6 +5,7 @@ package buckettest
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,13 +24,15 @@ import (
 type Seaweed struct {
 	tb      testing.TB
 	address string
+	dir     string
 }
 
 // StartSeaweed runs SeaweedFS's program weed on loopback until the test ends. Each user may
 // read all, and write under the given prefixes. reserve returns a free loopback address.
 func StartSeaweed(tb testing.TB, writable map[string][]string, reserve func() (string, io.Closer, error)) *Seaweed {
 	tb.Helper()
-	s, dir := &Seaweed{tb: tb}, tb.TempDir()
+	dir := tb.TempDir()
+	s := &Seaweed{tb: tb, dir: dir}
 	s.must(os.WriteFile(filepath.Join(dir, "users.json"), s.users(writable), 0o600))
 	args := strings.Fields(`server -dir . -ip 127.0.0.1 -ip.bind 127.0.0.1 -master.telemetry=false -master.peers none
 		-master.volumeSizeLimitMB 64 -volume.max 32 -volume.minFreeSpace 0 -filer.localSocket filer.sock
@@ -104,4 +107,20 @@ func (s *Seaweed) Place(user, prefix string) string {
 	place, err := placeOf(user, s.tb.TempDir(), "http://"+s.address, "assay/"+prefix)
 	s.must(err)
 	return place
+}
+
+// FlipBit changes one bit of the given content where it lies on the server's disk.
+func (s *Seaweed) FlipBit(content []byte) {
+	volumes, err := filepath.Glob(filepath.Join(s.dir, "*.dat"))
+	s.must(err)
+	for _, path := range volumes {
+		stored, err := os.ReadFile(path)
+		s.must(err)
+		if at := bytes.Index(stored, content); at >= 0 {
+			volume, err := os.OpenFile(path, os.O_WRONLY, 0)
+			s.must(err)
+			_, err = volume.WriteAt([]byte{content[0] ^ 1}, int64(at))
+			s.must(errors.Join(err, volume.Close()))
+		}
+	}
 }

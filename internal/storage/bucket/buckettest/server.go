@@ -46,6 +46,8 @@ type Server struct {
 	mu    sync.Mutex
 	fault Fault
 	files map[string][]byte
+	// rotten has the paths that Rot was given, until they are written again.
+	rotten sync.Map
 }
 
 // Fail sets the fault of later requests.
@@ -69,11 +71,15 @@ func (s *Server) Set(path string, content []byte) {
 	if s.files == nil {
 		s.files = map[string][]byte{}
 	}
+	s.rotten.Delete(path)
 	s.files[path] = content
 	if content == nil {
 		delete(s.files, path)
 	}
 }
+
+// Rot has every read of a file end before its first byte, as in a store whose own checksum of it fails.
+func (s *Server) Rot(path string) { s.rotten.Store(path, true) }
 
 // Paths lists all files, in order.
 func (s *Server) Paths() []string {
@@ -97,6 +103,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Query().Has("list-type"):
 		s.list(w, path, r.URL.Query().Get("prefix"))
 	case r.Method == http.MethodGet:
+		if _, rotten := s.rotten.Load(path); rotten {
+			w = headOnly{w}
+		}
 		send(w, r, s.Get(path), fault)
 	case r.Method == http.MethodDelete:
 		s.Set(path, nil)
@@ -140,3 +149,8 @@ func refuse(w http.ResponseWriter, status int, code string) {
 	w.WriteHeader(status)
 	_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%[1]s</Message></Error>", code) // the client has left
 }
+
+// headOnly sends no body.
+type headOnly struct{ http.ResponseWriter }
+
+func (headOnly) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
