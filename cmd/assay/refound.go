@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
@@ -37,9 +38,16 @@ func succeed(ctx context.Context, folder string, survivors []string, theirBucket
 	}
 	report += ". That epoch's claims are refunded.\n"
 
+	if ended := endTokens(books.Checkpoint); ended > 0 {
+		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
+	}
+	if len(books.Doubtful) > 0 {
+		report += fmt.Sprintf("CHECK the orders %q. They were replayed from a survivor's last entries, and the old network may have refused them.\n", books.Doubtful)
+	}
 	start = operator.Succeeding(books.Checkpoint)
 	if books.Awaited {
-		report += "Payments waited for this backup, so if the old network ended then, no confirmed order is lost.\n"
+		report += "Payments waited for this backup until then. It CANNOT show whether the old network went on: " +
+			"if this is an older copy of the backup, every later order is lost.\n"
 	} else {
 		report += "Payments did NOT wait for this backup, so any later order is lost.\n"
 	}
@@ -57,4 +65,15 @@ func succeed(ctx context.Context, folder string, survivors []string, theirBucket
 		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)
 	}
 	return start, report, nil
+}
+
+// endTokens drops all owners' tokens, and counts them. Look-ups show a token as revoked before the backup has that.
+func endTokens(books *pb.Checkpoint) (ended int) {
+	for _, a := range books.GetAccounts() {
+		if count := len(a.GetTokens()); count > 0 {
+			ended += count
+			a.Tokens = nil
+		}
+	}
+	return ended
 }

@@ -21,14 +21,22 @@ var ErrNotBackedUp error = &pb.Refusal{
 		"repeat it once `assay status` shows that every backup is up to date",
 }
 
-// needsBackup reports whether a post is an order on funds that the record has decided. A refounding must undo no refusal either.
+// needsBackup reports whether a post is a decided order that a refounding must not undo. It must undo no refusal either.
 func (p *post) needsBackup() bool {
 	switch pb.ReasonOf(p.result.Err) {
 	case pb.Reason_REASON_MALFORMED, pb.Reason_REASON_BAD_SIGNATURE, pb.Reason_REASON_TOO_EARLY, pb.Reason_REASON_OVERLOADED, pb.Reason_REASON_UNAVAILABLE:
 		return false
 	}
 	c := p.command
-	return protocol.BearsOnFunds(c.GetOrder()) || c.GetOwnerOrder() != nil || c.GetInstruction() != nil || c.GetEnrolment() != nil
+	return passesOn(c.GetOrder()) || c.GetOwnerOrder() != nil || c.GetInstruction() != nil || c.GetEnrolment() != nil
+}
+
+// passesOn reports whether an order changes what a new network takes over from a backup, or the rights that its founder is told to give again.
+// The other orders steer only the old network's keepers, and must work while a backup is away.
+func passesOn(o *pb.Order) bool {
+	settings := o.GetParams() != nil || len(o.GetModule()) > 0 || o.GetRetireClass()
+	rights := len(o.GetGrants()) > 0 || o != nil && o.PaymentsKey != nil
+	return protocol.BearsOnFunds(o) || len(o.GetLeases()) > 0 || settings || rights
 }
 
 // withholdUnlessBackedUp replaces the results that need the backups, if those do not get their entries soon.

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -19,6 +22,8 @@ type Books struct {
 	// Unrecalled says why the books lack the earnings and orders' IDs that rules 1 to 3 forgot, if they do.
 	// That is no failure, since a damaged old epoch must not keep the only backup from founding a network.
 	Unrecalled error
+	// Doubtful has the IDs of the orders in a survivor's last entries. The old network may have confirmed those, or refused them.
+	Doubtful []string
 }
 
 // Books replays the log that follows the backup's last epoch.
@@ -45,7 +50,16 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 		return b.earlierBooks(ctx, replayed)
 	}
 	id, err := readID(ctx, b.log.store)
-	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil}, nil
+	if isFailedRead(err) {
+		return Books{}, err
+	}
+	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil, Doubtful: b.tail.orderIDs()}, nil
+}
+
+// isFailedRead reports whether a store or volume did not say what a file holds, or that it is missing. Another try may do.
+func isFailedRead(err error) bool {
+	_, ofVolume := errors.AsType[*fs.PathError](err)
+	return errors.Is(err, bucket.ErrFailed) || ofVolume && !errors.Is(err, fs.ErrNotExist)
 }
 
 // checkNotOvertaken fails if a keeper has added an epoch to a backup with no lock. It may have deleted the entries that were to be read.
@@ -73,6 +87,9 @@ func (b *Backup) earlierBooks(ctx context.Context, replayed *ledger.Ledger) (Boo
 	}
 	stop := replayed.Earlier().Stopped()
 	forgotten, err := recall.Forgotten(ctx, b, stop)
+	if isFailedRead(err) {
+		return Books{}, err
+	}
 	amounts := map[string]uint64{}
 	for _, row := range forgotten.GetEarnings() {
 		amounts[string(row.GetHost())] = row.GetAmount()
@@ -81,5 +98,5 @@ func (b *Backup) earlierBooks(ctx context.Context, replayed *ledger.Ledger) (Boo
 		a.Earnings += amounts[string(a.GetKey())]
 	}
 	stop.Books.Orders = append(stop.Books.Orders, forgotten.GetOrders()...)
-	return Books{Checkpoint: stop.Books, Unrecalled: err}, ctx.Err()
+	return Books{Checkpoint: stop.Books, Unrecalled: err, Doubtful: b.tail.orderIDs()}, ctx.Err()
 }

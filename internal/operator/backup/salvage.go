@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -21,6 +22,17 @@ type tail struct {
 // outranks is Raft's rule for elections. Among a majority of disks, the one that outranks the others has every committed entry.
 func (t tail) outranks(other tail) bool {
 	return cmp.Or(cmp.Compare(t.term, other.term), cmp.Compare(t.index, other.index)) > 0
+}
+
+func (t tail) orderIDs() (ids []string) {
+	for _, e := range t.entries {
+		for _, command := range ledger.DecodeEntry(e.Index, e.Stamp, e.Data).GetBatch().GetCommands() {
+			if order := command.GetOrder(); order != nil {
+				ids = append(ids, order.GetId())
+			}
+		}
+	}
+	return ids
 }
 
 // Salvage adds what a keeper's data folder has beyond the backup, for Books. The keeper may be behind, and may lack proofs.

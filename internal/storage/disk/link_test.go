@@ -1,12 +1,16 @@
 package disk_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 const serviceUser = 4711
@@ -57,4 +61,32 @@ func TestRootFollowsItsOwnLinksAndThoseWithinAServicesFolder(t *testing.T) {
 	if got := text(must(disk.OS(service)), "real"); got != "new" || mode != 0o640 {
 		t.Errorf("the file holds %q, with mode %v", got, mode)
 	}
+}
+
+func TestKnownIssueRootWritesThroughASwappedSubfolder(t *testing.T) {
+	service, outside := serviceAndVictim(t)
+	drafts, folder, link := filepath.Join(service, "drafts"), filepath.Join(service, "folder"), filepath.Join(service, "link")
+	check(t, os.Mkdir(folder, 0o700))
+	check(t, os.Symlink(outside, link))
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Second)
+	var swapper sync.WaitGroup
+	swapper.Go(func() {
+		for ctx.Err() == nil {
+			for _, next := range []string{folder, link} {
+				if os.Rename(next, drafts) == nil {
+					_ = os.Rename(drafts, next)
+				} else {
+					_ = os.RemoveAll(drafts) // root has made it anew
+				}
+			}
+		}
+	})
+	private := must(disk.OS(outside))
+	untouched := func() bool { return text(private, "victim") == "root's" && len(must(private.List())) == 1 }
+	for ctx.Err() == nil && untouched() {
+		_ = disk.Replace(filepath.Join(drafts, "victim"), []byte("steered"), 0o600) // a refusal is right
+	}
+	stop()
+	swapper.Wait()
+	knownbug.WantByChance(t, untouched(), "root's folder has %q, and its file holds %q", must(private.List()), text(private, "victim"))
 }
