@@ -584,7 +584,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [Some orders were reported done on one keeper's word, and a guard ignored the pool](bug-new-orders-on-one-keepers-word.md) |
 | new | [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) |
 
-[Unfinished fixes](unfinished/README.md) are kept as patches.
 | 84 | [The documented payout debited hosts and never paid them](bug-84-debited-and-never-paid.md) |
 | 85 | [A withdrawal was served twice, or never](bug-85-withdrawal-served-twice.md) |
 | 92 | [Exit codes hid what had happened](bug-92-exit-codes-and-repeats.md) |
