@@ -583,7 +583,11 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A refill waited for ever for a keeper whose disk hung](bug-new-a-refill-waited-for-a-hung-disk.md) |
 | new | [Some orders were reported done on one keeper's word, and a guard ignored the pool](bug-new-orders-on-one-keepers-word.md) |
 | new | [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) |
-
+| 81, 89 | [Commands signed and believed what one keeper said](bug-81-one-keepers-word.md) |
+| 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
+| 91 | [Refused and older orders counted later](bug-91r-one-rule-of-cutoffs.md) |
+| 92 | [A debit by hand left a withdrawal or a hold behind](bug-92r-debits-of-the-deposit.md) |
+| 97 | [Cheats did better than the stated odds and costs](bug-97r-odds-and-costs.md) |
 | 84 | [The documented payout debited hosts and never paid them](bug-84-debited-and-never-paid.md) |
 | 85 | [A withdrawal was served twice, or never](bug-85-withdrawal-served-twice.md) |
 | 92 | [Exit codes hid what had happened](bug-92-exit-codes-and-repeats.md) |
