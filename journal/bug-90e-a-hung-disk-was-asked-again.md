@@ -4,8 +4,12 @@
 
 **How it showed.** Among three keepers, no order succeeded for 40 s more with each missed epoch.
 
-**Cause.** A keeper whose disk hangs is still live, so it was asked for each fingerprint.
+**Cause.** A keeper whose disk hangs is still live, so it was asked for each fingerprint. As a donor it also had each file to itself for 30 s.
 
-**Fix.** One that has run out of time is not asked again in that refill. **This is only a part.** The case `k43_one_hung_disk_stops_three_keepers` still fails, with no order for 101 s. The rest is not traced. By reading, each part of an epoch starts with its own list of donors, and the first waits are 30 s and 20 s.
+**A first fix failed.** It remembered the hang in a refill's list of donors. Openings and proofs each start a new list, and so does the refill from the next leader. The case `k43_one_hung_disk_stops_three_keepers` still had no order for 101 s.
 
-**Tests.** `TestARefillWaitsForAHungDiskOnlyOnce`, `TestKnownIssueAHungDiskHoldsUpARefill`.
+**Fix.** The mender itself remembers who has stalled, for five minutes or until it delivers a file. A donor has stalled once it sends no byte for 5 s, and a second is then asked at once. The case now takes 6 s.
+
+**Cost.** Among three keepers, a refill checks by replay for up to five minutes after the third was silent for 5 s.
+
+**Tests.** `TestARefillWaitsForAHungDiskOnlyOnce`, and `TestARefillEndsBesideASenderWhoseDiskHangs`, whose limit fell from 90 s to 10 s of virtual time.

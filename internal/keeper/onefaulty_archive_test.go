@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // The leader's files are forged after it has stored them, and a keeper that missed those epochs then takes its snapshot.
@@ -60,7 +59,7 @@ func TestARefillEndsBesideASenderWhoseDiskHangs(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{})
 	playArchived(t, c, 1, 1)
 	c.Stop(1)
-	if took := mendtest.TimeBesideAHungSender(t, c.Network, archiveOf(c.Disk(1)), 1); took > 90*time.Second {
+	if took := mendtest.TimeBesideAHungSender(t, c.Network, archiveOf(c.Disk(1)), 1); took > 10*time.Second {
 		t.Errorf("the refill of one epoch took %v", took)
 	}
 }
@@ -76,15 +75,6 @@ func TestARefillWaitsForAHungDiskOnlyOnce(t *testing.T) {
 	if one, three := took(1), took(3); three > one {
 		t.Errorf("in virtual time one epoch took %v, and three took %v", one, three)
 	}
-}
-
-func TestKnownIssueAHungDiskHoldsUpARefill(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	playArchived(t, c, 1, 1)
-	c.Stop(1)
-	took := mendtest.TimeBesideAHungSender(t, c.Network, archiveOf(c.Disk(1)), 1)
-	knownbug.Want(t, took < 30*time.Second, "beside a sound keeper, a refill took %v of virtual time", took)
 }
 
 func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {

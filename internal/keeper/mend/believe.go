@@ -23,9 +23,9 @@ import (
 var errOneWord = errors.New("no second keeper has the same copy")
 
 // take stores a file by one donor's copy, if that is whole, passes the checks and can be believed.
-func (m *Mender) take(ctx context.Context, from *donors, donor uint64, f archive.File, checks []archive.Check) error {
+func (m *Mender) take(ctx context.Context, from *donors, donor uint64, source archive.Source, f archive.File, checks []archive.Check) error {
 	believe := func(table *archive.Table) error { return m.believe(ctx, from, donor, f, table) }
-	err := m.Archive.Copy(ctx, m.source(donor), f, append(slices.Clip(checks), believe)...)
+	err := m.Archive.Copy(ctx, source, f, append(slices.Clip(checks), believe)...)
 	if f.Part != archive.Index || from.end == nil || !errors.Is(err, errOneWord) {
 		return err
 	}
@@ -77,7 +77,7 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 	}
 	all, live := m.Others()
 	asked := slices.DeleteFunc(all, func(id uint64) bool {
-		return id == donor || from.hasHung(id) || from.hasFailed(id) && !slices.Contains(live, id)
+		return id == donor || m.stalls.has(id) || from.hasFailed(id) && !slices.Contains(live, id)
 	})
 	words := make(chan word, len(asked))
 	for _, id := range asked {
@@ -90,7 +90,7 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 	for range asked {
 		switch w := <-words; {
 		case errors.Is(w.err, context.DeadlineExceeded):
-			from.noteHang(w.keeper)
+			m.stalls.note(w.keeper)
 		case w.err != nil:
 			from.noteFailure(w.keeper)
 		case holders[w.fingerprint] == 0:

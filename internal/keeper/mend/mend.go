@@ -65,6 +65,7 @@ type Mender struct {
 	stuckSince        atomic.Pointer[time.Time]
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
+	stalls            stalls
 
 	mu sync.Mutex
 	// bad holds what is wrong with each epoch that waits for a repair.
@@ -121,15 +122,6 @@ type donors struct {
 	ids []uint64
 	// failed has those that gave no fingerprint, so that one which is down is waited for only once.
 	failed sync.Map
-	// hung has those that ran out of time. One whose disk hangs is still live.
-	hung sync.Map
-}
-
-func (d *donors) noteHang(id uint64) { d.hung.Store(id, true) }
-
-func (d *donors) hasHung(id uint64) bool {
-	_, hung := d.hung.Load(id)
-	return hung
 }
 
 func (d *donors) noteFailure(id uint64) { d.failed.Store(id, true) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -12,18 +13,28 @@ import (
 // overtakeAfter is how long a donor has a file to itself. No speed is assumed: a slow copy goes on beside the second.
 const overtakeAfter = 30 * time.Second
 
-// takeOrOvertake is take, but also asks a second keeper if the donor is slow. Of two, one does not send drop by drop on purpose.
+// takeOrOvertake is take, but also asks a second keeper if the donor is slow or stalls. Of two, one does not send drop by drop on purpose.
 func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64, f archive.File, checks []archive.Check) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	taken := make(chan error, 1)
+	stalled := make(chan struct{})
+	source := watched(m.source(donor), sync.OnceFunc(func() {
+		m.stalls.note(donor)
+		close(stalled)
+	}))
 	go func() {
 		defer cancel()
-		taken <- m.take(ctx, from, donor, f, checks)
+		err := m.take(ctx, from, donor, source, f, checks)
+		if err == nil {
+			m.stalls.forget(donor)
+		}
+		taken <- err
 	}()
 	select {
 	case err := <-taken:
 		return err
+	case <-stalled:
 	case <-time.After(overtakeAfter):
 	}
 	_, live := m.Others()
@@ -32,7 +43,7 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 			break
 		}
 		// A whole copy that nobody seconds overtakes too: a replay can vouch for it, and the donor may never answer.
-		rivalErr := m.take(ctx, from, rival, f, checks)
+		rivalErr := m.take(ctx, from, rival, m.source(rival), f, checks)
 		if rivalErr != nil && !errors.Is(rivalErr, errOneWord) {
 			continue
 		}
