@@ -272,10 +272,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not know the rules that are ordered. Upgrade it, or run assay upgrade cancel."}
       - alert: AssayBackupBehind
-        expr: max((assay_keeper_backup_age_seconds > 60 or assay_keeper_backup_lacks_epochs > 2) and assay_keeper_ready == 1)
+        expr: max((assay_keeper_backup_age_seconds > 60 or assay_keeper_backup_lacks_epochs > 2 or assay_keeper_backup_failing == 1) and assay_keeper_ready == 1)
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "A backup is not up to date. Run assay status."}
+        annotations: {summary: "A backup is not up to date, or a keeper cannot write it. Run assay status."}
       - alert: AssayKeysChanged
         expr: changes(max(assay_keeper_keys_checksum and assay_keeper_ready == 1)[1h:1m]) > 0
         labels: {severity: page}

@@ -593,3 +593,12 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 92 | [Exit codes hid what had happened](bug-92-exit-codes-and-repeats.md) |
 | 93 | [A split price, a subtotal and a mistyped pool passed](bug-93-misread-figures.md) |
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |
+| 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](bug-80a-writes-under-a-mount-point.md) |
+| 80 | [A backup's ID came from its URL](bug-80b-a-backups-id-came-from-its-url.md) |
+| 82 | [A backup deleted its only copies](bug-82a-a-backup-deleted-its-only-copies.md) |
+| 82 | [A refill wrote into another network's prefix](bug-82e-a-refill-wrote-to-anothers-prefix.md) |
+| 83 | [A failed read was taken for "there is nothing"](bug-83a-a-failed-read-was-taken-for-nothing.md) |
+| 83 | [A refounding undid orders, and carried out a refused one](bug-83b-a-refounding-undid-orders.md) |
+| 94 | [A rotten file was taken for an outage](bug-94a-rot-was-taken-for-an-outage.md) |
+| 94 | [A torn sector ruined an acknowledged proof](bug-94b-a-torn-sector-ruined-a-proof.md) |
+| 98 | [Sound backups held up debits](bug-98a-sound-backups-held-up-debits.md) |
