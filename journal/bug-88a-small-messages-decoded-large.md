@@ -8,6 +8,11 @@
 
 **Fix.** `internal/support/bounded` adds up the structs by the schema before decoding. Keepers drop a message with a proposal that is too heavy, so it enters no log. Skipping such an entry in the ledger lost: that is a change of rules, and two releases would keep two records. The cost is one more pass over each message, and it is not timed yet.
 
+A model that read the fix had two leads, and both were right.
+
+- Up to 18 entries were read ahead, each with 16 MiB of room. One that needs over 4 MiB is now read in its turn (`TestOneFaultyKeepersHeavyEntriesAreDecodedOneAtATime`).
+- A keeper drops a heavy entry that an earlier release has logged, and the leader kept its whole log for that keeper, for ever. Any follower could have had it do so. It now keeps nothing from before its previous snapshot, so that keeper is refilled within two epochs (`TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot`). Until then it counts as down.
+
 Still open: a keeper can fill the others' disks (`TestKnownIssueOneKeeperFillsDisks`). The rows of archive files from other keepers are not yet decoded within a room.
 
-**Tests.** `TestNoListOfAnyMessageOutgrowsItsRoom`, `TestTheLargestSoundMessagesFit`, `TestAMessageOfEmptyEntriesIsNotDecoded`, `TestASignedAnswerOfEmptyPartsIsNotDecoded`. The case `entries_of_one_keeper_kill_all_others` waits for the entries to be logged, so it no longer finishes. A model that did not write `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` found that less strict: it sends one small batch, and bounds no memory. A full replacement is still owed.
+**Tests.** `TestNoListOfAnyMessageOutgrowsItsRoom`, `TestTheLargestSoundMessagesFit`, `TestAMessageOfEmptyEntriesIsNotDecoded`, `TestASignedAnswerOfEmptyPartsIsNotDecoded`. The case `entries_of_one_keeper_kill_all_others` waits for the entries to be logged, so it no longer finishes. A model that did not write `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` found that less strict: it sends one small batch, and bounds no memory. `TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory` replaces it: eight unsigned entries of 8 MiB, each seen to be refused, then an order, within 1 GiB for five keepers together.

@@ -8,4 +8,6 @@
 
 **Fix.** A keeper that is vouched for, and whose whole log is from such a release, takes such a snapshot unless a third keeper that it hears knows more. In that one case it trusts the leader as the earlier release did.
 
+**What stays.** While that third keeper is down, a liar can forge the snapshot (`TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot`). Those releases signed neither entries nor snapshots, so the keeper sees just the same in both cases, and any check that refuses the forgery stops the sound majority for good.
+
 **Tests.** `TestAVouchedMajorityPassesOnASnapshotFromBeforeTheChain`, `TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore`.

@@ -1,12 +1,23 @@
 package keeper_test
 
 import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"runtime"
+	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // loggedBytes returns the size of the leader's log, once all that the faulty keeper has proposed is in it or dropped.
@@ -37,6 +48,54 @@ func TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog(t *testing.T) {
 	for id := uint64(1); id <= 5; id++ {
 		if named := f.Answer(id).GetSignedUnsoundBatch(); len(named) > 0 {
 			t.Errorf("keeper %d has decoded the batch of %v", id, named)
+		}
+	}
+}
+
+// watchHeap keeps the most by which the process's heap has grown, until ctx ends.
+func watchHeap(ctx context.Context) *atomic.Int64 {
+	size := func() int64 {
+		sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	runtime.GC()
+	first, growth := size(), new(atomic.Int64)
+	go func() {
+		for wake.Sleep(ctx, time.Millisecond, nil) {
+			growth.Store(max(growth.Load(), size()-first))
+		}
+	}()
+	return growth
+}
+
+// It runs alone, since it watches the whole process. One such batch takes over 1 GB once decoded.
+func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
+	const entries, mostBytes = 8, 1 << 30
+	f := startOneFaulty(t)
+	leader := f.Leader().GetKeeper()
+	order := get(proto.Marshal(&pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_Order{Order: new(pb.Order)}}}}))
+	growth := watchHeap(t.Context())
+	for nonce := range uint64(entries) {
+		head := get(proto.Marshal(&pb.Batch{Version: protocol.Version, Keeper: f.id, Nonce: nonce}))
+		unsigned := slices.Concat(head, bytes.Repeat(order, (replica.MaxProposal-len(head))/len(order)))
+		wanted := refusal{leader, sha256.Sum256(unsigned)}
+		f.propose(unsigned)
+		f.Until("the leader has refused it", func() bool {
+			_, refused := f.refused.Load(wanted)
+			return refused
+		})
+	}
+	credit := []*pb.Transfer{{Host: f.Hosts[0].Public(), Credit: 1}}
+	get(f.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: f.Operator.Order(&pb.Order{Id: "after", Epoch: 1, Transfers: credit})}))
+	f.RunTo(2, pb.Phase_PHASE_WORK)
+	if took := growth.Load(); took > mostBytes {
+		t.Errorf("five keepers together took %d MB", took>>20)
+	}
+	t.Log("the heap grew by", growth.Load()>>20, "MB")
+	for id := uint64(1); id <= 5; id++ {
+		if f.Ended(id) {
+			t.Errorf("keeper %d halted: %v", id, f.Halt(id))
 		}
 	}
 }

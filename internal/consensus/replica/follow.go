@@ -37,16 +37,14 @@ func (n *Node) isQuorum(has func(id uint64) bool) bool {
 		return true
 	}
 	return most(n.voters(), has) || most(n.roster, has) || most(union(n.voters(), n.roster), has) ||
-		n.self.standing < current && most(n.cfg.Members, has) || most(n.laterVoters(), has)
+		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(has)
 }
 
-// laterVoters returns those of a change that this keeper has missed. The operator's signature does not show
-// that the change was logged, so it counts only while too few of the known voters are heard to go on without it.
-func (n *Node) laterVoters() []uint64 {
-	if n.cfg.LaterVoters == nil || n.quorumLive() {
-		return nil
-	}
-	return n.cfg.LaterVoters()
+// isLaterQuorum counts by a change of keepers that this one has missed. The operator's signature does not show that the
+// change was logged, so it counts only if the other known voters are too few to have gone on without it.
+func (n *Node) isLaterQuorum(has func(id uint64) bool) bool {
+	lacks := func(id uint64) bool { return !has(id) }
+	return n.cfg.LaterVoters != nil && !n.quorumLive() && !most(n.voters(), lacks) && most(n.cfg.LaterVoters(), has)
 }
 
 // possibleSources counts the configured keepers that may have a record. There is only one when a lone keeper is joined by others.

@@ -31,3 +31,12 @@ func TestKnownIssueALeaderMakesLookUpsStale(t *testing.T) {
 	c.run(100 * time.Millisecond)
 	knownbug.Want(t, victim.reads.done < round || victim.journal.has("x"), "a sound follower's read lacks an entry that was committed before it")
 }
+
+func TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot(t *testing.T) {
+	c := fromBeforeTheChain(t, map[uint64]string{1: "forged\n", 2: "x\n"})
+	c.start(1, 3)
+	must(0, c.keepers[1].Vouch())
+	must(0, c.keepers[3].Vouch())
+	c.run(10 * time.Second)
+	knownbug.Want(t, !c.keepers[3].journal.has("forged"), "keeper 3 took it while the keeper that knows better was down")
+}

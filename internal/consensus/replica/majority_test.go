@@ -77,6 +77,50 @@ func TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged(t *testing.T) {
 	}
 }
 
+func TestOneFaultyKeeperForksNoKeeperThatIsCutOffWithIt(t *testing.T) {
+	c, neverLogged := running(t, 5), []uint64{3, 4, 5}
+	victim, liar := c.keepers[4], c.keepers[5]
+	victim.cfg.LaterVoters = func() []uint64 { return neverLogged }
+	c.partition([]uint64{4, 5})
+	for _, id := range idsUpTo(2) {
+		liar.addMembership(liar.applied, liar.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, id)))
+	}
+	c.propose(1, "x")
+	c.until("the liar to lead", func() bool { return c.leads(5) })
+	c.expectStuck(4)
+	c.stop(5)
+	c.expectSurvival()
+}
+
+// It cannot tell that from the test before, so the operator must.
+func TestAKeeperThatMissedTwoRemovalsCountsByTheNewNetworkFile(t *testing.T) {
+	c := running(t, 5)
+	c.stop(3)
+	c.changeTo(idsUpTo(3))
+	c.propose(1, "x")
+	c.stop(1, 4, 5)
+	c.ids = idsUpTo(3)
+	c.start(3)
+	must(0, c.keepers[3].Vouch())
+	c.expectSurvival()
+}
+
+// An earlier release logs what this one drops.
+func TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot(t *testing.T) {
+	c := running(t, 3)
+	c.divert = func(m Message) bool {
+		return m.To == 3 && m.checkEachProposal(func(data []byte) error { return map[string]error{"heavy": ErrTooLarge}[string(data)] }) != nil
+	}
+	c.propose(1, "heavy")
+	settled := c.commit(1).Index
+	if c.run(time.Second); c.keepers[3].applied >= settled {
+		t.Fatal("nothing was dropped")
+	}
+	c.compact(settled, []byte("heavy\n"))
+	c.compact(c.commit(1).Index, []byte("heavy\n"))
+	c.commit(3)
+}
+
 func TestOneWrongClockAtARestartMovesNothingAfterGrowth(t *testing.T) {
 	c := running(t, 1)
 	c.ids, c.keepers[2] = idsUpTo(2), &member{}

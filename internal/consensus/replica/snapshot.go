@@ -180,13 +180,14 @@ func (n *Node) compactIfSigned() {
 }
 
 // neededBy lowers a compaction index so that a follower that is just behind
-// is spared a snapshot.
+// is spared a snapshot. One that has not reached the previous snapshot would keep the log growing for ever.
 func (n *Node) neededBy(index uint64) uint64 {
 	if n.role != raft.StateLeader {
 		return index
 	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.State == tracker.StateReplicate && n.live(n.link(id)) && n.sound(n.link(id)) {
+		justBehind := progress.State == tracker.StateReplicate && progress.Match >= n.members[0].index
+		if justBehind && n.live(n.link(id)) && n.sound(n.link(id)) {
 			index = min(index, progress.Match)
 		}
 	})

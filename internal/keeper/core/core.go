@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/trust"
@@ -145,7 +146,14 @@ func (c *Core) publish(change func(*state)) {
 }
 
 // ReadAhead does the part of Apply that need not wait for earlier entries, and returns the entry's Read.
-func (c *Core) ReadAhead(committed replica.Entry) any { return c.View().Read(decodeEntry(committed)) }
+// Many entries are read at once, so one that takes much memory is left to Apply.
+func (c *Core) ReadAhead(committed replica.Entry) any {
+	const room = bounded.Entry / 4
+	if room.Check(committed.Data, (*pb.Batch)(nil)) != nil {
+		return nil
+	}
+	return c.View().Read(decodeEntry(committed))
+}
 
 // Apply takes the next committed entry, and answers the commands in it that
 // were submitted here. After an error the keeper must halt.

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -60,5 +61,21 @@ func TestASkippedBatchIsAnsweredAtOnceButADamagedCopyIsNot(t *testing.T) {
 	get(0, k.Apply(replica.Entry{Index: 2, Stamp: 1, Data: proposal}))
 	if skips := *k.skips; !slices.Equal(answers, []bool{false}) || len(skips) != 2 || skips[0].Faulty != 0 || skips[1].Faulty != 1 {
 		t.Errorf("the answers are %v, and the skips %v", answers, skips)
+	}
+}
+
+func TestOneFaultyKeepersHeavyEntriesAreDecodedOneAtATime(t *testing.T) {
+	k := newRecord(t).newCore(memdisk.New())
+	entryOf := func(command *pb.Command, count int) replica.Entry {
+		return replica.Entry{Index: 2, Data: get(proto.Marshal(&pb.Batch{Version: protocol.Version, Commands: slices.Repeat([]*pb.Command{command}, count)}))}
+	}
+	heavy := entryOf(&pb.Command{Kind: &pb.Command_Order{Order: new(pb.Order)}}, 20_000)
+	get(0, ledger.CheckProposal(heavy.Data))
+	if k.ReadAhead(heavy) != nil {
+		t.Error("an entry near the bound is read ahead")
+	}
+	ballot := &pb.Command{Kind: &pb.Command_Ballot{Ballot: &pb.Ballot{Signature: make([]byte, 64)}}}
+	if k.ReadAhead(entryOf(ballot, 256<<10/proto.Size(ballot))) == nil {
+		t.Error("a full batch of ballots is not read ahead")
 	}
 }

@@ -33,3 +33,20 @@ func TestAKeeperThatKeepsFallingBehindGoesOnTakingProofs(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFaultyKeepersFilesOfOldEpochsDoNotPileUp(t *testing.T) {
+	c, proof := newCluster(t, 3), []byte{1}
+	victim := c.machines[1]
+	for open := uint64(1000); open < 1020; open++ {
+		victim.store.Expect(open-1, open+1)
+		for old := range uint64(40) {
+			victim.store.Deliver(3, encode(kindKeep, old, (open-1000)*40+old, []unsaved{{digest: sha256.Sum256(proof), proof: proof}}))
+		}
+		c.wait(hop)
+		if files := must(must(victim.disk.Sub("openings")).List()); len(files) != maxFarEpochs {
+			t.Fatalf("in epoch %d, keeper 2 has %d files", open, len(files))
+		}
+		victim.store.Forget(0, open-1) // as at each settlement
+		c.wait(hop)
+	}
+}
