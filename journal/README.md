@@ -602,3 +602,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 94 | [A rotten file was taken for an outage](bug-94a-rot-was-taken-for-an-outage.md) |
 | 94 | [A torn sector ruined an acknowledged proof](bug-94b-a-torn-sector-ruined-a-proof.md) |
 | 98 | [Sound backups held up debits](bug-98a-sound-backups-held-up-debits.md) |
+| 104 | [A customer's job stayed paused](bug-104-a-job-stayed-paused.md) |

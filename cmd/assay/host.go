@@ -173,7 +173,7 @@ func (f *hostFlags) run(ctx context.Context, metrics string, log *slog.Logger) e
 // run plays the host until ctx ends. The caller holds the folder's lock.
 func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) error {
 	network, limits := m.client.Network(), m.flags.limits
-	job, err := m.flags.hooks.hooks(log)
+	job, err := m.flags.hooks.hooks(m.flags.dir, log)
 	if err != nil {
 		return err
 	}

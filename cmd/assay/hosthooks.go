@@ -36,18 +36,19 @@ func (f *hookFlags) commands() (before, after []string, _ error) {
 }
 
 // hooks returns nil if there are none.
-func (f *hookFlags) hooks(log *slog.Logger) (*hooks.Hooks, error) {
+func (f *hookFlags) hooks(dir string, log *slog.Logger) (*hooks.Hooks, error) {
 	if before, _, err := f.commands(); before == nil {
 		return nil, err
 	}
 	self, err := os.Executable()
-	return &hooks.Hooks{Command: []string{self, "guard-job", "--before-work", f.before, "--after-work", f.after}, Log: log}, err
+	return &hooks.Hooks{Command: []string{self, "guard-job", "--dir", dir, "--before-work", f.before, "--after-work", f.after}, Log: log}, err
 }
 
 func guardCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "guard-job", Short: "Run a host's hooks, as the host asks", Args: cobra.NoArgs, Hidden: true}
 	f := new(hookFlags)
 	f.addFlags(cmd.Flags())
+	dir := cmd.Flags().String("dir", "", "the host's `folder`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		before, after, err := f.commands()
 		if before == nil {
@@ -55,7 +56,7 @@ func guardCommand() *cobra.Command {
 		}
 		// It must outlive its host, and the host's terminal. Hooks would inherit a signal that is ignored, but not one that is caught.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE, syscall.SIGHUP)
-		hooks.Guard(cmd.Context(), hooks.Program(before), hooks.Program(after), os.Stdin, os.Stdout)
+		hooks.Guard(cmd.Context(), hooks.Program(before), hooks.Program(after), hooks.PostAt(*dir), os.Stdin, os.Stdout)
 		return nil
 	}
 	return cmd

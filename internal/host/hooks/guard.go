@@ -25,14 +25,17 @@ const (
 	firstPatience, longestPatience = 15 * time.Second, 8 * time.Minute
 	// If it fails, it is run again after a gap that doubles.
 	firstGap, longestGap = time.Second, time.Minute
-	// lastTries is how often a guard whose host has gone still tries it.
-	lastTries = 8
+	// A hook before the work that fails or is killed may have left the pausing to another process, which
+	// can finish after the resume. So that is repeated, with the same gaps, for lateLanding.
+	lateLanding = time.Hour
 	// waitingReports is how many reports may wait for a host that does not read.
 	waitingReports = 16
 )
 
 // report is a guard's word that a hook has ended.
 type report struct {
+	// Running is set instead, in answer to each request, while the job is known to run.
+	Running bool
 	// Pause is the number of the pause that the hook began, or 0 for the hook after the work.
 	Pause uint64
 	Took  time.Duration
@@ -44,23 +47,24 @@ type Hook func(ctx context.Context) error
 
 type guard struct {
 	before, after Hook
+	post          Post
 	// wanted is the number of the pause that the host asks for, or 0.
 	wanted   atomic.Uint64
 	hostGone atomic.Bool
+	jobRuns  atomic.Bool
 	changed  wake.Signal
 	reports  chan report
+	// repeatUntil is how long a pause may still land.
+	repeatUntil time.Time
 }
 
 // Guard runs the hooks, one at a time, as a host asks. Once the requests or ctx end, it resumes the job and returns.
 // It resumes the job first of all too, since the last guard may have been killed.
-func Guard(ctx context.Context, before, after Hook, requests io.Reader, reports io.Writer) {
-	g := &guard{before: before, after: after, reports: make(chan report, waitingReports)}
-	defer close(g.reports)
-	go func() {
-		for r := range g.reports {
-			_ = json.NewEncoder(reports).Encode(r) // the host may have gone
-		}
-	}()
+func Guard(ctx context.Context, before, after Hook, post Post, requests io.Reader, reports io.Writer) {
+	g := &guard{before: before, after: after, post: post, reports: make(chan report, waitingReports)}
+	ended := make(chan struct{})
+	defer close(ended)
+	go g.write(reports, ended)
 	go g.listen(requests)
 	defer context.AfterFunc(ctx, g.loseHost)()
 	for {
@@ -74,6 +78,17 @@ func Guard(ctx context.Context, before, after Hook, requests io.Reader, reports 
 	}
 }
 
+func (g *guard) write(reports io.Writer, ended <-chan struct{}) {
+	for {
+		select {
+		case r := <-g.reports:
+			_ = json.NewEncoder(reports).Encode(r) // the host may have gone
+		case <-ended:
+			return
+		}
+	}
+}
+
 func (g *guard) listen(requests io.Reader) {
 	defer g.loseHost()
 	silence := time.AfterFunc(longestSilence, func() { g.want(0) })
@@ -83,6 +98,9 @@ func (g *guard) listen(requests io.Reader) {
 		_, _ = fmt.Sscanf(lines.Text()+"\n", pauseLine, &pause) // any other line resumes
 		silence.Reset(longestSilence)
 		g.want(pause)
+		if g.jobRuns.Load() {
+			g.report(report{Running: true})
+		}
 	}
 }
 
@@ -93,6 +111,7 @@ func (g *guard) want(pause uint64) {
 }
 
 func (g *guard) loseHost() {
+	g.post.Leave()
 	g.hostGone.Store(true)
 	g.changed.Fire()
 }
@@ -117,26 +136,30 @@ func (g *guard) keepPaused() {
 	if pause == 0 {
 		return
 	}
+	g.jobRuns.Store(false)
 	ctx, end := context.WithCancel(context.Background())
 	go func() {
 		g.await(func() bool { return g.pause() != pause })
 		end()
 	}()
-	g.run(ctx, g.before, pause)
+	succeeded := g.run(ctx, g.before, pause)
 	<-ctx.Done()
+	if !succeeded {
+		g.repeatUntil = time.Now().Add(lateLanding)
+	}
 }
 
-// resume runs the hook after the work until it succeeds, unless another pause interrupts that.
+// resume runs the hook after the work until it has succeeded for good or another guard has taken over, unless a pause interrupts that.
 func (g *guard) resume() (interrupted bool) {
-	patience, gap, triesLeft := firstPatience, firstGap, lastTries
-	for triesLeft > 0 {
+	for patience, gap := firstPatience, firstGap; ; gap = min(2*gap, longestGap) {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		succeeded := g.run(ctx, g.after, 0)
 		if ctx.Err() != nil {
 			patience = min(2*patience, longestPatience)
 		}
 		cancel()
-		if succeeded {
+		g.jobRuns.Store(succeeded)
+		if succeeded && !time.Now().Before(g.repeatUntil) {
 			return false
 		}
 		if changed := g.changed.Wait(); g.pause() == 0 {
@@ -145,12 +168,10 @@ func (g *guard) resume() (interrupted bool) {
 		if g.pause() != 0 {
 			return true
 		}
-		if g.hostGone.Load() {
-			triesLeft--
+		if g.hostGone.Load() && g.post.Taken() {
+			return false
 		}
-		gap = min(2*gap, longestGap)
 	}
-	return false
 }
 
 func (g *guard) run(ctx context.Context, hook Hook, pause uint64) (succeeded bool) {
@@ -160,9 +181,13 @@ func (g *guard) run(ctx context.Context, hook Hook, pause uint64) (succeeded boo
 	if err != nil {
 		r.Error = err.Error()
 	}
+	g.report(r)
+	return err == nil
+}
+
+func (g *guard) report(r report) {
 	select {
 	case g.reports <- r:
 	default:
 	}
-	return err == nil
 }

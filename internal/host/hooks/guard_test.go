@@ -15,6 +15,7 @@ import (
 type rig struct {
 	t        *testing.T
 	paused   atomic.Bool
+	taken    atomic.Bool
 	requests *io.PipeWriter
 	signal   context.CancelFunc
 	// trouble is what a hook runs before it resumes the job, or after it has paused it.
@@ -40,7 +41,7 @@ func startRig(t *testing.T) *rig {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		Guard(ctx, before, after, requests, reports)
+		Guard(ctx, before, after, r, requests, reports)
 	}()
 	t.Cleanup(func() {
 		_ = writer.Close()
@@ -50,6 +51,9 @@ func startRig(t *testing.T) *rig {
 	r.want("at the start, after a guard that was killed", 0, false)
 	return r
 }
+
+func (*rig) Leave()        {}
+func (r *rig) Taken() bool { return r.taken.Load() }
 
 func (r *rig) suffer(trouble Hook) { r.trouble.Store(&trouble) }
 
@@ -154,4 +158,36 @@ func TestAResumeThatKeepsFailingIsTriedAgainAfterTheNextWork(t *testing.T) {
 		r.suffer(forTries(0, fail))
 		r.want("once it is mended", longestGap, false)
 	})
+}
+
+func TestAPauseThatLandsAfterItsHookWasKilledIsUndone(t *testing.T) {
+	for _, hostDies := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRig(t)
+			r.suffer(forTries(1, hang))
+			r.pause(1)
+			fmt.Fprint(r.requests, resumeLine)
+			if hostDies {
+				r.signal()
+			}
+			r.want("after the work", 10*time.Minute, false)
+			r.paused.Store(true)
+			r.want("after the pause has landed", longestGap, false)
+		})
+	}
+}
+
+func TestAGuardWithNoHostGoesOnUntilAnotherTakesOver(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRig(t)
+			r.pause(1)
+			r.suffer(fail)
+			r.signal()
+			r.taken.Store(taken)
+			r.want("while the hook fails", 24*time.Hour, true)
+			r.suffer(forTries(0, fail))
+			r.want("once it is mended", longestGap, taken)
+		})
+	}
 }

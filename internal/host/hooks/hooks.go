@@ -36,6 +36,8 @@ type Hooks struct {
 	pauses  atomic.Uint64
 	changed wake.Signal
 	failing atomic.Bool
+	// owedSince is when a pause ended, until the guard has reported on what followed.
+	owedSince atomic.Pointer[time.Time]
 }
 
 type pause struct {
@@ -49,12 +51,18 @@ func (h *Hooks) Pause(ctx context.Context) <-chan struct{} {
 	p := &pause{number: h.pauses.Add(1), lasts: ctx, begun: make(wake.Nudge, 1)}
 	h.newest.Store(p)
 	h.changed.Fire()
-	context.AfterFunc(ctx, h.changed.Fire)
+	context.AfterFunc(ctx, func() {
+		h.owedSince.CompareAndSwap(nil, new(time.Now()))
+		h.changed.Fire()
+	})
 	return p.begun
 }
 
-// Failing reports whether the last try at resuming the job has failed.
-func (h *Hooks) Failing() bool { return h.failing.Load() }
+// Failing reports whether the last try at resuming the job has failed, or the guard's word of one is overdue.
+func (h *Hooks) Failing() bool {
+	since := h.owedSince.Load()
+	return h.failing.Load() || since != nil && time.Since(*since) > firstPatience
+}
 
 // Start keeps a guard running until ctx ends or stop is called, which waits a short while for the job to be resumed.
 func (h *Hooks) Start(ctx context.Context) (stop func()) {
@@ -122,6 +130,12 @@ func (h *Hooks) hear(reports io.Reader) {
 		var r report
 		if decoder.Decode(&r) != nil {
 			return
+		}
+		if p := h.newest.Load(); r.Pause == 0 || p.lasts.Err() == nil {
+			h.owedSince.Store(nil)
+		}
+		if r.Running {
+			continue
 		}
 		if p := h.newest.Load(); p != nil && p.number == r.Pause {
 			p.begun.Send()

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 const guardArgument = "guard"
@@ -19,7 +21,7 @@ const guardArgument = "guard"
 func TestMain(m *testing.M) {
 	if len(os.Args) == 3 && os.Args[1] == guardArgument {
 		say := func(word string) Hook { return shell(`echo `+word+` $PPID >"$0"`, os.Args[2]) }
-		Guard(context.Background(), say("before"), say("after"), os.Stdin, os.Stdout)
+		Guard(context.Background(), say("before"), say("after"), PostAt(filepath.Dir(os.Args[2])), os.Stdin, os.Stdout)
 		return
 	}
 	m.Run()
@@ -101,4 +103,44 @@ func TestAJobThatAProgramStartsOutlivesIt(t *testing.T) {
 	if said, _ := io.ReadAll(openPipe(t, path, os.O_RDONLY)); err != nil || string(said) != "alive\n" {
 		t.Fatalf("the job said %q, and the program ended with %v", said, err)
 	}
+}
+
+func TestAGuardThatHasLeftSeesTheNext(t *testing.T) {
+	dir := t.TempDir()
+	post := PostAt(dir)
+	post.Leave()
+	h := &Hooks{Command: []string{os.Args[0], guardArgument, filepath.Join(dir, "said")}, Log: slog.New(slog.DiscardHandler)}
+	defer h.Start(t.Context())()
+	for start := time.Now(); !post.Taken(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatal("it was not seen")
+		}
+	}
+}
+
+func TestAProgramRunsThoughTheTemporaryFolderHangs(t *testing.T) {
+	hung := func() *os.File {
+		<-t.Context().Done()
+		return nil
+	}
+	if err := program([]string{"sh", "-c", "exit 3"}, hung)(t.Context()); err == nil || err.Error() != "exit status 3" {
+		t.Fatal(err)
+	}
+}
+
+func TestAGuardThatSaysNothingAfterAPauseCountsAsFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(Hooks)
+		ctx, end := context.WithTimeout(t.Context(), time.Hour)
+		defer end()
+		h.Pause(ctx)
+		time.Sleep(time.Hour + firstPatience)
+		early := h.Failing()
+		time.Sleep(time.Second)
+		overdue := h.Failing()
+		h.hear(strings.NewReader(`{"Running": true}`))
+		if early || !overdue || h.Failing() {
+			t.Errorf("it is failing: in time %v, when overdue %v, and after the guard's word %v", early, overdue, h.Failing())
+		}
+	})
 }

@@ -2,27 +2,33 @@ package hooks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 )
 
 // shownOutput is how many of a failed program's last bytes go into its error.
 const shownOutput = 512
 
-// Program returns the hook that runs a program with its arguments. If it is cut short, so is all that the program has started.
-func Program(command []string) Hook {
+// diskPatience is how long a hook waits for the temporary folder, which only keeps its last words.
+const diskPatience = time.Second
+
+// Program returns the hook that runs a program with its arguments. If it is cut short, so is its process group.
+func Program(command []string) Hook { return program(command, newOutput) }
+
+func program(command []string, newOutput func() *os.File) Hook {
 	return func(ctx context.Context) error {
 		cmd := exec.Command(command[0], command[1:]...)
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		// With a pipe, a job that the hook starts would hold the hook up, and die of the pipe's end.
-		output, err := os.CreateTemp("", "assay-hook-")
-		if err == nil {
-			_ = os.Remove(output.Name()) // it stays open
-			defer output.Close()
+		output := promptly(newOutput)
+		if output != nil {
+			defer func() { go output.Close() }()
 			cmd.Stderr = output
 		}
 		if err := cmd.Start(); err != nil {
@@ -32,13 +38,33 @@ func Program(command []string) Hook {
 		go func() { exited <- cmd.Wait() }()
 		select {
 		case err := <-exited:
-			return withLastWords(err, output)
+			return cmp.Or(promptly(func() error { return withLastWords(err, output) }), err)
 		case <-ctx.Done():
 			// One that is stuck in the kernel outlives this, so it is not waited for.
 			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 			return errors.New("it did not end in time, and was killed")
 		}
 	}
+}
+
+// newOutput returns a file with no name, or nil. It is not in memory, since a job that the hook starts may write to it for ever.
+func newOutput() *os.File {
+	file, err := os.CreateTemp("", "assay-hook-")
+	if err == nil {
+		_ = os.Remove(file.Name()) // it stays open
+	}
+	return file
+}
+
+// promptly returns what a use of the disk gives, or nothing if that hangs.
+func promptly[T any](use func() T) (result T) {
+	done := make(chan T, 1)
+	go func() { done <- use() }()
+	select {
+	case result = <-done:
+	case <-time.After(diskPatience):
+	}
+	return result
 }
 
 func withLastWords(failure error, output *os.File) error {
