@@ -32,6 +32,8 @@ type claimant struct {
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
 	restoring <-chan *outputs
+	// adopted is how many of the units an earlier process computed.
+	adopted uint64
 	// saved is how many units are on disk, or on their way there since savedAt.
 	saved   uint64
 	savedAt time.Time
@@ -206,6 +208,7 @@ func (c *claimant) stepLength() time.Duration {
 }
 
 func (c *claimant) step(ctx context.Context, goal uint64, length time.Duration) {
+	c.dropOutvotedRunner()
 	before := c.outputs.units()
 	c.work.use(c.supervisor.current())
 	computed := c.work.step(ctx, before, goal, length)

@@ -59,7 +59,7 @@ func (h *Host) voteWith(s *session, p puzzle.Puzzle) {
 	if !isModule || h.runner.Runs(p) {
 		return
 	}
-	err := h.runner.Admit(s.ctx, m, runner.EndOnFailure(s.program.Units, s.end))
+	err := h.runner.Admit(s.ctx, m, runner.EndOnFailure(s.units, s.end))
 	switch {
 	case err == nil:
 		h.log.Info("votes come from the runner")

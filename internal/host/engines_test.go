@@ -88,3 +88,44 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 		h.log.want(t, trust.ErrOutvoted.Error())
 	})
 }
+
+// wrongRunner gets every third unit wrong.
+func wrongRunner() *playedRunner {
+	wrong := func(_ puzzle.Job, unit uint64) bool { return unit%3 == 2 }
+	return &playedRunner{wrongSample: wrong, spoil: func(_ context.Context, first uint64, outputs []byte) error {
+		for i := range uint64(len(outputs) / puzzle.OutputSize) {
+			if wrong(puzzle.Job{}, first+i) {
+				outputs[i*puzzle.OutputSize+1] ^= 1
+			}
+		}
+		return nil
+	}}
+}
+
+func TestAnOutvotedRunnerDoesNoWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := moduleRecord(t, unseenModule(), 3)
+		r.startFrom(1, honest)
+		r.until(sealed)
+		h := r.start(0, honest, wrongRunner().install)
+		r.settle()
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.want(t, "the runner is no longer used")
+	})
+}
+
+func TestARepairedRunnerIsNotBlamedForSavedOutputs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, repaired := newRecord(t, equalWeights(3)...), memdisk.New(), new(playedRunner)
+		h := r.start(0, honest, wrongRunner().install, onDisk(dir))
+		r.until(claimed)
+		h.stop()
+		r.startFrom(1, honest)
+		r.start(0, honest, repaired.install, onDisk(dir))
+		r.settle()
+		r.wantPaid(r.settle(), 0, testScore)
+		if repaired.units.Load() < testScore {
+			t.Error("the repaired runner is not used")
+		}
+	})
+}

@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
@@ -46,7 +48,7 @@ func MeasurePace(ctx context.Context, params *pb.Params, source load.Source, poo
 	}
 	defer s.program.Close()
 	w.use(s)
-	pace.Units = w.measure(s.ctx, length)
+	pace.Units = w.measureRunner(length, millis(params.GetWorkMs()))
 	if !isModule || s.ctx.Err() != nil {
 		return pace, context.Cause(s.ctx)
 	}
@@ -63,12 +65,48 @@ func checksASecond(alone, confirmed float64) float64 {
 // measure returns the units done in a second, over about the given time.
 func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 	units, start := uint64(0), time.Now()
-	w.endsAt = start.Add(length)
 	for ctx.Err() == nil && (units == 0 || time.Since(start) < length) {
 		outputs := w.step(ctx, 0, largestStep, min(length/4, longestStep))
 		units += uint64(len(outputs)) / puzzle.OutputSize
 	}
 	return float64(units) / time.Since(start).Seconds()
+}
+
+// measureRunner returns the units that a session does in a second, over a whole work phase.
+// It times requests for about the given time, and for three of their usual size if there is latency.
+func (w *work) measureRunner(length, phase time.Duration) float64 {
+	const timedRequests = 4 // the first few together take about as long as one
+	s := w.session
+	for units, start := uint64(0), time.Now(); s.ctx.Err() == nil; {
+		units += uint64(len(w.step(s.ctx, units, puzzle.MaxScore, min(length/4, longestStep)))) / puzzle.OutputSize
+		_, latency := s.timings.latency()
+		// Each copy's first answer, of one unit, does not tell latency from work.
+		if units > uint64(s.copies) && time.Since(start) >= length+timedRequests*min(latenciesARequest*latency, longestRequest) {
+			return float64(s.unitsInPhase(phase)) / phase.Seconds()
+		}
+	}
+	return 0
+}
+
+// unitsInPhase plays the requests of a work phase on paper, with the pace and the range of latencies that the session has shown.
+func (s *session) unitsInPhase(phase time.Duration) (done uint64) {
+	var played timings
+	least, most := s.timings.latency()
+	perUnit, random := s.timings.secondsAUnit((least+most)/2), rand.New(rand.NewPCG(1, 1))
+	underWay, freeAt := make([]timing, s.copies), make([]time.Duration, s.copies)
+	for {
+		next := slices.Index(freeAt, slices.Min(freeAt))
+		if underWay[next].units > 0 {
+			played.add(underWay[next], s.copies)
+		}
+		units := requestSize(&played, s.copies, phase, phase-freeAt[next])
+		seconds := least.Seconds() + random.Float64()*(most-least).Seconds() + float64(units)*perUnit
+		underWay[next] = timing{units: units, took: max(time.Duration(seconds*float64(time.Second)), time.Millisecond)}
+		if freeAt[next] += underWay[next].took; freeAt[next] > phase {
+			return done
+		}
+		done += units
+	}
 }
 
 // Forecast is what a host can expect of an epoch.
@@ -126,6 +164,10 @@ func NewForecast(params *pb.Params, peakPace uint64, pace Pace, limits Limits, a
 		share := float64(score) / max(float64(others)+float64(score), 1)
 		duties = float64(seal.GetClaims()) * (1 - math.Pow(1-share, committee.Slots))
 		samples = float64(seal.GetClaims()) * puzzle.Samples * (1 - math.Pow(1-share, vote.Window))
+	}
+	// A pool is shared with the host's own score, of which the peak has only what its weight stands for.
+	if params.GetRewardPool() > 0 {
+		peakPace = max(peakPace+score-min(account.GetWeight(), score), score)
 	}
 	offer := pricesOf(params, peakPace)
 	f := Forecast{

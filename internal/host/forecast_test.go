@@ -83,3 +83,11 @@ func TestTheManualsExampleOfPayIsRight(t *testing.T) {
 		}
 	}
 }
+
+func TestAForecastPromisesNoMoreThanThePool(t *testing.T) {
+	params := protocol.DefaultParams()
+	params.RewardPool = 20_000
+	if f := NewForecast(params, 0, Pace{Units: 400, Checks: 40}, Limits{Score: 50_000}, nil, nil); f.Reward > 20_000 || f.Reward < 19_000 {
+		t.Errorf("the only host is promised %d", f.Reward)
+	}
+}

@@ -124,7 +124,7 @@ func (c *claimant) prepareOpening(v *view) (*pb.Opening, error) {
 	err := c.recompute(c.ctx, tree, picks[:]...)
 	if errors.Is(err, errOtherOutputs) {
 		c.counters.Faults.Add(1)
-		c.blameRunner(picks[0]) // an error that does not repeat has no unit to show it, so any will do
+		c.blameRunner(0) // an error that does not repeat has no unit to show it, and may be in any
 	}
 	if err != nil {
 		return nil, err

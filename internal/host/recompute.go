@@ -100,5 +100,9 @@ func (r recomputation) byRunner(ctx context.Context, block puzzle.Block, outputs
 	if s == nil {
 		return r.byPuzzle(ctx, block, outputs)
 	}
+	if err := s.takeCopy(ctx); err != nil {
+		return err
+	}
+	defer func() { <-s.busy }()
 	return s.work(ctx, r.work.puzzle, r.work.job, block.First, outputs)
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	// longestRequest. A longer one loses less to latency, and more if the runner fails. See journal/runner-requests.md.
 	requestsPerPhase = 32
 	longestRequest   = 10 * time.Second
+	// Within that and the time to the seal, it takes at least latenciesARequest times the latency.
+	latenciesARequest = 8
 	// Towards the seal it takes one part in requestsToSeal of the time that is left, down to shortestRequest.
 	requestsToSeal  = 4
 	shortestRequest = 25 * time.Millisecond
@@ -29,13 +32,19 @@ type request struct {
 
 func (r *request) end() uint64 { return r.first + uint64(len(r.outputs))/puzzle.OutputSize }
 
-// requestTime returns how long a request that begins now should take.
-func (w *work) requestTime() time.Duration {
-	usual := min(max(w.phase/requestsPerPhase, runnerLatency), longestRequest)
-	if w.endsAt.IsZero() {
-		return usual
+// requestSize returns the units for a request that begins some time before the published seal, or after it in an outage.
+func requestSize(t *timings, copies int, phase, left time.Duration) uint64 {
+	least, most := t.latency()
+	length := min(max(left.Abs()/requestsToSeal, shortestRequest), max(phase/requestsPerPhase, runnerLatency))
+	length = min(max(length, latenciesARequest*most), longestRequest)
+	longest := runnerSlowdown * longestRequest
+	// A request that cannot be back by the seal counts only if that moves.
+	if left > least {
+		spare := max((left-least)/requestsToSeal, most-least)
+		length = min(length, max(left-spare, least+max((left-least)/requestsToSeal, shortestRequest)))
+		longest = min(longest, left)
 	}
-	return min(max(time.Until(w.endsAt)/requestsToSeal, shortestRequest), usual)
+	return min(t.unitsIn(length-least, longest), runner.MaxCount, largestStep/2/uint64(copies))
 }
 
 // stepWithRunner is step for a host with a runner. It gives each copy a request whenever it is
@@ -77,7 +86,11 @@ func (w *work) stepWithRunner(ctx context.Context, first, goal uint64, length ti
 // send starts a request for units from first on, but not past goal, for which a copy has been marked busy.
 func (w *work) send(first, goal uint64) {
 	s, right, job := w.session, w.puzzle, w.job
-	units := min(s.timings.unitsIn(w.requestTime()), runner.MaxCount, largestStep/2/uint64(s.copies), goal-first)
+	left := time.Duration(math.MaxInt64)
+	if !w.endsAt.IsZero() {
+		left = time.Until(w.endsAt)
+	}
+	units := min(requestSize(&s.timings, s.copies, w.phase, left), goal-first)
 	r := &request{first: first, outputs: make([]byte, units*puzzle.OutputSize), done: make(chan struct{})}
 	w.requests = append(w.requests, r)
 	go func() {

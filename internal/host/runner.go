@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 const adviceWrongRunner = "Repair it, try it with `assay puzzle check --runner`, and restart the host."
@@ -150,14 +151,31 @@ func (t *term) holdRunnerUnlessOver() (*launch, error) {
 	return t.holdRunner(), nil
 }
 
-// blameRunner stops the use of a runner that may have got a unit of the claim wrong.
+// blameRunner stops the use of a runner that may have got a unit of the claim wrong. An earlier process may have had another.
 func (c *claimant) blameRunner(index uint64) {
-	if c.supervisor.last() == nil {
+	if c.supervisor.last() == nil || index < c.adopted {
 		return
 	}
 	c.host.runnerWrongOn.Store(c.params().GetPuzzle())
 	c.host.runner.Outvote(c.work.puzzle, puzzle.Unit{Job: c.work.job, Index: index})
 	c.log.Error("the runner is no longer used, as a sample of its work is wrong", "advice", adviceWrongRunner)
+}
+
+// dropOutvotedRunner stops the use of a runner that its trial or a vote has shown to be wrong.
+// The work begins again without it, unless that has been claimed.
+func (c *claimant) dropOutvotedRunner() {
+	m, isModule := c.work.puzzle.(trust.Module)
+	s := c.supervisor.current()
+	if s == nil || !isModule || !c.host.runner.Outvoted(m) {
+		return
+	}
+	c.host.runnerWrongOn.Store(c.params().GetPuzzle())
+	s.end(trust.ErrOutvoted)
+	c.log.Error("the runner is no longer used, as it has been outvoted", "advice", adviceWrongRunner)
+	if c.sent == 0 {
+		c.work.rest() // the outputs that are replaced may still be reading a buffer
+		c.outputs, c.saved, c.adopted = c.newOutputs(), 0, 0
+	}
 }
 
 // tryAgain gives a runner that has lost its race with the module another, since the machine may just have been busy.

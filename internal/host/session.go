@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -34,7 +35,7 @@ func startProgram(ctx context.Context, config runner.Config, right puzzle.Puzzle
 type session struct {
 	program program
 	copies  int
-	// busy has an item for each request of the work that is under way.
+	// busy has an item for each request that is under way.
 	busy    chan struct{}
 	ctx     context.Context
 	end     context.CancelCauseFunc
@@ -76,6 +77,39 @@ func (s *session) work(ctx context.Context, right puzzle.Puzzle, job puzzle.Job,
 	return err
 }
 
+// units is a [trust.Ask] that marks its copy as busy, so that no request of the work is timed while it waits for that.
+func (s *session) units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
+	if err := s.takeCopy(ctx); err != nil {
+		return 0, err
+	}
+	var took time.Duration
+	var err error
+	units, answers, done := slices.Clone(units), make([]puzzle.Output, len(outputs)), make(chan struct{})
+	go func() {
+		// The copy is busy until it has answered, even if the caller has gone.
+		took, err = s.program.Units(s.ctx, units, answers)
+		<-s.busy
+		close(done)
+	}()
+	if !awaitEvent(ctx, done) {
+		return 0, ctx.Err()
+	}
+	copy(outputs, answers)
+	return took, err
+}
+
+// takeCopy waits for a free copy, and marks it as busy.
+func (s *session) takeCopy(ctx context.Context) error {
+	select {
+	case s.busy <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+}
+
 func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs []byte) error {
 	units := uint64(len(outputs)) / puzzle.OutputSize
 	patience, pausePatience := patienceFor(s.timings.timeFor(units)), patienceFor(s.timings.pauseFor(units))
@@ -98,8 +132,9 @@ func (s *session) ask(ctx context.Context, job puzzle.Job, first uint64, outputs
 	return err
 }
 
+// patienceFor is given 0 before any answer. That request too needs some time beyond the longest latency.
 func patienceFor(expected time.Duration) time.Duration {
-	return runnerLatency + runnerSlowdown*min(expected, longestRequest)
+	return runnerLatency + runnerSlowdown*min(cmp.Or(expected, time.Second), longestRequest)
 }
 
 // checkZeros runs the first and the last unit again that an answer says have failed. A host may

@@ -27,19 +27,62 @@ func (r *timing) extendTo(took time.Duration) {
 
 func (r timing) pace() float64 { return float64(r.units) / max(r.took, 1).Seconds() }
 
-// timings holds a runner's latest answers, as many as it has copies.
-//
-// Their pace includes the latency, so the work in a request that is sized by it fits the time that it
-// was sized for. Requests thus grow until they take that time, and nothing needs to know the latency.
+// timeFor returns how long some units take at the answer's pace.
+func (r timing) timeFor(units uint64) time.Duration {
+	return time.Duration(float64(r.took) * float64(units) / float64(max(r.units, 1)))
+}
+
+// timings holds a runner's latest answers, as many as it has copies, and what all have shown of its latency.
 type timings struct {
 	mu     sync.Mutex
 	latest []timing
+	// quickest took the least time, fastest had the highest pace, and before came last.
+	quickest, fastest, before timing
+	// idle is the most time that an answer took beyond its work, were that done at the highest pace.
+	idle time.Duration
+	fit  fit
 }
 
 func (t *timings) add(answer timing, copies int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.latest = append(t.latest[max(len(t.latest)-copies+1, 0):], answer)
+	if t.quickest.units == 0 || answer.took < t.quickest.took {
+		t.quickest = answer
+	}
+	if answer.pace() > t.fastest.pace() {
+		t.fastest = answer
+	}
+	t.fit.add(answer)
+	for _, one := range [...]timing{answer, t.quickest, t.before} {
+		t.idle = max(t.idle, one.took-t.fastest.timeFor(one.units))
+	}
+	t.before = answer
+}
+
+// latency returns what is known of the least and the most time that a request takes besides its work.
+func (t *timings) latency() (least, most time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	most = min(t.idle, runnerLatency)
+	return min(t.quickest.took-t.fastest.timeFor(t.quickest.units), most), most
+}
+
+// fit sums answers for a line of least squares, in which the large ones decide.
+type fit struct{ units, squares, products float64 }
+
+func (f *fit) add(answer timing) {
+	units := float64(answer.units)
+	f.units += units
+	f.squares += units * units
+	f.products += units * answer.took.Seconds()
+}
+
+// secondsAUnit returns how long a unit's work takes, after at least one answer, given the mean latency.
+func (t *timings) secondsAUnit(latency time.Duration) float64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(t.fit.products-latency.Seconds()*t.fit.units, 0) / t.fit.squares
 }
 
 // slowest returns the answer with the lowest pace. If copies take turns at one device, only that has met all the others.
@@ -52,18 +95,26 @@ func (t *timings) slowest() timing {
 	return slices.MinFunc(t.latest, func(a, b timing) int { return cmp.Compare(a.pace(), b.pace()) })
 }
 
-// unitsIn returns the size of a request that should take some time. It is at least 1.
-func (t *timings) unitsIn(length time.Duration) uint64 {
+// unitsIn returns the size of a request whose work should take some time. It is at least 1.
+// Should all the latency turn out to be work, a request that has grown still takes no more than longest.
+func (t *timings) unitsIn(work, longest time.Duration) uint64 {
 	known := t.slowest()
-	units := min(math.Ceil(known.pace()*length.Seconds()), float64(largestGrowth*known.units))
-	return max(uint64(units), 1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// What it had and took beyond the quickest answer is free of the least latency.
+	pace := known.pace()
+	switch beyond := known.took - t.quickest.took; {
+	case known.units > t.quickest.units:
+		pace = max(pace, timing{units: known.units - t.quickest.units, took: beyond}.pace())
+	case known.units == t.quickest.units:
+		pace *= largestGrowth // nothing tells latency from work yet
+	}
+	most := min(max(known.pace()*longest.Seconds(), float64(known.units)), float64(largestGrowth*known.units))
+	return max(uint64(math.Ceil(min(pace*work.Seconds(), most))), 1)
 }
 
 // timeFor returns how long a request should take at most, or 0 before any answer.
-func (t *timings) timeFor(units uint64) time.Duration {
-	known := t.slowest()
-	return time.Duration(float64(known.took) * float64(units) / float64(max(known.units, 1)))
-}
+func (t *timings) timeFor(units uint64) time.Duration { return t.slowest().timeFor(units) }
 
 // pauseFor returns how long any pause in the answer to a request should take at most, or 0 before any answer.
 func (t *timings) pauseFor(units uint64) (longest time.Duration) {
