@@ -31,6 +31,10 @@ func Pause(ctx context.Context, d time.Duration, refusal error) error {
 // failures is what a call remembers from its first failure on.
 type failures struct {
 	giveUpAt time.Time
+	// relays is the list that it began with, and searched is closed once the search for a later one, if any, is over.
+	relays   *pb.RelayList
+	searched <-chan struct{}
+	soughtAt time.Time
 	pauses   retry.Pauses
 	// unpaused counts the tries since the last pause.
 	unpaused int
@@ -45,9 +49,10 @@ type failures struct {
 	overload  overloadStay
 }
 
-func newFailures(patience time.Duration) *failures {
+func newFailures(patience time.Duration, relays *pb.RelayList) *failures {
 	return &failures{
 		giveUpAt:  time.Now().Add(patience),
+		relays:    relays,
 		refusedBy: map[*endpoint]bool{},
 		pauses:    retry.Pauses{InitialInterval: firstPause, MaxInterval: longestPause, Multiplier: pauseGrowth},
 	}
@@ -88,7 +93,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if e == nil {
 			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", cmp.Or(c.only, c.named))
 		}
-		wasConnected, relays, start := e.connected(), c.Relays(), time.Now()
+		wasConnected, start := e.connected(), time.Now()
 		progress, err := try(e)
 		c.cluster.noteOutcome(e, err)
 		if err == nil {
@@ -100,8 +105,8 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 		if !Retryable(err) || c.asksOnce(e) {
 			return err
 		}
-		if failed == nil || progress || c.Relays() != relays {
-			failed = newFailures(c.options.Patience)
+		if failed == nil || progress || c.Relays() != failed.relays {
+			failed = newFailures(c.options.Patience, c.Relays())
 		}
 		failed.noteTry(!wasConnected && !e.connected() && time.Since(start) <= hedge.LongestQuiet)
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
@@ -111,18 +116,29 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			failed.unpaused++
 			continue
 		}
-		if failed.over() {
-			unserved := c.cluster.mayBeOutdated(e) && pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE
-			if !unserved || !c.cluster.foundOtherRelays(ctx, relays) {
-				return err
-			}
-			failed = nil
-			continue
+		if failed.over() && !c.awaitsSearch(e, err, failed) {
+			return err
 		}
 		failed.unpaused = 0
 		if err := failed.pause(ctx, c.strand(failed), err); err != nil {
 			return err
 		}
+	}
+}
+
+// awaitsSearch reports whether a call whose patience is over goes on, as a search for a later list of relays may yet help it.
+func (c *Client) awaitsSearch(e *endpoint, err error, failed *failures) bool {
+	if !c.cluster.mayBeOutdated(e) || pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
+		return false
+	}
+	if failed.searched == nil {
+		failed.searched, failed.soughtAt = c.cluster.seek(), time.Now()
+	}
+	select {
+	case <-failed.searched:
+		return c.Relays() != failed.relays
+	default:
+		return time.Since(failed.soughtAt) < hedge.Limit/2
 	}
 }
 

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -58,6 +60,33 @@ func (l lane) ping(ctx context.Context) {
 		return
 	}
 	go l.probe(ctx) //nolint:errcheck // any byte that it brings is the sign
+}
+
+// test times a probe. It replaces connections that have died in silence, as when a NAT forgets them: if nothing arrives
+// within limit, the server is probed on a new one, and must answer there first. So a busy server or a full link loses none.
+func (l lane) test(ctx context.Context, limit time.Duration) (roundTrip time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	start, replaced := time.Now(), make(chan bool, 1)
+	silent := func() bool { return ctx.Err() == nil && !l.heardAt().After(start) && !tcp.HasUnread(l.socket()) }
+	late := time.AfterFunc(limit, func() { replaced <- silent() && l.replaceIf(ctx, silent) })
+	_ = l.probe(ctx) // any failure shows in the calls
+	cancel()
+	if !late.Stop() && <-replaced {
+		return time.Duration(l.endpoint.handshakeTook.Load())
+	}
+	return time.Since(start)
+}
+
+// replaceIf gives the endpoint a new connection, if the server answers on it and the old ones are still silent.
+func (l lane) replaceIf(ctx context.Context, silent func() bool) bool {
+	scout := l.endpoint.cluster.newEndpoint(l.endpoint.target)
+	defer scout.hangUp()
+	err := lane{endpoint: scout}.probe(ctx)
+	if err != nil && !errors.Is(err, errNotReady) || !silent() {
+		return false
+	}
+	l.endpoint.takeOver(&scout.link)
+	return true
 }
 
 // probe asks for the endpoint's status, which it gives without the log. It returns errNotReady if the status says so.

@@ -49,6 +49,8 @@ type link struct {
 	socket atomic.Pointer[net.Conn]
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
 	hasStranger atomic.Bool
+	// heir is the link that has taken over its connection, if any.
+	heir atomic.Pointer[link]
 
 	mu          sync.Mutex
 	users       int
@@ -101,6 +103,22 @@ func (l *link) hangUpLocked() {
 		l.framed.Close()
 	}
 	l.connections, l.dialling, l.framed = nil, nil, nil
+}
+
+// takeOver hangs up, and goes on with the connection of another link to the same target, which is then of no more use.
+func (l *link) takeOver(other *link) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hangUpLocked()
+	if l.users == 0 {
+		return
+	}
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	other.heir.Store(l)
+	l.socket.Store(other.socket.Load())
+	l.handshakeTook.Store(other.handshakeTook.Load())
+	l.framed, l.connections, other.framed, other.connections = other.framed, other.connections, nil, nil
 }
 
 // closeIfIdle hangs up unless a call is under way on a connection.
@@ -302,12 +320,13 @@ type meteredConn struct {
 
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	now := int64(time.Since(c.link.born))
+	l := cmp.Or(c.link.heir.Load(), c.link)
+	now := int64(time.Since(l.born))
 	if n > 0 {
-		c.link.heardAt(c.overHTTP.Load()).Store(now)
+		l.heardAt(c.overHTTP.Load()).Store(now)
 	}
 	if n >= hedge.Segment {
-		c.link.heardSegment.Store(now)
+		l.heardSegment.Store(now)
 	}
 	return n, err
 }

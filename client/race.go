@@ -31,6 +31,8 @@ type race struct {
 	restUntil map[*endpoint]time.Time
 	// doubted is set once a refusal by another endpoint has had the first one probed.
 	doubted bool
+	// exhausted is set once every endpoint has been late, which leaves only a new connection to the first.
+	exhausted bool
 }
 
 // entrant is one attempt of a race. Its goroutine sets the outcome, and then hands it to the supervisor.
@@ -197,21 +199,43 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 		if !s.Hedge {
 			return false
 		}
+		if r.inWave() && r.newestIsSilent(now, s) {
+			r.enter(e, false)
+			return true
+		}
 		paid, readyAt := route.payForHedge(now, e)
-		if !s.Reached(now, readyAt) && !r.firstIsDead(now, s) {
+		if !s.Reached(now, readyAt) && (r.mustPay(readyAt) || !r.newestIsSilent(now, s)) {
 			return false
 		}
 		r.enter(e, paid)
 		return true
 	}
+	if first := r.first; s.Hedge && !r.exhausted && !r.doubted && first.running && first.Stage == hedge.Sent {
+		r.exhausted = true
+		go first.lane().test(first.ctx, r.terms.Greeting())
+	}
 	return false
 }
 
-// firstIsDead pings a lone first entrant, ever more rarely, and reports whether a ping is late. Then one hedge needs no token.
-func (r *race) firstIsDead(now time.Time, s *hedge.Step) bool {
-	n := r.first
-	if len(r.open) > 1 || r.open[0] != n || n.Stage != hedge.Sent {
+// mustPay reports whether even a hedge from a silent server waits for the next token.
+// Each wave does, but for a lone first server, and unless the request has no time for that.
+func (r *race) mustPay(tokenAt time.Time) bool {
+	search, bounded := r.terms.Search()
+	if bounded && tokenAt.After(r.first.BeganAt.Add(search)) {
 		return false
+	}
+	return len(r.open) > 1 || r.open[0] != r.first || r.first.Stage != hedge.Sent
+}
+
+// inWave reports whether the last token also covers the next entrant, if the one before is silent.
+func (r *race) inWave() bool { return (len(r.open)-1)%r.terms.Wave() != 0 }
+
+// newestIsSilent reports whether the last entrant has left its greeting unanswered, or a ping, of which it gets ever fewer.
+// The budget spares servers that are busy, and must not keep a call among those that are dead.
+func (r *race) newestIsSilent(now time.Time, s *hedge.Step) bool {
+	n := r.open[len(r.open)-1]
+	if n.Stage != hedge.Sent {
+		return n.HeardAt.Before(n.BeganAt) || s.Reached(now, n.HeardAt.Add(n.HeardAt.Sub(n.BeganAt)+r.terms.Greeting()))
 	}
 	if answered := !n.HeardAt.Before(n.ProbedAt); answered {
 		if !n.ProbedAt.IsZero() && !s.Reached(now, n.ProbedAt.Add(n.ProbedAt.Sub(n.DueAt))) {
@@ -220,7 +244,8 @@ func (r *race) firstIsDead(now time.Time, s *hedge.Step) bool {
 		n.ProbedAt = now
 		n.lane().ping(n.ctx)
 	}
-	return s.Reached(now, n.ProbedAt.Add(r.terms.Delay))
+	// A copy's probe has had its time before the copy is late.
+	return n != r.first && !n.HeardAt.After(n.DueAt) || s.Reached(now, n.ProbedAt.Add(r.terms.Delay))
 }
 
 // enter connects to a further endpoint. A poll that is late waits no longer there, unless its wait is not the client's to choose.
@@ -233,18 +258,19 @@ func (r *race) enter(e *endpoint, paid bool) {
 	a.hedged = true
 	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
 	r.open = append(r.open, n)
+	limit := r.terms.Greeting()
 	go func() {
-		n.err = a.refusalFor(r.ctx, n.greet())
+		n.err = a.refusalFor(r.ctx, n.greet(limit))
 		r.events <- n
 	}()
 }
 
 // greet times a round trip: a handshake, or else a probe. So no copy goes to a server that hangs, or over a link that is full.
-func (n *entrant) greet() error {
+func (n *entrant) greet(limit time.Duration) error {
 	if n.hasConnection() {
-		defer func() { n.roundTrip = time.Since(n.start) }()
-		_ = n.lane().probe(n.ctx) // any other failure shows when the copy is sent
-		return n.ctx.Err()
+		if n.roundTrip = n.lane().test(n.ctx, limit); n.hasConnection() {
+			return n.ctx.Err()
+		}
 	}
 	_, err := n.endpoint.open(n.ctx)
 	n.roundTrip = min(time.Since(n.start), time.Duration(n.endpoint.handshakeTook.Load()))

@@ -94,12 +94,6 @@ func runsOnTime(due time.Time) bool {
 	return time.Since(due) < hedge.LeastDelay
 }
 
-// foundOtherRelays gives a search the time to ask every server, and reports whether the client has left the list of a given relay.
-func (c *cluster) foundOtherRelays(ctx context.Context, tried *pb.RelayList) bool {
-	wake.Sleep(ctx, hedge.Limit/2, c.seek())
-	return c.members.Load().relays != tried
-}
-
 // seek starts a search unless there has just been one, and returns the latest one's done.
 func (c *cluster) seek() <-chan struct{} {
 	s := &c.seeker

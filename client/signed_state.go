@@ -77,7 +77,7 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := hedge.NewTerms(past.pace, hedge.Crowd{Hosts: int(s.crowd), Servers: max(past.servers, 1)}, proto.Size(request), patience)
-	t.Moved = past.moved
+	t.Moved, t.Left = past.moved, s.timeLeft(request)
 	if !past.pace.Known && s.epoch == nil {
 		t.Cold = past.slowdown * hedge.LongestQuiet
 	} else if past.stranded {
@@ -90,6 +90,20 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 		t.Patience = max(t.Patience, min(time.Duration(s.crowd)*hedge.QueueAnOpening, toMidpoint/2, envelope.LongestQueue))
 	}
 	return t
+}
+
+// timeLeft returns how long a post still counts in full. It is not positive for other requests, or if an outage may have moved that time.
+func (s *signedState) timeLeft(request proto.Message) time.Duration {
+	var dueMs int64
+	switch request.(type) {
+	case *pb.PostClaimRequest:
+		dueMs = s.epoch.GetSealAt()
+	case *pb.PostOpeningRequest:
+		dueMs = s.epoch.GetMidpoint()
+	case *pb.PostBallotRequest:
+		dueMs = s.epoch.GetDeadline()
+	}
+	return time.Until(s.readAt.Add(time.Duration(dueMs-s.recordMs) * time.Millisecond))
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

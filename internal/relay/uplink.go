@@ -54,6 +54,9 @@ type uplink struct {
 	// batchers take the questions that name this keeper.
 	batchers *batchers
 	close    context.CancelFunc
+	// dialled has the newest connection of quick and of bulk. They were last closed after the probe hungUpAfter, which only the probes use.
+	dialled     [2]atomic.Pointer[net.Conn]
+	hungUpAfter *timing
 
 	known atomic.Int32
 	// underWay counts the questions that it has been sent and has not answered.
@@ -107,12 +110,11 @@ func (r *Relay) connectTo(ctx context.Context, keepers []*pb.Keeper) {
 const maxKeepersMessage = 256 << 20
 
 func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
-	quick, bulk := r.newHTTPClient(keeper), r.newHTTPClient(keeper)
+	u := &uplink{id: keeper.GetId()}
+	quick, bulk := r.newHTTPClient(keeper, &u.dialled[0]), r.newHTTPClient(keeper, &u.dialled[1])
 	url, plain := "https://"+keeper.GetAddress(), envelope.ClientOptions(maxKeepersMessage)
-	u := &uplink{
-		id: keeper.GetId(), record: api.NewRecordServiceClient(quick, url, plain),
-		quick: api.NewUplinkServiceClient(quick, url, plain), bulk: api.NewUplinkServiceClient(bulk, url, plain),
-	}
+	u.record = api.NewRecordServiceClient(quick, url, plain)
+	u.quick, u.bulk = api.NewUplinkServiceClient(quick, url, plain), api.NewUplinkServiceClient(bulk, url, plain)
 	u.note(unreachable)
 	u.batchers = r.newBatchers(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)
@@ -130,14 +132,17 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 }
 
 // newHTTPClient returns a client whose dials outlast the calls that begin them, so a later probe finds the connection.
-func (r *Relay) newHTTPClient(keeper *pb.Keeper) *http.Client {
+func (r *Relay) newHTTPClient(keeper *pb.Keeper, dialled *atomic.Pointer[net.Conn]) *http.Client {
 	var failing atomic.Bool
 	dialKeeper := func(ctx context.Context, _, address string) (net.Conn, error) {
 		conn, err := dial.Patiently(ctx, r.config.Dial, address)
 		if wasFailing := failing.Swap(err != nil); err != nil && !wasFailing && !errors.Is(err, context.Canceled) {
 			r.log.Warn("cannot reach a keeper", "keeper", keeper.GetId(), "reason", err)
 		}
-		dial.RepeatSoon(conn)
+		if err == nil {
+			dial.RepeatSoon(conn)
+			dialled.Store(&conn)
+		}
 		return conn, err
 	}
 	return &http.Client{Transport: &http.Transport{
@@ -153,6 +158,21 @@ func (u *uplink) endCalls(cause error) {
 	ctx, end := context.WithCancelCause(u.life)
 	if old := u.calls.Swap(&calls{ctx, end}); old != nil {
 		old.end(cause)
+	}
+}
+
+// hangUp closes the connections to a keeper that has fallen silent, since they may be what has died.
+// It does so once in each silence, so a handshake may take its time.
+func (u *uplink) hangUp() {
+	last := u.answered.Load()
+	if last == u.hungUpAfter {
+		return
+	}
+	u.hungUpAfter = last
+	for i := range u.dialled {
+		if conn := u.dialled[i].Swap(nil); conn != nil {
+			_ = (*conn).Close() // it may be closed already
+		}
 	}
 }
 
@@ -176,6 +196,7 @@ func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 	switch last := u.probed.Load(); {
 	case silent:
 		u.endCalls(errSilent)
+		u.hangUp()
 	case u.condition() == ready:
 		u.probed.Store(&timing{sentAt: sentAt, took: time.Since(sentAt)})
 		r.compareLog(u, sentAt)

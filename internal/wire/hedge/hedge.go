@@ -16,6 +16,8 @@ const (
 	// An opening takes 8-core keepers a fifth of QueueAnOpening. A server that answers probes may keep a call for
 	// queueAHost, for each host of the network, since all feed one log.
 	QueueAnOpening, queueAHost = 200 * time.Microsecond, 2 * time.Millisecond
+	// Wave and Search explain these.
+	waves, searchParts = 4, 4
 	// Segment is the bytes that TCP carries in one round trip at the least.
 	Segment = 1 << 10
 	// Limit is how long a server may be silent before its try has failed. It outlasts a keeper's queue of handshakes.
@@ -57,6 +59,9 @@ func (one Try) OwedFrom() time.Time {
 	return one.BeganAt
 }
 
+// answersProbes reports whether the server has been probed, and has shown life since the answer fell due.
+func (one Try) answersProbes() bool { return !one.ProbedAt.IsZero() && one.HeardAt.After(one.DueAt) }
+
 // Terms say how long servers may take over one call.
 type Terms struct {
 	// Delay is the time for any answer, and quiet how much longer a crowd may keep a server silent.
@@ -65,6 +70,9 @@ type Terms struct {
 	queue time.Duration
 	// Patience is the longest that signs of life put a hedge off, apart from the upload. A relay can fake them.
 	Patience time.Duration
+	// Left is how long the request still counts, if that is positive.
+	Left    time.Duration
+	servers int
 	// Segments is the size of the request.
 	Segments int
 	// Cold stands in for quiet in dials that all hosts may make at once: a client's first, and those after it has lost every server.
@@ -79,9 +87,25 @@ type Crowd struct{ Hosts, Servers int }
 // NewTerms returns the terms for a request of some bytes.
 func NewTerms(pace Pace, crowd Crowd, size int, patience time.Duration) Terms {
 	return Terms{
-		Delay: max(SlowFactor*pace.usual, LeastDelay), Patience: patience, Segments: size / Segment,
+		Delay: max(SlowFactor*pace.usual, LeastDelay), Patience: patience, servers: crowd.Servers, Segments: size / Segment,
 		quiet: min(time.Duration(crowd.Hosts/crowd.Servers)*quietAHost, LongestQuiet), queue: time.Duration(crowd.Hosts) * queueAHost,
 	}
+}
+
+// Wave returns how many silent servers count as one: a quarter of the others. The more servers there are, the more one site has.
+func (t Terms) Wave() int { return max((t.servers+waves-2)/waves, 1) }
+
+// Search returns the time that a request with a deadline has for greetings, and again for the wait for tokens.
+func (t Terms) Search() (_ time.Duration, bounded bool) { return t.Left / searchParts, t.Left > 0 }
+
+// Greeting returns the longest that a dial, a handshake or a probe in their place may be silent before it is late.
+// None waits in the log's queue, and a server says so if its own holds one up.
+func (t Terms) Greeting() time.Duration {
+	share := 2 * LongestQuiet / time.Duration(t.Wave())
+	if search, bounded := t.Search(); bounded {
+		share = min(share, search/time.Duration(t.servers))
+	}
+	return min(max(share, 2*(LeastDelay+t.quiet)), 2*LongestQuiet)
 }
 
 // Longest returns the most time that a try may take, however lively its server is: Limit for each segment of the request, and for the answer.
@@ -141,15 +165,16 @@ func (t Terms) Next(now time.Time, tries []Try) Step {
 	return s
 }
 
-// probeAt returns when to ask a silent server for a sign of life, if the request may still be in a queue.
+// probeAt returns when to ask a silent server for a sign of life, if the request may still be in a queue, or is a copy.
 func (t Terms) probeAt(one Try, earlier []Try) (_ time.Time, due bool) {
 	quietFrom := latest(one.DueAt, one.HeardAt)
 	mayQueue := one.Stage == Sent && t.queue > LeastDelay && quietFrom.Before(one.DueAt.Add(t.queue))
+	newCopy := one.Stage == Sent && len(earlier) > 0 && one.ProbedAt.IsZero()
 	lateAt := t.lateAt(one, earlier)
-	return quietFrom.Add(lateAt.Sub(quietFrom) / 2), mayQueue && lateAt.After(quietFrom) && !one.ProbedAt.After(quietFrom)
+	return quietFrom.Add(lateAt.Sub(quietFrom) / 2), (mayQueue || newCopy) && lateAt.After(quietFrom) && !one.ProbedAt.After(quietFrom)
 }
 
-// lateAt returns when a try is late. Each earlier one that is stuck at the same stage makes a common cause more likely, and this one's time longer.
+// lateAt returns when a try is late. Each earlier wave that is stuck at the same stage makes a common cause more likely, and this one's time longer.
 func (t Terms) lateAt(one Try, earlier []Try) time.Time {
 	allowed := t.Delay + t.quiet
 	switch {
@@ -165,15 +190,22 @@ func (t Terms) lateAt(one Try, earlier []Try) time.Time {
 	case one.Stage == Shaking && t.Moved:
 		allowed *= 2
 	}
+	longest, stuck := max(allowed, Limit), 0
+	switch {
+	case one.Stage != Sent && t.Cold == 0:
+		longest = t.Greeting()
+	case one.Stage == Sent && !one.answersProbes():
+		longest = max(allowed, t.Greeting()*3/2)
+	}
 	for _, other := range earlier {
 		if other.Stage == one.Stage {
-			allowed = min(growth*allowed, max(allowed, Limit))
+			stuck++
 		}
 	}
-	// The delay and its growth stand for the log's queue, in which no handshake waits. A server says so if its own holds one up.
-	if one.Stage != Sent && t.Cold == 0 {
-		allowed = min(allowed, 2*LongestQuiet)
+	for range stuck / t.Wave() {
+		allowed = min(growth*allowed, longest)
 	}
+	allowed = min(allowed, longest)
 	// A server that has shown life for some time may be silent for twice as long, so the gaps between probes double.
 	alive := max(one.HeardAt.Sub(one.OwedFrom()), 0)
 	silentAt := one.OwedFrom().Add(SlowFactor*alive + allowed)

@@ -1,0 +1,18 @@
+# Bug 102: a frozen site or dropped connections cost hosts an epoch
+
+Model testers showed these on real processes.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| With 10 of 30 relays frozen, a host that had five of them first lost its epoch. | Each silent server took a token, and tripled the next one's time. No wait knew the post's deadline. | A quarter of the servers count as one. A post's greetings share a quarter of the time that it has left, and it waits no longer than that for a token. | `TestTheLongestWaitOfAPost`, `TestAPostGetsPastFrozenServersInARow` |
+| Connections that a NAT dropped cost 21 to 41%. | A hedge greeted the standbys on connections that had died too. | A late greeting races a new connection, which replaces the old if it wins. | `TestAPostMakesTheSealThoughEveryConnectionHasDied` |
+| After an outage, hosts heard the challenge up to 11 s late. | A call did nothing while a search for relays slept. | It goes on trying. | `TestACallGoesOnTryingItsRelaysWhileItSeeksOthers` |
+| Relays kept dead connections to keepers for 20 s. | A silent probe ended only the calls. | It closes the connections, once in each silence. | `TestARelayClosesADeadConnectionBeforeAPingWould` |
+
+**What failed.** We first let every silent server go free of tokens and growth. But a starved server is silent too: with five that all took 1.8 s, 20 posts made 83 dials and up to 92 copies, where they had made two. A site is a part of the list, so it is the part that is silent, and not the number, that tells a lost site from a common cause. With up to five servers and no deadline near, as many hedges go as before.
+
+`TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
+
+The four layers that retry a post remain. Only the race waits on a silent server, so only it got the deadline.
+
+**Cost.** If all of many servers are silent, a client dials three quarters of them, where it dialled three. Near a deadline it dials all. A keeper that pauses for 1.5 s gets two handshakes from each relay.
