@@ -605,3 +605,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 104 | [A customer's job stayed paused](bug-104-a-job-stayed-paused.md) |
 | 101 | [A host with a right runner lost most of its pay](bug-101-runners-lost-pay.md) |
 | 102 | [A frozen site or dropped connections cost hosts an epoch](bug-102-waits-without-a-deadline.md) |
+| 106 | [The verifiers failed honest epochs, and passed a damaged one](bug-106-the-verifiers-disagreed.md) |
+| 107 | [The explorer dropped verdicts, and gave wrong figures](bug-107-the-explorer-was-wrong.md) |

@@ -77,7 +77,7 @@ func exploreDemo(cmd *cobra.Command, st *stage.Stage) error {
 		return fmt.Errorf("start the explorer: %w", err)
 	}
 	printAddresses(cmd.OutOrStdout(), st, listener.Addr())
-	return explorer.Serve(cmd.Context(), listener, c)
+	return explorer.New(cmd.Context(), c).Serve(cmd.Context(), listener)
 }
 
 func printAddresses(w io.Writer, st *stage.Stage, explorer net.Addr) {

@@ -34,7 +34,9 @@ until Ctrl-C. It needs only the network file, and can change nothing.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The explorer is at http://%s/\n", listener.Addr())
 		go c.KeepUp(cmd.Context())
-		return explorer.Serve(cmd.Context(), listener, c)
+		site := explorer.New(cmd.Context(), c)
+		site.ReadNetwork = network.read
+		return site.Serve(cmd.Context(), listener)
 	}
 	return cmd
 }

@@ -161,9 +161,11 @@ export class Replay {
 
   private noteOutage(outage: Span): void {
     const { clock } = this.books;
-    if (this.stage.phase !== "work" || !clock.spoilsWork(outage)) return clock.makeUpFor(outage);
-    clock.restarts++;
-    this.restartWork();
+    const working = this.stage.phase === "work";
+    if (working && clock.spoilsWork(outage, this.summary.workAt)) {
+      clock.restarts++;
+      this.restartWork();
+    } else if (!working || !clock.sparesWork(outage)) clock.makeUpFor(outage);
   }
 
   /** Whether the batch's commands are refused, because the epoch is stopped or the rules have moved past its version. */

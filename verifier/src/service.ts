@@ -7,6 +7,7 @@ import { tickOf } from "./timetable.js";
 
 const KEPT_SPANS = 8;
 const MAX_GRACE_MS = 30_000n;
+const MIN_RETURN_MS = 10_000n;
 /** An outage that begins within this many ticks of the challenge may have hidden it. */
 const HEARING_TICKS = 5n;
 const MAX_RESTARTS = 3;
@@ -95,23 +96,25 @@ export class ServiceClock {
   }
 
   /** Whether an outage in the work phase starts that again. */
-  spoilsWork(outage: Span): boolean {
+  spoilsWork(outage: Span, workAt: bigint): boolean {
     const { params, roster } = this.books;
-    const [before, tick] = [greatest(outage.since - this.windowAt, 0n), tickOf(params)];
+    const [before, tick] = [greatest(outage.since - workAt, 0n), tickOf(params)];
     const hidChallenge = before <= HEARING_TICKS * tick && this.told.size < threshold(roster.keepers.length);
-    const lost = this.lostIn(outage);
+    const lost = outage.until - workAt - before;
     return (hidChallenge || lost > params.workMs) && lost > greatest(before, tick) && this.restarts < MAX_RESTARTS;
   }
 
-  private lostIn({ since, until }: Span): bigint {
-    return greatest(until - greatest(since, this.windowAt), 0n);
+  /** Whether an outage in the work phase fell where hosts need no keeper. */
+  sparesWork({ since, until }: Span): boolean {
+    const needed = greatest(this.books.params.workMs / 4n, MIN_RETURN_MS);
+    return this.books.rules >= 6 && since > this.windowAt && this.seal.due - until >= needed;
   }
 
   /** Moves the open milestones, of which there is at least one, for an outage. */
   makeUpFor({ since, until }: Span): void {
     const { open } = this;
     const next = at(open, 0);
-    const lost = this.lostIn({ since, until });
+    const lost = greatest(until - greatest(since, this.windowAt), 0n);
     const hostsBackAt = until + least(until - since, MAX_GRACE_MS);
     const grace = least(greatest(hostsBackAt - next.due - lost, 0n), MAX_GRACE_MS - next.graceUsed);
     next.graceUsed += grace;

@@ -68,6 +68,7 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   checkFields(network.version, pb.NetworkSchema, network);
   checkFields(before.version, pb.CheckpointSchema, before);
   const linked = checkLink(network, before, known.checkpoint);
+  checkKeepers(network, before);
 
   const books = within("the first checkpoint", () => new Books(network, before));
   within("the first checkpoint", () => checkHolders(books));
@@ -102,6 +103,11 @@ function checkHolders(books: Books): void {
         : nonce === 0n && books.accounts.get(hex(owner))?.nonce;
     demand(sound, `account ${hex(key)} is a machine in part, and has no owner that can be one`);
   }
+}
+
+/** Keepers of version 1 sent their own network file's list. */
+function checkKeepers({ version, keepers }: pb.Network, { roster }: pb.Checkpoint): void {
+  if (version > 1 && roster) demandEqual(pb.RosterSchema, "its list of keepers", { ...roster, keepers }, roster);
 }
 
 function checkLink(network: pb.Network, before: pb.Checkpoint, earlier?: pb.Checkpoint): boolean {

@@ -91,6 +91,7 @@ func TestEachPlantedChangeIsNamed(t *testing.T) {
 		"added fact":      {func(f *file) { f.facts = append(f.facts, f.facts[0]) }, []string{"after the settlement"}},
 		"added entry":     {func(f *file) { f.entries = append(f.entries, f.entries[0]) }, []string{"after the settlement"}},
 		"swapped entries": {func(f *file) { f.entries[4], f.entries[5] = f.entries[5], f.entries[4] }, []string{"cannot follow"}},
+		"dropped keeper":  {func(f *file) { f.network.Keepers = f.network.Keepers[1:] }, []string{"list of keepers"}},
 		"other network":   {func(f *file) { f.network.Name += "2" }, []string{"is of network"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -3,6 +3,9 @@ package audit
 import (
 	"bytes"
 	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -22,6 +25,9 @@ func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *
 		return discrepancy("it starts from checkpoint %x, but the network's genesis is %x", hash, network.GetGenesisHash())
 	case previous != nil && fmt.Sprintf("%x", hash) != previous.After:
 		return discrepancy("it starts from checkpoint %x, but epoch %d ends in %s", hash, previous.Number, previous.After)
+	// Keepers of version 1 sent their own network file's list.
+	case x.network.GetVersion() > protocol.Version1 && !slices.EqualFunc(x.network.GetKeepers(), before.GetRoster().GetKeepers(), sameKeeper):
+		return discrepancy("its list of keepers is not that of its first checkpoint")
 	}
 	// Of all that a checkpoint says of who may sign, only this proves itself.
 	if err := protocol.CheckSuccessions(network, before.GetRoster().GetSuccessions()); err != nil {
@@ -29,6 +35,8 @@ func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *
 	}
 	return nil
 }
+
+func sameKeeper(a, b *pb.Keeper) bool { return proto.Equal(a, b) }
 
 // checkEnd refuses operator's keys that part from the network file's, as those do that a stolen key has appointed.
 // Either list may be the later one.

@@ -55,7 +55,12 @@ func deal(seed byte) (beacon.Group, []beacon.Share) {
 }
 
 func newWorld(tb testing.TB, combine ledger.Combine) *world {
-	w := &world{Net: ledgertest.New(tb, ledgertest.Config{Keepers: 3, Weights: []uint64{score, score, score, score, 0, 0, 0}}), combine: combine}
+	return newTunedWorld(tb, combine, ledgertest.Config{})
+}
+
+func newTunedWorld(tb testing.TB, combine ledger.Combine, config ledgertest.Config) *world {
+	config.Keepers, config.Weights = 3, []uint64{score, score, score, score, 0, 0, 0}
+	w := &world{Net: ledgertest.New(tb, config), combine: combine}
 	var group beacon.Group
 	group, w.shares = deal(1)
 	w.Genesis.Roster.Commits = group.Commits

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"kestrelgrid.example/assay/internal/ledger"
 )
 
 func TestTheSecondVerifierCatchesTheSameForgeries(t *testing.T) {
@@ -38,4 +40,12 @@ func runSecondVerifier(t *testing.T, options Options, files []*file) (discrepanc
 		t.Fatal(err)
 	}
 	return err != nil
+}
+
+func TestTheSecondVerifierRefusesADamagedListOfKeepers(t *testing.T) {
+	f := newWorld(t, ledger.CombineBLS).play()
+	f.network.GetKeepers()[0].Address += "0"
+	if !runSecondVerifier(t, Options{}, []*file{f}) {
+		t.Error("it passed")
+	}
 }

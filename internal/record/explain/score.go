@@ -12,6 +12,7 @@ import (
 
 // ScoreAPI is the part of client.Client that the reasons for a score are read from.
 type ScoreAPI interface {
+	GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error)
 	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
 	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
 	ListStatement(context.Context, *pb.ListStatementRequest) (*pb.ListStatementResponse, error)
@@ -26,6 +27,8 @@ type means struct {
 	paramsBefore *pb.Params
 	// held is all that it had at the seal, and bond the part of that behind its weight.
 	held, bond uint64
+	// absence is its lease or pause, if it has no claim in the open epoch. Only a settlement puts that on its record.
+	absence *pb.Absence
 }
 
 // Score tells why a host made no claim in a sealed epoch, or claimed no more than it did.
@@ -37,6 +40,13 @@ func Score(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, host *pb.HostReco
 	}
 	if err := m.readEpochBefore(ctx, api); err != nil {
 		return nil, err
+	}
+	if host.GetClaim() == nil && epoch.GetPhase() != pb.Phase_PHASE_SETTLED {
+		found, err := api.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(host.GetKey())})
+		if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+			return nil, err
+		}
+		m.absence = found.GetAccount().GetAbsence()
 	}
 	var t text
 	if host.GetClaim() == nil {
@@ -106,6 +116,14 @@ func (t *text) noClaim(m means) {
 		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
 	case m.host.GetPayout().GetExcused():
 		t.say("It was leased or paused, and so excused from claiming.")
+	case max(m.absence.GetLeasedUntil(), m.absence.GetPausedUntil()) >= m.epoch.GetNumber():
+		t.say("It is leased or paused in this epoch.")
+	case protocol.ClassParams(m.epoch, m.before.GetClass()) == nil:
+		t.say("Its class, %s, was retired.", m.before.GetClass())
+	case m.host.GetSeat() == nil && len(m.epoch.GetClasses()) > 0:
+		t.funds(m)
+		t.say("It had no weight, so this epoch does not show its class, or what a claim needed there.")
+		t.unknownCause(m)
 	case m.free() < least:
 		t.funds(m)
 		t.say("It lacked the funds for any claim: the minimum score of %d needs a stake of %d, which is %d more.", p.GetMinScore(), least, least-m.free())
@@ -121,6 +139,14 @@ func (t *text) noClaim(m means) {
 		if displaced := m.epoch.GetCounts().GetDisplaced(); displaced > 0 {
 			t.say("The epoch was full, and %s found no place and paid nothing. Its own may have been one.", count(displaced, "claim"))
 		}
+		t.unknownCause(m)
+	}
+}
+
+func (t *text) unknownCause(m means) {
+	if m.host.GetPayout() == nil && m.epoch.GetPhase() == pb.Phase_PHASE_SETTLED {
+		t.say("This epoch does not show whether the host was leased, paused, stopped, cut off or too slow. Its log says which.")
+	} else {
 		t.say("The record cannot show whether the host was stopped, cut off or too slow. Its log says which.")
 	}
 }

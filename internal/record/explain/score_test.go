@@ -60,3 +60,21 @@ func TestAMissingClaimOrALowScoreIsGivenItsReason(t *testing.T) {
 		t.Errorf("a key that was never funded gets %v", err)
 	}
 }
+
+func TestAHostThatMayRestIsNotCalledStopped(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{Newcomers: 1})
+	resting, newcomer := c.Hosts[3], c.Hosts[4]
+	if _, err := c.Client.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: resting.Goodbye(&pb.Goodbye{Epoch: 1, PauseUntil: 1})}); err != nil {
+		t.Fatal(err)
+	}
+	wantTold := func(h *keepertest.Host, want string) {
+		t.Helper()
+		if x, err := explain.Host(t.Context(), c.Client, 1, h.Name); err != nil || !strings.Contains(strings.Join(x.Claim, " "), want) {
+			t.Errorf("%s is told %v: %v", h.Name, x, err)
+		}
+	}
+	c.Seal(c.Hosts[:3]...)
+	wantTold(resting, "It is leased or paused")
+	c.RunTo(2, pb.Phase_PHASE_WORK)
+	wantTold(newcomer, "whether the host was leased, paused, stopped")
+}

@@ -108,6 +108,10 @@ func (x *Explorer) books(ctx context.Context, r *http.Request) (page, error) {
 	for i := range columns {
 		columns[i] = period{figures[i+1], figures[i], protocol.FindClass(figures[i+1].GetClasses(), class)}
 	}
+	had := func(f *pb.Figures) bool { return protocol.FindClass(f.GetClasses(), class) != nil }
+	if class != protocol.MainClass && !slices.ContainsFunc(figures, had) {
+		return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "no epoch of this plot has a class %s", view.Class)
+	}
 	view.Whole, view.Trends = &period{Figures: figures[len(columns)], before: figures[0]}, trendsOver(columns)
 	view.Classes = classLinks(r, figures)
 	view.Spans = slices.DeleteFunc([]uint64{trendColumns, 7 * trendColumns, 30 * trendColumns}, func(n uint64) bool { return n >= settled })

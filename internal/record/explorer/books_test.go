@@ -26,7 +26,7 @@ func TestTheBooksArePlottedAndHostsRanked(t *testing.T) {
 		"Epoch 1: 1,024 Epoch 2: 1,280", "Epoch 1: 25%", "Fewest hosts with over half the weight last 3")
 	s.expect("/books?last=1", http.StatusOK, "Epoch 2 until", " 1,000,000,000,000 ", held)
 	s.expect("/books?from=1&to=1", http.StatusOK, "Rewards an epoch last 10,240")
-	s.expect("/books?class=gpu", http.StatusOK, "Accepted work last 0")
+	s.expect("/books?class=gpu", http.StatusNotFound, "has a class gpu")
 	s.expect("/books?class=GPU", http.StatusBadRequest)
 	s.expect("/books?from=3", http.StatusNotFound)
 	s.expect("/books?last=0", http.StatusBadRequest)

@@ -89,7 +89,7 @@ func (t *censusTaker) held() *census {
 // census returns the last census of a sealed epoch, or nil while the first is
 // being taken. It begins another in the background if one is due.
 func (r *record) census(e *pb.Epoch) (*census, error) {
-	t := &r.detail(e).census
+	t := &r.details.of(e).census
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// The final census is taken only once, so it need not wait for the rest to end.

@@ -1,6 +1,8 @@
 package explorer
 
 import (
+	"fmt"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -23,3 +25,14 @@ func classesOf(e *pb.Epoch) (rows []classRow) {
 	}
 	return rows
 }
+
+// PerUnit is the reward that the class's pool leaves.
+func (c classRow) PerUnit() string {
+	rate := rateOf(c.Epoch)
+	if rate.Lowered() {
+		return fmt.Sprintf("about %.4g", rate.Effective())
+	}
+	return number(rate.PerUnit)
+}
+
+func rateOf(e *pb.Epoch) protocol.Rate { return protocol.RateOf(e.GetParams(), e.GetPeakPace()) }

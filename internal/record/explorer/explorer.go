@@ -41,6 +41,10 @@ var assets embed.FS
 
 // Explorer is the web site of one network.
 type Explorer struct {
+	// ReadNetwork returns the network file as it is now, since only that tells of a new certificate authority.
+	// By default it is the one that the client began with.
+	ReadNetwork func() (*pb.Network, error)
+
 	record    *record
 	mux       *http.ServeMux
 	answers   rounds[answer]
@@ -51,32 +55,33 @@ type Explorer struct {
 // New returns an explorer that reads through c until ctx ends.
 func New(ctx context.Context, c *client.Client) *Explorer {
 	x := &Explorer{
-		record: newRecord(ctx, c), mux: http.NewServeMux(),
+		ReadNetwork: func() (*pb.Network, error) { return c.Network(), nil },
+		record:      newRecord(ctx, c), mux: http.NewServeMux(),
 		viewers: make(chan struct{}, maxViewers), downloads: semaphore.NewWeighted(downloadsAtOnce),
 	}
 	for pattern, read := range map[string]pageReader{
-		"/{$}":                           (*Explorer).live,
-		"/epochs":                        (*Explorer).epochs,
-		"/epochs/{epoch}":                (*Explorer).epoch,
-		"/epochs/{epoch}/hosts":          (*Explorer).hosts,
-		"/epochs/{epoch}/hosts/{host}":   (*Explorer).claim,
-		"/epochs/{epoch}/claims/{claim}": (*Explorer).claimByIndex,
-		"/hosts":                         latestHosts("all"),
-		"/escalations":                   latestHosts("escalated"),
-		"/hosts/{host}":                  (*Explorer).history,
-		"/owners/{host}":                 (*Explorer).owner,
-		"/books":                         (*Explorer).books,
-		"/ranking":                       (*Explorer).latestRanking,
-		"/epochs/{epoch}/ranking":        (*Explorer).ranking,
-		"/keepers":                       (*Explorer).keepers,
-		"/odds":                          (*Explorer).calculator,
-		"/search":                        (*Explorer).search,
-		"/":                              (*Explorer).nothing,
+		"/{$}":                            (*Explorer).live,
+		"/epochs":                         (*Explorer).epochs,
+		"/epochs/{epoch}":                 (*Explorer).epoch,
+		"/epochs/{epoch}/hosts":           (*Explorer).hosts,
+		"/epochs/{epoch}/hosts/{host...}": (*Explorer).claim,
+		"/epochs/{epoch}/claims/{claim}":  (*Explorer).claimByIndex,
+		"/hosts":                          latestHosts("all"),
+		"/escalations":                    latestHosts("escalated"),
+		"/hosts/{host...}":                (*Explorer).history,
+		"/owners/{host}":                  (*Explorer).owner,
+		"/books":                          (*Explorer).books,
+		"/ranking":                        (*Explorer).latestRanking,
+		"/epochs/{epoch}/ranking":         (*Explorer).ranking,
+		"/keepers":                        (*Explorer).keepers,
+		"/odds":                           (*Explorer).calculator,
+		"/search":                         (*Explorer).search,
+		"/":                               (*Explorer).nothing,
 	} {
 		x.mux.Handle("GET "+pattern, x.handler(read))
 	}
 	x.mux.HandleFunc("GET /hosts/{host}/statement.csv", x.download)
-	x.mux.Handle("GET /network.json", networkFile(c))
+	x.mux.HandleFunc("GET /network.json", x.networkFile)
 	x.mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
 	return x
 }
@@ -117,10 +122,10 @@ func (*Explorer) nothing(context.Context, *http.Request) (page, error) {
 	return page{}, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "there is no page at this address")
 }
 
-// Serve serves an explorer over plain HTTP until ctx ends, and closes the listener.
-func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
+// Serve serves the explorer over plain HTTP until ctx ends, and closes the listener.
+func (x *Explorer) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
-		Handler: New(ctx, c), MaxHeaderBytes: 16 << 10,
+		Handler: x, MaxHeaderBytes: 16 << 10,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 2*(pageTimeout+heldTimeout) + 10*time.Second, IdleTimeout: time.Minute,
 	}
 	// Over plain HTTP, each request under way has a connection of its own.

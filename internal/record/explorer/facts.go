@@ -69,7 +69,7 @@ func (r *record) heldFacts(ctx context.Context, e *pb.Epoch) []fact {
 		defer cancel()
 		_, _ = r.facts(ctx, own)
 	}
-	log := &r.detail(e).facts
+	log := &r.details.of(e).facts
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	return slices.Clip(log.facts)
@@ -82,7 +82,7 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	if want == (progress{}) {
 		return nil, nil
 	}
-	log := &r.detail(e).facts
+	log := &r.details.of(e).facts
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	for !log.soFar.reaches(want) {

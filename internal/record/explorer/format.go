@@ -28,7 +28,7 @@ var functions = template.FuncMap{
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
 	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
 	"absence":   explain.Absence,
-	"pool":      func(e *pb.Epoch) string { return explain.Pool(protocol.RateOf(e.GetParams(), e.GetPeakPace())) },
+	"pool":      func(e *pb.Epoch) string { return explain.Pool(rateOf(e)) },
 	"locked":    func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
 	"list":      func(items ...any) []any { return items },
 	"bigNumber": humanize.BigComma,

@@ -42,7 +42,11 @@ func epochTroubles(e *pb.Epoch) (found []trouble) {
 		report("all", "no host made a claim.")
 	}
 	if escalated := protocol.Escalated(e); share(escalated, n.GetClaims()) > manyEscalated {
-		report("escalated", "%s of %s had to be escalated.", number(escalated), count(n.GetClaims(), "claim"))
+		var small string
+		if escalated < n.GetUndecided() {
+			small = fmt.Sprintf(" Of those, %s are of small classes, where every claim is.", number(n.GetUndecided()-escalated))
+		}
+		report("escalated", "%s of %s had to be escalated.%s", number(n.GetUndecided()), count(n.GetClaims(), "claim"), small)
 	}
 	silent, votingOver := n.GetSlots()-n.GetSlotsVoted(), e.GetPhase() > pb.Phase_PHASE_VALIDATION
 	if e.GetDutiesExcused() {

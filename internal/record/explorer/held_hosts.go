@@ -43,10 +43,8 @@ func (r *record) heldHost(e *pb.Epoch, host string) member {
 
 // heldMembers returns the hosts of the open epoch's last census, if it has had one.
 func (r *record) heldMembers(e *pb.Epoch) []member {
-	if d, kept := r.details.Get(e.GetNumber()); kept {
-		if hosts := d.census.held(); hosts != nil {
-			return hosts.members
-		}
+	if hosts := r.details.of(e).census.held(); hosts != nil {
+		return hosts.members
 	}
 	return nil
 }
@@ -83,7 +81,7 @@ func (r *record) heldRecord(ctx context.Context, e *pb.Epoch, host string, shown
 		}
 		m := s.census.members[at]
 		if found == nil {
-			found = &pb.HostRecord{Epoch: e.GetNumber(), Key: m.Key, Name: known.Name}
+			found = &pb.HostRecord{Epoch: e.GetNumber(), Key: m.Key, Name: known.Name, Class: m.Class}
 		}
 		if m.Weight > 0 {
 			found.Seat = cmp.Or(found.GetSeat(), &pb.Seat{Weight: m.Weight})
@@ -122,7 +120,7 @@ func addFacts(c *pb.ClaimRecord, e *pb.Epoch, facts []fact) {
 
 // censusOfFacts stands in for a census that cannot be taken. It has the hosts whose claims have a fact, with no name or weight.
 func (r *record) censusOfFacts(e *pb.Epoch) *census {
-	log := &r.detail(e).facts
+	log := &r.details.of(e).facts
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	c := &census{claimants: make([]*member, protocol.SealedClaims(e.GetSeal())), partial: true}
@@ -132,6 +130,7 @@ func (r *record) censusOfFacts(e *pb.Epoch) *census {
 		}
 	}
 	for i, m := range c.members {
+		c.members[i].Class = protocol.PartWith(e.GetSeal(), m.claim).Class
 		c.claimants[m.claim] = &c.members[i]
 	}
 	return c

@@ -23,6 +23,7 @@ func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
 	e := s.Seal(s.Hosts...)
 	s.Open(e, s.Hosts...)
 	s.voteAllBut(e, s.Hosts[1], s.Hosts...)
+	s.Until("the keepers' checks are in", func() bool { return s.Epoch().GetCounts().GetPassed() == 3 })
 	s.Until("the verdict is shown", func() bool { return strings.Contains(textOf(s.fetch(page)), "128 valid") })
 	_, survivor := s.loseQuorum()
 	s.expect(page, http.StatusOK, "No quorum", "✓ passed")
@@ -160,4 +161,27 @@ func TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang(t *testing.T) {
 	f.frozen.Store(second, true)
 	s.expect("/", http.StatusOK, "Epoch 1")
 	s.expect("/hosts/host-0", http.StatusOK, "held in all")
+}
+
+func TestVerdictsOutlastOtherEpochsAndASurveyThatHangs(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 3})
+	for range keptEpochs {
+		s.Play()
+	}
+	e := s.Seal(s.Hosts...)
+	s.Open(e, s.Hosts...)
+	s.voteAllBut(e, s.Hosts[1], s.Hosts...)
+	hosts, surveys := fmt.Sprintf("/epochs/%d/hosts", e.GetNumber()), &s.x.record.surveys
+	s.Until("the keepers' checks are in", func() bool { return s.Epoch().GetCounts().GetPassed() == 3 })
+	s.Until("the verdict is shown", func() bool { return strings.Contains(textOf(s.fetch(hosts)), "host-0 ✓ passed") })
+	s.loseQuorum()
+	for number := range keptEpochs {
+		s.expect(fmt.Sprint("/epochs/", number+1), http.StatusOK, "4 passed")
+	}
+	// No survey ends from here on.
+	surveys.mu.Lock()
+	defer surveys.mu.Unlock()
+	s.expectHeld(hosts+"/host-0", http.StatusOK, "✓ passed")
+	s.expectHeld(hosts+"?q=host-2", http.StatusServiceUnavailable, "host-2 ✓ passed")
 }

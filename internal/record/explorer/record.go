@@ -63,15 +63,9 @@ type reads struct {
 
 	summaries *lru.Cache[uint64, *pb.Epoch]
 	figures   *lru.Cache[uint64, *pb.Figures]
-	details   *lru.Cache[uint64, *detail]
+	details   details
 	studied   *lru.Cache[moment, *sealed]
 	directory directory
-}
-
-// detail is what has been read of one sealed epoch.
-type detail struct {
-	facts  factLog
-	census censusTaker
 }
 
 func newRecord(ctx context.Context, c *client.Client) *record {
@@ -86,7 +80,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 	// These fail only for a size below 1.
 	r.summaries, _ = lru.New[uint64, *pb.Epoch](keptSummaries)
 	r.figures, _ = lru.New[uint64, *pb.Figures](keptSummaries)
-	r.details, _ = lru.New[uint64, *detail](keptEpochs)
+	r.details.older, _ = lru.New[uint64, *detail](keptEpochs - 1)
 	r.studied, _ = lru.New[moment, *sealed](keptMoments)
 	r.answers, _ = lru.New[question, any](keptAnswers)
 	r.names, _ = lru.New[string, []byte](keptAnswers)
@@ -117,8 +111,8 @@ func (r *record) head() head {
 func (r *record) readHead() (h head) {
 	ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
 	defer cancel()
-	if r.source.Load().lone {
-		r.chooseSource()
+	if s := r.source.Load(); s.lone {
+		r.reconsider(ctx, s)
 	}
 	h.err = r.fromSource(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || r.source.Load().lone {
@@ -176,17 +170,6 @@ func (r *record) lastSealed(ctx context.Context, h head) (*pb.Epoch, error) {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_SEALED, "the first epoch is not sealed yet")
 	}
 	return r.settledEpoch(ctx, h.open.GetNumber()-1)
-}
-
-func (r *record) detail(e *pb.Epoch) *detail {
-	fresh := new(detail)
-	if kept, ok := r.details.Get(e.GetNumber()); ok {
-		return kept
-	}
-	if kept, ok, _ := r.details.PeekOrAdd(e.GetNumber(), fresh); ok {
-		return kept
-	}
-	return fresh
 }
 
 func (r *record) survey() (*pb.NetworkStatus, error) {

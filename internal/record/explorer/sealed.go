@@ -56,7 +56,7 @@ func (r *record) study(ctx context.Context, e *pb.Epoch, use func(*sealed)) erro
 
 func (r *record) hostsAndFacts(ctx context.Context, e *pb.Epoch) (*census, []fact, error) {
 	if r.held && !isSettled(e) {
-		return r.detail(e).census.held(), r.heldFacts(ctx, e), nil
+		return r.details.of(e).census.held(), r.heldFacts(ctx, e), nil
 	}
 	hosts, err := r.census(e)
 	if err != nil {

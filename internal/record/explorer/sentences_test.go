@@ -99,3 +99,12 @@ func TestEscalationSaysWhatItWaitsFor(t *testing.T) {
 		}
 	}
 }
+
+func TestANameWithASlashOpensAsItIsTyped(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	s.addHost("fleet/m1")
+	s.Play()
+	s.expect("/hosts/fleet/m1", http.StatusOK, "fleet/m1", "held in all")
+	s.expect("/epochs/1/hosts/fleet/m1", http.StatusOK, "fleet/m1", "passed")
+}

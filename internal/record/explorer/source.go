@@ -45,6 +45,20 @@ func (r *record) chooseSource() {
 	}
 }
 
+// reconsider looks for a better source. A survey waits for keepers that hang,
+// so no page waits for one while the lone keeper says that nothing has changed.
+func (r *record) reconsider(ctx context.Context, s *source) {
+	if s.lone {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		if status, err := r.client.Via(s.keeper).GetStatus(ctx, new(pb.GetStatusRequest)); err == nil && !client.Serves(status) {
+			go r.chooseSource()
+			return
+		}
+	}
+	r.chooseSource()
+}
+
 // successor returns the keeper to ask next. That is none while all answer and there is a quorum, and
 // the same one while it serves. Otherwise it is the one that has most of the record, with a quorum if any has.
 func (s *source) successor(survey *pb.NetworkStatus) uint64 {
@@ -71,7 +85,7 @@ func (r *record) fromSource(ctx context.Context, read func(context.Context, *cli
 		s := r.source.Load()
 		err := r.try(ctx, s, read)
 		if pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE && s.current.Err() == nil {
-			r.chooseSource()
+			r.reconsider(ctx, s)
 		}
 		if err == nil || ctx.Err() != nil || r.source.Load() == s {
 			return err

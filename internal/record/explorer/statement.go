@@ -35,6 +35,10 @@ func (r recordAPI) GetHost(ctx context.Context, ask *pb.GetHostRequest) (*pb.Get
 	return callAndKeep(ctx, r.record, (*client.Client).GetHost, ask)
 }
 
+func (r recordAPI) GetAccount(ctx context.Context, ask *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	return callAndKeep(ctx, r.record, (*client.Client).GetAccount, ask)
+}
+
 func (r recordAPI) ListStatement(ctx context.Context, ask *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
 	return callAndKeep(ctx, r.record, (*client.Client).ListStatement, ask)
 }
