@@ -447,6 +447,10 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 90c | [A successor never heard of the keeper that it replaced](bug-90c-a-successor-never-filled.md) |
 | 90d | [One wrong clock stopped a network that had just grown](bug-90d-one-clock-was-a-majority.md) |
 | 90e | [A refill waited for a hung disk at every file](bug-90e-a-hung-disk-was-asked-again.md) |
+| 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
+| 100b | [A lone keeper was named when a second joined](bug-100b-a-lone-keeper-was-named.md) |
+| 100c | [Short cuts deposed a sound leader](bug-100c-short-cuts-deposed-a-leader.md) |
+| 100d | [A host that had slept accused sound keepers](bug-100d-a-sleeping-host-accused-keepers.md) |
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |

@@ -66,8 +66,8 @@ type crossChecked struct {
 	news  *pb.WatchResponse
 	host  []byte
 	clock clock
-	// lookedUp is the last account that a second keeper gave.
-	lookedUp *pb.WatchResponse
+	// lookedUp is the last answer that a second keeper gave.
+	lookedUp news
 	// workTested is closed once the challenge and settings in news have been put to a second keeper.
 	workTested chan struct{}
 	// polls ends when the host should look again at once, without the keepers in newsNotFrom.

@@ -81,22 +81,22 @@ func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
 }
 
 // testNews compares an answer with a second keeper's later one, and with that of the test before, if there was one.
-func (x *crossChecked) testNews(said news, by []uint64, earlier *pb.WatchResponse, other *second) finding {
+func (x *crossChecked) testNews(said news, by []uint64, earlier news, other *second) finding {
 	later := other.seen
 	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) {
 		return misleading
 	}
-	if falseTime(said, other) {
+	if falseTime(earlier, said, other.news()) {
 		return untrue
 	}
 	isWorse := func(than *pb.WatchResponse) bool {
 		return poorer(said.WatchResponse, than) || hidesAddress(said.WatchResponse, than)
 	}
-	if isWorse(earlier) && isWorse(later) {
+	if isWorse(earlier.WatchResponse) && isWorse(later) {
 		return doubtful
 	}
 	x.mu.Lock()
-	x.lookedUp = later
+	x.lookedUp = other.news()
 	newest := x.news
 	x.mu.Unlock()
 	// These may have changed a moment ago, so nobody is blamed.
@@ -151,9 +151,18 @@ func falseClass(said, later *pb.Standing, hasClasses bool) bool {
 	return hasClasses && (otherClass || a.GetWeight() != b.GetWeight())
 }
 
-func falseTime(said news, other *second) bool {
-	passed := other.seen.GetNow() - said.GetNow()
-	return passed > other.heardAt.Sub(said.madeAfter).Milliseconds()+clockToleranceMs || passed < other.askedAt.Sub(said.heardAt).Milliseconds()-clockToleranceMs
+func (s *second) news() news { return news{s.seen, s.askedAt, s.heardAt} }
+
+// falseTime reports whether a keeper's time fits neither of two second opinions, which fit each other. So a jump
+// of the host's own clock, as when its machine sleeps, or of record time, accuses nobody. At the start there is only the later one.
+func falseTime(earlier, said, later news) bool {
+	return !timesFit(said, later) && (earlier.WatchResponse == nil || timesFit(earlier, later) && !timesFit(earlier, said))
+}
+
+// timesFit reports whether as much time has passed between two answers as the host has counted.
+func timesFit(first, next news) bool {
+	passed := next.GetNow() - first.GetNow()
+	return passed <= next.heardAt.Sub(first.madeAfter).Milliseconds()+clockToleranceMs && passed >= next.madeAfter.Sub(first.heardAt).Milliseconds()-clockToleranceMs
 }
 
 // poorer reports whether one answer leaves the host less to stake than another of the same epoch, or has a lease that the other lacks.

@@ -330,3 +330,44 @@ func TestNewsThatWasSlowToCommitAccusesNoKeeper(t *testing.T) {
 		h.log.wantCalm(t)
 	})
 }
+
+// To a host whose machine was suspended, all keepers' time jumps ahead.
+func TestAHostThatHasSleptAccusesNoKeeper(t *testing.T) {
+	for _, sleptMs := range []int64{1100, 2000, 20_000} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, testScore)
+			keepers := newFiveKeepers(r)
+			var aheadMs atomic.Int64
+			for _, k := range keepers.all {
+				k.lie = altering(func(a *pb.WatchResponse) { a.Now += aheadMs.Load() })
+			}
+			h := r.start(0, honest, keepers.install)
+			r.sleepUntil(r.until(working).GetWorkAt() + 5000)
+			if err := h.watch(t.Context(), 0, 0); err != nil {
+				t.Fatal(err)
+			}
+			aheadMs.Store(sleptMs)
+			r.until(sealed)
+			if text := h.log.String(); strings.Contains(text, "now leaves") {
+				t.Errorf("after %d ms:\n%s", sleptMs, text)
+			}
+		})
+	}
+}
+
+func TestOneFaultyKeepersClockIsLeftAfterATruthfulStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		keepers := newFiveKeepers(r)
+		var aheadMs atomic.Int64
+		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Now += aheadMs.Load() })
+		h := r.start(0, honest, keepers.install)
+		r.sleepUntil(r.until(working).GetWorkAt() + 5000)
+		aheadMs.Store(-3000)
+		if err := h.watch(t.Context(), 0, 0); err != nil {
+			t.Fatal(err)
+		}
+		r.until(sealed)
+		h.log.want(t, "keeper=1")
+	})
+}

@@ -133,3 +133,11 @@ func (n *Node) deposeIfAccused() {
 	n.sendBeats()
 	n.loseLeader()
 }
+
+// staysDeposed reports whether this node still refuses a leader that it has left. With fewer than two complaints that leader
+// will not resign, so the node would be out for the rest of its term.
+func (n *Node) staysDeposed() bool {
+	f := &n.following
+	f.conduct.deposed = f.conduct.deposed && len(n.complainants(f.leadership)) > 1
+	return f.conduct.deposed
+}

@@ -71,7 +71,7 @@ func union(a, b []uint64) []uint64 {
 func (n *Node) follow(from *link, m Message) bool {
 	claimed := leadership{m.raft.GetTerm(), from.id}
 	if n.following.term == claimed.term {
-		return n.following.leader == from.id && !n.following.conduct.deposed
+		return n.following.leader == from.id && !n.staysDeposed()
 	}
 	if n.role == raft.StateLeader && claimed.term == n.hard.GetTerm() {
 		return false

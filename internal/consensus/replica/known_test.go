@@ -40,3 +40,10 @@ func TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot(t *testing.T) {
 	c.run(10 * time.Second)
 	knownbug.Want(t, !c.keepers[3].journal.has("forged"), "keeper 3 took it while the keeper that knows better was down")
 }
+
+func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }
+	c.insist(3*time.Minute, small, 4, 5)
+	knownbug.Want(t, len(c.keepers[2].deposed()) == 0, "two followers could not reach the leader for three minutes, and deposed it")
+}

@@ -75,7 +75,8 @@ func (n *Node) offer(proposals []*pb.Entry) {
 }
 
 // noteOffer reports whether a proposal must be sent. Callers repeat what is slow, and each repeat would slow it further.
-// So one is sent again only if it is not logged though a probe behind it has come back. See journal/thin-links.md.
+// So one is sent again only if it is not logged though a later one is, or a probe behind it has come back.
+// See journal/thin-links.md.
 func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 	all := &n.following.conduct.offers
 	o := all.byHash[hash]
@@ -85,13 +86,16 @@ func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 		o.isPlea = n.hasPlea(hash)
 		all.byHash[hash] = o
 	}
-	isLost := o.index == 0 && n.link(n.leader).path.returnedTick > o.sentTick
+	isLost := o.index == 0 && max(n.link(n.leader).path.returnedTick, *all.newestLike(o)) > o.sentTick
 	send = o.tries == 0 || isLost
+	o.lastTick = n.ticks
 	if send {
 		o.sentTick = n.ticks
 	}
+	if !send && o.index == 0 { // the leader has had no further chance
+		return false
+	}
 	o.tries++
-	o.lastTick = n.ticks
 	if o.tries <= passOverTries {
 		o.triedTick = n.ticks
 	}
@@ -150,7 +154,9 @@ func (n *Node) tickOffers() {
 			oldestWaiting = min(oldestWaiting, o.firstTick)
 		}
 	}
-	all.countLate(n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks())
+	// No leader can feign that a follower's links to most keepers are bad.
+	isLate := !n.reach.cutOff && n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks()
+	all.countLate(isLate)
 	all.passedOver = false
 	for _, o := range all.byHash {
 		all.passedOver = all.passedOver || !all.isExcused(o, leader.path.returnedTick)

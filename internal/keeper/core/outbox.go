@@ -201,7 +201,13 @@ func (o *outbox) pack(items []item, now time.Duration) error {
 	for len(items) > 0 {
 		batch := o.newBatch()
 		f := &flight{nonce: batch.GetNonce(), expires: now + submitLife}
+		lone := false
 		for size := 0; len(items) > 0 && size < maxBatchBytes; items = items[1:] {
+			// The rules excuse an opening from when this keeper was alone only in a batch with no witness.
+			lone = lone || items[0].command.GetOpening() != nil && items[0].witness == nil
+			if lone && (items[0].witness != nil || len(batch.GetWitnesses()) > 0) {
+				break
+			}
 			batch.Commands = append(batch.Commands, items[0].command)
 			if w := items[0].witness; w != nil && !slices.Contains(batch.GetWitnesses(), w) {
 				batch.Witnesses = append(batch.Witnesses, w)

@@ -178,3 +178,15 @@ func TestASlowLogGetsFewerBatchesButANewLeaderGetsThemAtOnce(t *testing.T) {
 	s.expect(0, 3*promptFlight+2*longestRoundGap, 1)
 	s.expect(3, 3*promptFlight+2*longestRoundGap, 2)
 }
+
+// The rules name a keeper whose batch has a witness for only some of its openings.
+func TestAnOpeningFromWhenItWasAloneSharesNoBatchWithAWitnessedOne(t *testing.T) {
+	for _, witnesses := range [][]*pb.Witness{{nil, {Keeper: 2}}, {{Keeper: 2}, nil}} {
+		s := newSender(t)
+		for _, witness := range witnesses {
+			s.addWitnessed(&pb.Command{Kind: &pb.Command_Opening{Opening: new(pb.Opening)}}, witness, func(ledger.Result) {})
+			s.submit(aBallot)
+		}
+		s.expect(2, 0, 1)
+	}
+}

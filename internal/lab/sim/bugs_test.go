@@ -24,6 +24,7 @@ var bugs = map[string][]bt.Mutation{
 	"take stale clock readings":            {bt.Rewrite("reading-age", "max($a, 0)", "0 * $0")},
 	"wait for clocks that were put back":   {bt.Rewrite("run-on", "$a > $b", "false")},
 	"let stamps go back":                   {bt.Rewrite("stamps-rise", "max($now, $last)", "$now")},
+	"depose with no complaint":             {bt.Rewrite("two-complaints", "$a < 2", "$a < 0")},
 	"serve over unsound links":             {bt.Never("unsound-links")},
 	"fill an entry with a later copy": {
 		bt.Rewrite("search-copy", "$at, $found := $search($copies, $number, $order)", "$0; $found = $at < len($copies)"),

@@ -59,9 +59,13 @@ func (a *auditor) wasFlipped(proposal []byte) bool {
 	})
 }
 
-// checkAccused fails if a keeper names any as faulty, since none here signs two histories.
-func (w *world) checkAccused(p *process, accused []uint64) {
-	if len(accused) > 0 {
-		w.fail("P11", "keeper %d says that keepers %v have signed two histories", p.id, accused)
+// checkAccused fails if a keeper names any as faulty, since none here signs two histories, or deposes one while all follow the log's protocol.
+func (w *world) checkAccused(p *process, s replica.Status) {
+	if len(s.Faulty) > 0 {
+		w.fail("P11", "keeper %d says that keepers %v have signed two histories", p.id, s.Faulty)
+	}
+	// To keepers that missed the time in which all clocks ran ahead, its stamps look like a liar's.
+	if len(s.Deposed) > 0 && w.counts["flip bits"] == 0 && w.leadMs == 0 {
+		w.fail("P11", "keeper %d has deposed sound keepers %v", p.id, s.Deposed)
 	}
 }

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// No ordinary fault accuses a sound leader.
+
+// keepProposing has keepers propose a new item every 250 ms, and each again every second for 15 s, as their cores do.
+func (c *cluster) keepProposing(length time.Duration, ids ...uint64) {
+	const step, stepsASecond, lifeSteps = 250 * time.Millisecond, 4, 60
+	for now := range int(length / step) {
+		for _, id := range ids {
+			for made := max(now-lifeSteps, now%stepsASecond); made <= now; made += stepsASecond {
+				if item := fmt.Sprint(id, " makes ", made); !c.keepers[id].journal.has(item) {
+					_ = c.keepers[id].Propose([]byte(item)) // it fails while there is no leader
+				}
+			}
+		}
+		c.run(step)
+	}
+}
+
+func (c *cluster) expectNoAccusation() {
+	c.Helper()
+	for id, k := range c.keepers {
+		if k.Node != nil && (k.accusesLeader() || len(k.deposed()) > 0) {
+			c.Errorf("keeper %d accuses its leader, or has deposed %v", id, k.deposed())
+		}
+	}
+}
+
+func TestAShortOneWayCutAccusesNoLeader(t *testing.T) {
+	for _, cutMs := range []int64{1300, 2100, 2600, 4100, 8100, 8600, 17_100} {
+		t.Run(fmt.Sprint(cutMs, " ms"), func(t *testing.T) {
+			c := running(t, 5)
+			from := c.nowMs + 3000
+			c.divert = func(m Message) bool { return m.From == 5 && m.To == 1 && c.nowMs >= from && c.nowMs < from+cutMs }
+			c.keepProposing(30*time.Second, 5)
+			c.expectNoAccusation()
+		})
+	}
+}
+
+func TestKeepersThatReachNoMajorityAccuseNoLeader(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.From >= 4 && m.To < 4 }
+	c.insist(3*time.Minute, small, 4, 5)
+	c.expectNoAccusation()
+	c.divert = nil
+	c.commit(4)
+	c.expectNoAccusation()
+}
+
+func TestAKeeperFollowsAgainOnceItsComplaintIsAlone(t *testing.T) {
+	c, pair := running(t, 5), []uint64{4, 5}
+	c.divert = func(m Message) bool { return slices.Contains(pair, m.From) && !slices.Contains(pair, m.To) }
+	for _, id := range pair {
+		c.keepers[id].following.conduct.offers.accusesUntilTick = accuseTicks
+	}
+	c.until("keeper 4 to leave", func() bool { return c.keepers[4].following.conduct.deposed })
+	c.start(5)
+	c.divert = nil
+	c.commit(4)
+}
