@@ -80,7 +80,7 @@ func TestTheAuthorityIsReplacedWhileEpochsRun(t *testing.T) {
 	var epochs []settled
 	until(t, "the backup has the last epoch", func() bool {
 		run("keeper backup --verify --config keeper-3/keeper.toml backup")
-		epochs = readBackup(file("backup"))
+		epochs = readBackup(t, file("backup"))
 		return uint64(len(epochs)) >= last
 	})
 	wantPaidAndNothingBurnt(t, epochs, last)

@@ -227,6 +227,7 @@ func (d *doomed) recover(due byName, flags ...string) {
 	t, p, program := d.t, d.payer, filepath.Join(d.bin, "assay")
 	p.dir = copyOf(t, d.dir)
 	layout := setup.Layout(t.TempDir())
+	flags = append(flags, "--ended", "2000-01-01T00:00:00Z") // the copy is of the backup as it was left
 	runIn(t, ".", nil, append([]string{program, "init", "--force", "--dir", string(layout), "--from-backup", copyOf(t, d.backup.folder), "--deal", freePair(t)}, flags...)...)
 	defer startProcess(t, exec.Command(program, "keeper", "--config", filepath.Join(layout.Keeper(1), "keeper.toml")))()
 	defer p.moveTo(layout)()

@@ -83,12 +83,12 @@ type settled struct {
 	payouts       map[string]*pb.Payout
 }
 
-func readBackup(dir string) (epochs []settled) {
+func readBackup(t *testing.T, dir string) (epochs []settled) {
 	b := get(backup.Open(dir))
 	defer b.Close()
 	for number := uint64(1); number <= b.Epoch; number++ {
 		e := settled{payouts: map[string]*pb.Payout{}}
-		for item, err := range b.Export(number, true) {
+		for item, err := range b.Export(t.Context(), number, true) {
 			switch item := get(item, err).GetItem().(type) {
 			case *pb.ExportResponse_Before:
 				e.before = item.Before
@@ -109,7 +109,7 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	dir := t.TempDir()
 	followPage(t, "deployment.md", dir)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
-	epochs := readBackup(filepath.Join(dir, "old-backup"))
+	epochs := readBackup(t, filepath.Join(dir, "old-backup"))
 	if len(epochs) < 4 {
 		t.Fatalf("only %d epochs settled", len(epochs))
 	}

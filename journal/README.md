@@ -611,3 +611,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 102 | [A frozen site or dropped connections cost hosts an epoch](bug-102-waits-without-a-deadline.md) |
 | 106 | [The verifiers failed honest epochs, and passed a damaged one](bug-106-the-verifiers-disagreed.md) |
 | 107 | [The explorer dropped verdicts, and gave wrong figures](bug-107-the-explorer-was-wrong.md) |
+| 83 | [A stale copy of the backup founded a network](bug-83c-a-stale-copy-founded-a-network.md) |
+| 83 | [The last settled epoch had no export after a disaster](bug-83d-the-last-epoch-had-no-export.md) |

@@ -12,6 +12,8 @@ Keepers that began to stream to an old backup deleted the proofs of 11 epochs of
 
 **Test.** `TestABackupKeepsItsProofsUntilItIsToldToKeepFewer`. **Cost.** An earlier release's backup grows until its operator gives the number once.
 
+**A wrong guess.** The flag was at first taken as given if it had any value. A model tester found that the keeper's config sets it too, so `--config FILE --verify` still deleted proofs (`TestOnlyTheCommandLineLowersABackupsRetention`).
+
 ## A confirmed debit
 
 All keepers were rolled back to just before a debit. Their next epoch replaced the piece that had it.

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -70,7 +71,7 @@ answers. What could be copied is kept.` + placeHelp,
 		if b.KeepersBucket, err = openBucket(cmd.Context(), "bucket", *keepers); err != nil {
 			return err
 		}
-		if cmd.Flags().Changed("keep-openings") {
+		if config.IsTyped(cmd.Flag("keep-openings")) {
 			if err := b.SetRetention(*keep); err != nil {
 				return badIfDamaged(err)
 			}

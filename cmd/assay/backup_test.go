@@ -76,7 +76,7 @@ func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Confi
 		if id != keeperID {
 			return
 		}
-		if id == 1 {
+		if isNew, _ := disk.IsEmpty(data); id == 1 && isNew {
 			noError(t, setup.Found(data, config.Network, id))
 		}
 		config.Data = files
@@ -246,5 +246,20 @@ func TestTheVeryLastOrderReachesACopyAndARefounding(t *testing.T) {
 		if err != nil || len(genesis.GetOrders()) != 1 {
 			t.Errorf("with %v it has the orders %v (%v)", flags, genesis.GetOrders(), err)
 		}
+	}
+}
+
+func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
+	t.Parallel()
+	c, data := settledOnDisk(t)
+	folder := filepath.Join(t.TempDir(), "backup")
+	keepsProofsWith := func(flags ...string) bool {
+		expectOn(t, c, keeperCommand(), 0, "holds 1 settled", append([]string{"backup", "--data", data, folder}, flags...)...)
+		_, err := os.Stat(filepath.Join(folder, setup.ArchiveFolder, archive.File{Epoch: 1, Part: archive.Proofs}.Name()))
+		return err == nil
+	}
+	got := []bool{keepsProofsWith(), keepsProofsWith("--verify", "--config", fileHolding(t, "keep-openings = 0")), keepsProofsWith("--keep-openings", "0")}
+	if !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("it keeps its proofs by default, with the keeper's config, and with the flag: %v", got)
 	}
 }

@@ -90,7 +90,7 @@ func exportItems(ctx context.Context, network *networkFile, from string, epoch u
 		if err != nil {
 			return nil, nil, badIfDamaged(err)
 		}
-		return b.Export(epoch, !withoutOpenings), func() { _ = b.Close() }, nil
+		return b.Export(ctx, epoch, !withoutOpenings), func() { _ = b.Close() }, nil
 	}
 	c, err := network.connectToShow(client.Options{})
 	if err != nil {

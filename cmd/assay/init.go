@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,12 +20,12 @@ import (
 )
 
 type initFlags struct {
-	dir, name, hosts, backup string
-	bucket                   string
-	deal, force              bool
-	relays, survivors        []string
-	params                   *paramChanges
-	totals                   weights.Totals
+	remains
+	dir, name, hosts string
+	deal, force      bool
+	relays           []string
+	params           *paramChanges
+	totals           weights.Totals
 }
 
 func init() { root.AddCommand(initCommand()) }
@@ -47,7 +48,8 @@ invitation. All secrets are then made here, which suits a network on one machine
 
 With --from-backup, the new network takes over the accounts, weights, settings and
 order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
-where that is longer, and the claims of the open epoch are refunded.`,
+where that is longer, and the claims of the open epoch are refunded. A backup that
+payments waited for is refused as an older copy unless it reaches the time in --ended.`,
 		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -60,6 +62,7 @@ where that is longer, and the claims of the open epoch are refunded.`,
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from the backup at a `place`, which is a folder or s3://...")
 	flags.StringArrayVar(&f.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
 	flags.StringVar(&f.bucket, "bucket", "", "with --survivor, the `URL` of the bucket that has the old keepers' old epochs")
+	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now)")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -80,8 +83,8 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if len(f.relays) > 0 && !f.deal {
 		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
 	}
-	if len(f.survivors) > 0 && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
-		return errors.New("--survivor needs --from-backup, and a control total needs --hosts")
+	if (len(f.survivors) > 0 || !f.ended.IsZero()) && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
+		return errors.New("--ended or --survivor needs --from-backup, and a control total needs --hosts")
 	}
 	if f.bucket != "" && len(f.survivors) == 0 {
 		return errors.New("--bucket needs --survivor; new keepers take theirs from `assay keeper --bucket`")
@@ -130,7 +133,7 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 		start.Module = module
 		return start, "", nil
 	}
-	start, report, err = succeed(cmd.Context(), f.backup, f.survivors, f.bucket)
+	start, report, err = f.succeed(cmd.Context())
 	if err != nil {
 		return nil, "", badIfDamaged(err)
 	}

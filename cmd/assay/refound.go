@@ -1,29 +1,41 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// remains is what is left of a network, as its operator gives it.
+type remains struct {
+	backup    string
+	survivors []string
+	// bucket has the survivors' old epochs.
+	bucket string
+	// ended is a time after which the network confirmed no order.
+	ended time.Time
+}
+
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
 // The report says in sentences how far that state reaches.
-func succeed(ctx context.Context, folder string, survivors []string, theirBucket string) (start *operator.Start, report string, _ error) {
-	b, err := backup.Open(folder)
+func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
+	b, err := backup.Open(r.backup)
 	if err != nil {
 		return nil, "", err
 	}
 	defer b.Close()
-	if b.KeepersBucket, err = openBucket(ctx, "bucket", theirBucket); err != nil {
+	if b.KeepersBucket, err = openBucket(ctx, "bucket", r.bucket); err != nil {
 		return nil, "", err
 	}
-	for _, data := range survivors {
+	for _, data := range r.survivors {
 		if err := b.Salvage(ctx, data, keeper.DefaultKeepOpenings); err != nil {
 			return nil, "", fmt.Errorf("--survivor %s: %w", data, err)
 		}
@@ -32,9 +44,12 @@ func succeed(ctx context.Context, folder string, survivors []string, theirBucket
 	if err != nil {
 		return nil, "", err
 	}
+	if err := r.checkReach(books); err != nil {
+		return nil, "", err
+	}
 	report = fmt.Sprintf("This is a new network. It takes over from %q at entry %d, in epoch %d", b.Network.GetName(), books.GetIndex(), books.GetEpoch())
 	if books.GetStamp() > 0 {
-		report += ", of " + time.UnixMilli(books.GetStamp()).UTC().Format(time.RFC3339)
+		report += ", of " + utcText(books.GetStamp())
 	}
 	report += ". That epoch's claims are refunded.\n"
 
@@ -46,8 +61,7 @@ func succeed(ctx context.Context, folder string, survivors []string, theirBucket
 	}
 	start = operator.Succeeding(books.Checkpoint)
 	if books.Awaited {
-		report += "Payments waited for this backup until then. It CANNOT show whether the old network went on: " +
-			"if this is an older copy of the backup, every later order is lost.\n"
+		report += "Payments waited for this backup until then. It has every order that was confirmed by that time, and no later one.\n"
 	} else {
 		report += "Payments did NOT wait for this backup, so any later order is lost.\n"
 	}
@@ -65,6 +79,18 @@ func succeed(ctx context.Context, folder string, survivors []string, theirBucket
 		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)
 	}
 	return start, report, nil
+}
+
+// checkReach refuses an older copy of a backup that payments waited for. Its files are those of a network that ended earlier, so only the time can tell.
+func (r remains) checkReach(books backup.Books) error {
+	ended := cmp.Or(r.ended, time.Now())
+	gap := ended.Sub(time.UnixMilli(books.GetStamp()))
+	if !books.Awaited || gap <= backups.LongestLag {
+		return nil
+	}
+	return fmt.Errorf("the backup's log ends at %s, which is %v before %s, so it may be an older copy that lacks confirmed orders; "+
+		"use the backup itself or add a --survivor, and give --ended the time at which the old network or its backup failed",
+		utcText(books.GetStamp()), gap.Round(time.Second), utcText(ended.UnixMilli()))
 }
 
 // endTokens drops all owners' tokens, and counts them. Look-ups show a token as revoked before the backup has that.

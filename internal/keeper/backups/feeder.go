@@ -23,6 +23,8 @@ import (
 const (
 	// streamEvery is the longest that an entry waits. An order or a settlement is streamed at once.
 	streamEvery = 10 * time.Second
+	// LongestLag is how far the log of a sound backup can end before its network did: the waits for an entry and its turn, and one slow write.
+	LongestLag = core.IdleTick + streamEvery + troubleAfter
 	// After a failure, the pause doubles from firstPause. A try at copying epochs reads far more than one at streaming.
 	firstPause, longestStreamPause, longestCopyPause = 20 * time.Millisecond, time.Second, 15 * time.Second
 	// stopPatience is how long a keeper that stops waits for a backup that hangs.

@@ -29,8 +29,8 @@ func TestAReleasedBackupExportsAsBefore(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format uint32) {
 		b, answers := openReleasedBackup(t, format), unpackFolder(t, format, "answers")
 		check(t, b.Verify(t.Context()))
-		expectReleasedExport(t, exportBytes(t, b.Export(1, false)), filepath.Join(answers, "pruned", epochName(1)))
-		expectReleasedExport(t, exportBytes(t, b.Export(2, true)), filepath.Join(answers, "exports", epochName(2)))
+		expectReleasedExport(t, exportBytes(t, b.Export(t.Context(), 1, false)), filepath.Join(answers, "pruned", epochName(1)))
+		expectReleasedExport(t, exportBytes(t, b.Export(t.Context(), 2, true)), filepath.Join(answers, "exports", epochName(2)))
 	})
 }
 
@@ -155,7 +155,7 @@ func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
 			return b.Epoch == openEpoch
 		})
 		check(t, b.Verify(t.Context()))
-		if string(exportBytes(t, b.Export(openEpoch, true))) != string(exportBytes(t, n.client.Export(n.ctx, openEpoch))) {
+		if string(exportBytes(t, b.Export(t.Context(), openEpoch, true))) != string(exportBytes(t, n.client.Export(n.ctx, openEpoch))) {
 			t.Error("the backup's export differs from the keepers'")
 		}
 	})

@@ -134,7 +134,7 @@ func (m *market) expectHalt(name string) {
 func (m *market) expectRefounding(program string, rules uint32) {
 	m.t.Helper()
 	next := setup.Layout(m.t.TempDir())
-	m.expect(program, fmt.Sprintf("init --deal --from-backup backup --dir %s %s,%s", next, m.address(), m.address()), 0)
+	m.expect(program, fmt.Sprintf("init --deal --from-backup backup --ended 2000-01-01T00:00:00Z --dir %s %s,%s", next, m.address(), m.address()), 0)
 	if got := get(setup.LoadGenesis(next.Genesis(), get(client.ReadNetwork(next.Network())))).GetVersion(); got != rules {
 		m.t.Errorf("the new network has rules %d, want %d", got, rules)
 	}

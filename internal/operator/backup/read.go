@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
-	"iter"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -63,31 +61,13 @@ func (b *Backup) storeOf(a *archive.Archive) *epochs.Store {
 // storeWith returns the stored epochs, if the given one was sealed by the network of the backup's network file.
 func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 	if number == 0 || number > b.Epoch {
-		return nil, fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.place.path(""), b.Epoch, number)
+		return nil, b.errEndsAt(b.Epoch, number)
 	}
 	store := b.storeOf(b.archive)
 	_, err := store.Epoch(number)
 	return store, err
 }
 
-var errEnough = errors.New("the reader has stopped")
-
-// Export yields what a keeper would export for an epoch.
-func (b *Backup) Export(epoch uint64, withOpenings bool) iter.Seq2[*pb.ExportResponse, error] {
-	return func(yield func(*pb.ExportResponse, error) bool) {
-		store, err := b.storeWith(epoch)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		err = store.Export(b.Network, epoch, withOpenings, func(item *pb.ExportResponse) error {
-			if !yield(item, nil) {
-				return errEnough
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, errEnough) {
-			yield(nil, err)
-		}
-	}
+func (b *Backup) errEndsAt(last, wanted uint64) error {
+	return fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.place.path(""), last, wanted)
 }

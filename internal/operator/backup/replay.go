@@ -28,15 +28,14 @@ type Books struct {
 
 // Books replays the log that follows the backup's last epoch.
 func (b *Backup) Books(ctx context.Context) (Books, error) {
-	last, err := b.Checkpoint()
+	last, replayed, err := b.lastLedger()
 	if err != nil {
 		return Books{}, err
 	}
-	replayed, err := ledger.New(b.Network, last, ledger.CombineBLS)
-	if err != nil {
-		return Books{}, err
-	}
-	err = b.readAll(ctx, last, func(e replica.Entry) error { return replay(replayed, e) })
+	err = b.readAll(ctx, last, func(e replica.Entry) error {
+		_, err := replay(replayed, e)
+		return err
+	})
 	if err := b.checkNotOvertaken(); err != nil {
 		return Books{}, err
 	}
@@ -70,14 +69,27 @@ func (b *Backup) checkNotOvertaken() error {
 	if added, err := b.archive.Has(b.Epoch + 1); !added {
 		return err
 	}
-	return fmt.Errorf("%w: a keeper added an epoch while it was read; stop the keepers, or run this again", ErrIncomplete)
+	return errOvertaken
 }
 
-func replay(l *ledger.Ledger, e replica.Entry) error {
-	if _, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data)); err != nil {
-		return fmt.Errorf("replay entry %d: %w", e.Index, err)
+var errOvertaken = fmt.Errorf("%w: a keeper added an epoch while it was read; stop the keepers, or run this again", ErrIncomplete)
+
+// lastLedger returns the state after the last epoch, and a ledger that goes on from there.
+func (b *Backup) lastLedger() (*pb.Checkpoint, *ledger.Ledger, error) {
+	last, err := b.Checkpoint()
+	if err != nil {
+		return nil, nil, err
 	}
-	return nil
+	l, err := ledger.New(b.Network, last, ledger.CombineBLS)
+	return last, l, err
+}
+
+func replay(l *ledger.Ledger, e replica.Entry) (ledger.Applied, error) {
+	applied, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
+	if err != nil {
+		return applied, fmt.Errorf("replay entry %d: %w", e.Index, err)
+	}
+	return applied, nil
 }
 
 // earlierBooks takes an epoch of earlier rules through the steps of an upgrade that need no keeper.

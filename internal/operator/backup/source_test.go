@@ -89,7 +89,7 @@ func (m *market) expectWhole(dir string, last uint64) {
 		},
 	}))
 	for number := uint64(1); number <= last; number++ {
-		for item, err := range b.Export(number, true) {
+		for item, err := range b.Export(m.t.Context(), number, true) {
 			get(item, err)
 		}
 	}

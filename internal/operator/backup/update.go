@@ -191,7 +191,7 @@ func (u update) checkSkipped(ctx context.Context, from *pb.Checkpoint, after uin
 		return err
 	}
 	err = u.log.Read(ctx, from, func(e replica.Entry) error {
-		applied, err := replayed.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
+		applied, err := replay(replayed, e)
 		switch {
 		case err != nil:
 			return err

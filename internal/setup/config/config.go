@@ -29,10 +29,20 @@ func Variable(flag string) string {
 	return "ASSAY_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
 }
 
+// typed marks the flags that were set before Apply.
+const typed = "typed"
+
+// IsTyped reports whether Apply found a flag on the command line. The environment and the file may be meant for another command.
+func IsTyped(f *pflag.Flag) bool {
+	_, marked := f.Annotations[typed]
+	return marked
+}
+
 // Apply sets each flag that the command line has left alone. The file may also
 // hold the settings of the related flag sets; any other is an error. Relative
 // paths in it start from its own folder.
 func Apply(flags *pflag.FlagSet, related ...*pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) { err = errors.Join(err, flags.SetAnnotation(f.Name, typed, nil)) })
 	flags.VisitAll(func(f *pflag.Flag) {
 		if value := os.Getenv(Variable(f.Name)); value != "" && !f.Changed && err == nil {
 			if err = flags.Set(f.Name, value); err != nil {
