@@ -39,6 +39,7 @@ export function checkBatch({ rules, networkId, signers, roster }: Books, batch: 
     demand(batch.signature.length + batch.witnesses.length === 0, "its batch has a field of version 5");
     return;
   }
+  demand(batch.version <= Math.max(rules, SIGNED_BATCHES), `its batch has version ${batch.version}`);
   demand(isSigned(signers, batch, batchHash(networkId, batch)), `its batch is not signed by keeper ${batch.keeper}`);
   const openings = batch.commands.filter(({ kind }) => kind.case === "opening").length;
   demand(openings <= MAX_OPENINGS, `its batch has ${openings} openings`);

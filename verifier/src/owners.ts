@@ -136,6 +136,7 @@ export class Owners {
     const subjects = seenIndex > 0n ? [own, enrolmentSubject(ownerKey, tokenKey)] : [own];
     if (books.rules >= 6 && (epoch + 1n < books.epoch || !isLive(books, { epoch, seenIndex }, subjects))) return;
     const [machine, change] = [this.accountOf(host), { machine: host, newSigner: EMPTY, allowance: token.allowance }];
+    if (same(machine.owner, ownerKey) && (name === "" || name === machine.name)) return;
     const fits = !books.accounts.has(hex(host)) && this.machinesOf(ownerKey) < MAX_MACHINES;
     if (!fits || !this.mayName(name, owner, machine) || !this.canPay(owner, books.params.fee, [change])) {
       const refusals = (this.refusedEnrolments.get(hex(ownerKey)) ?? 0) + 1;

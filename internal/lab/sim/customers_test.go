@@ -34,7 +34,7 @@ func (w *world) serveCustomers() {
 }
 
 func TestCustomersServeThemselvesBesideFaults(t *testing.T) {
-	const seeds = 10
+	const seeds = 30
 	total := tally{counts: map[string]int{}}
 	t.Cleanup(func() {
 		judged := total.counts["judged under cash"]

@@ -59,7 +59,8 @@ export interface Plan {
 export function planOf(seed: number, latest: number): Plan {
   const [phase, pruned] = [PHASES[seed % 10], seed % 3 === 0];
   const from = seed % 30 >= 20 ? 1 : latest - 1;
-  if (phase) return { seed, version: from, upgrade: { to: latest, in: phase }, pruned };
+  // Later rules are activated between epochs, which the invented markets do.
+  if (phase && latest <= 5) return { seed, version: from, upgrade: { to: latest, in: phase }, pruned };
   return { seed, version: latest === 2 && seed % 10 === PHASES.length ? 1 : latest, pruned };
 }
 

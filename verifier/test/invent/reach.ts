@@ -281,7 +281,7 @@ export const UNDER_A_MODULE: Situations = {
     epoch.dutiesExcused && hosts.some(({ payout }) => payout?.wrongVotes),
 };
 
-const inASettlement = (rules: number) => at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], rules - 2);
+const inASettlement = (rules: number) => at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], Math.min(rules, 5) - 2);
 
 const POSTS_PER_QUARTER = 8;
 const NINTH_POST = "a ninth post in a quarter";
@@ -299,7 +299,9 @@ export function situations(rules: number): string[] {
     ...WITH_SIGNED_BATCHES,
     ...UNDER_RULES_5,
   });
-  if (rules === 5) return underRules5.filter((name) => !/older version|upgrade|^grace in|delayed/.test(name));
+  const since5 = underRules5.filter((name) => !/older version|upgrade|^grace in|delayed/.test(name));
+  if (rules === 5) return since5;
+  if (rules > 5) return since5.filter((name) => !/close-out|began again under rules 5/.test(name));
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 
