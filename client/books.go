@@ -14,7 +14,7 @@ import (
 // Books returns the network's totals at the end of an epoch, or so far in the open one, which 0 stands for. Two keepers have given the same.
 func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	// The network file may list keepers that have gone.
-	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
+	if _, err := c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil {
 		return nil, err
 	}
 	figures, err := confirm(ctx, c, (*Client).Figures, []uint64{epoch}, func(figures []*pb.Figures) string {

@@ -70,7 +70,7 @@ groups:
       - alert: AssayPoolUnderpays
         expr: max(assay_keeper_pool_used_ratio and assay_keeper_ready == 1) < 0.8
         labels: {severity: page}
-        annotations: {summary: "A past peak of work holds pay over a fifth under what the pool allows. Run assay params --reset-pool."}
+        annotations: {summary: "A past peak of work holds pay over a fifth under what the pool allows. assay status names the class. Run assay params --reset-pool, or assay class set NAME --reset-pool."}
       - record: assay:rewards
         expr: max(assay_keeper_settled_rewards and assay_keeper_ready == 1) or (assay:rewards and on() up{job="assay-keeper"})
       - alert: AssayRewardsJumped

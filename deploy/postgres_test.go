@@ -40,7 +40,7 @@ func newPostgres(t *testing.T) *postgres {
 		p.as = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 		get(0, os.Chown(p.dir, uid, gid))
 	}
-	if out, err := p.command("initdb", "--auth=trust", "--username=books", "--encoding=UTF8", "--no-sync").CombinedOutput(); err != nil {
+	if out, err := p.command("initdb", "--auth=trust", "--username=books", "--encoding=SQL_ASCII", "--locale=C", "--no-sync").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, out)
 	}
 	// Outgoing connections come from 127.0.0.1, so none takes this port while the server is down.
@@ -128,7 +128,7 @@ func TestThePostgreSQLCopyEqualsTheBooksAfterKillsAtAnyPoint(t *testing.T) {
 		return count
 	}
 	for round := range rounds {
-		order := &pb.Order{Id: fmt.Sprint(`pay\out "`, round), Epoch: c.Epoch().GetNumber()}
+		order := &pb.Order{Id: fmt.Sprint(`pay\out "`+"\u2028", round), Epoch: c.Epoch().GetNumber()}
 		for range rowsARound {
 			order.Transfers = append(order.Transfers, &pb.Transfer{Host: c.Hosts[rand.N(len(c.Hosts))].Public(), Credit: 1 << 44, Debit: 1 + rand.Uint64N(999)})
 		}

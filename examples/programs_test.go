@@ -119,6 +119,26 @@ func TestTheExampleHostRunsAModule(t *testing.T) {
 	}
 }
 
+func TestTheExampleHostIsPaidFromAPoolInASmallClass(t *testing.T) {
+	m := newMarket(t)
+	params := m.Epoch().GetParams()
+	params.RewardPool, params.SmallBelow = 1_000_000, 100
+	get(m.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: m.Operator.Order(&pb.Order{Id: "pool", Epoch: 1, Params: params})}))
+	m.run(m.example("credit", "--operator-key", m.Layout.OperatorKey(), "--id", "first", m.key, fmt.Sprint(credit)))
+	cmd := m.example("host", "--dir", m.dir, "--max-score", fmt.Sprint(score))
+	get(0, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+	for epoch := uint64(1); epoch <= 3; epoch++ {
+		m.awaitClaims(epoch, goHosts+1)
+		m.RunTo(epoch, pb.Phase_PHASE_VALIDATION)
+		m.Until("all have opened", func() bool { e := m.Epoch(); return e.GetNumber() > epoch || e.GetCounts().GetOpened() == goHosts+1 })
+		m.RunTo(epoch+1, pb.Phase_PHASE_WORK)
+	}
+	if p := m.record(3, m.key).GetPayout(); p.GetReward() == 0 {
+		t.Errorf("the example should be paid: %v", p)
+	}
+}
+
 func TestTheExampleHostClaimsAgainAfterAnUnfundedRefusal(t *testing.T) {
 	m := newMarket(t)
 	m.run(m.example("credit", "--operator-key", m.Layout.OperatorKey(), "--id", "first", m.key, fmt.Sprint(credit)))

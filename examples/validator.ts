@@ -78,6 +78,7 @@ export class Validator {
   /** Goes on until each of the claims has this validator's votes, or needs none. */
   private async vote(round: Round, among: number[]): Promise<void> {
     const { keepers, key, epoch, signal } = this.attempt;
+    if (this.seal.small) return;
     const duties = this.dutiesAmong(round, among);
     const pending = [...duties.keys()];
     while (pending.length > 0) {

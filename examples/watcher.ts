@@ -8,7 +8,7 @@ import { same } from "../verifier/src/frame.js";
 import { paramsHash, sealId, shareMessage, snapshotHash } from "../verifier/src/hashes.js";
 import { namesModule } from "../verifier/src/puzzle.js";
 import type { Keepers } from "./keepers.js";
-import { MODULE_RULES, RULES } from "./rules.js";
+import { MARKET_RULES, MODULE_RULES, RULES } from "./rules.js";
 
 const SHORTEST_POLL_MS = 1_000;
 const LONGEST_POLL_MS = 25_000;
@@ -50,7 +50,7 @@ export class Watcher {
     const waitMs = BigInt(this.pollMs());
     const { epoch, standing, now } = await keepers.call(
       NodeService.method.watch,
-      { afterRevision: this.epoch.revision, waitMs, host, ...keepers.known, rules: MODULE_RULES },
+      { afterRevision: this.epoch.revision, waitMs, host, ...keepers.known, rules: MARKET_RULES },
       { waitMs, check: (answer) => this.check(answer) },
     );
     if (!epoch || !standing) return;

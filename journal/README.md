@@ -613,3 +613,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 107 | [The explorer dropped verdicts, and gave wrong figures](bug-107-the-explorer-was-wrong.md) |
 | 83 | [A stale copy of the backup founded a network](bug-83c-a-stale-copy-founded-a-network.md) |
 | 83 | [The last settled epoch had no export after a disaster](bug-83d-the-last-epoch-had-no-export.md) |
+| 109 | [Examples stopped, and answers misled](bug-109a-misleading-answers.md) |

@@ -63,7 +63,7 @@ func (w *Watcher) Largest() (largest Head) {
 func (w *Watcher) Check(ctx context.Context, keeper *pb.Keeper, source Source) (Head, error) {
 	answer, err := source.GetHead(ctx, new(pb.GetHeadRequest))
 	if err != nil {
-		return Head{}, err
+		return Head{}, fmt.Errorf("the head of keeper %d: %w", keeper.GetId(), err)
 	}
 	head, err := OpenHead(w.network, []*pb.Keeper{keeper}, answer.GetHead())
 	if err != nil {

@@ -3,6 +3,8 @@ package proof_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -64,5 +66,18 @@ func TestOneHistoryTakesAProofOfEveryHeadSeen(t *testing.T) {
 		if _, split := errors.AsType[*proof.Fork](err); w.OneHistory() != c.joined || split != c.split {
 			t.Errorf("%s: one history is %t, and the last check gives %v", name, w.OneHistory(), err)
 		}
+	}
+}
+
+type silent struct{ history }
+
+func (silent) GetHead(context.Context, *pb.GetHeadRequest) (*pb.GetHeadResponse, error) {
+	return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the relay cannot reach that keeper")
+}
+
+func TestASilentKeeperIsNamed(t *testing.T) {
+	_, network := load(t)
+	if _, err := proof.NewWatcher(network).Check(t.Context(), &pb.Keeper{Id: 2}, silent{}); !strings.Contains(fmt.Sprint(err), "keeper 2") {
+		t.Errorf("got %v", err)
 	}
 }

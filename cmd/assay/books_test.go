@@ -100,3 +100,14 @@ func TestTheBooksStayExactPast64Bits(t *testing.T) {
 	expectOn(t, c, ordersCommand(), 0, sum+","+sum, "--csv")
 	expectOn(t, c, followCommand(), 0, `"debited":`+sum, "--json", "--to", "1")
 }
+
+func TestTheBooksOfASettledEpochNeedNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	c.Play()
+	c.Until("two keepers have the epoch", func() bool { return min(c.Status(1).GetEpoch().GetNumber(), c.Status(2).GetEpoch().GetNumber()) == 2 })
+	for id := uint64(3); id <= 5; id++ {
+		c.Stop(id)
+	}
+	expectOn(t, c, booksCommand(), 0, "10240", "--to", "1")
+}

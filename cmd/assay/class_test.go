@@ -50,4 +50,6 @@ func TestAClassIsAddedUsedChangedAndRetired(t *testing.T) {
 	class(exitBadInput, "would lose their weight", "retire", "gpu")
 	class(0, "ends with the open epoch", "retire", "gpu", "--force")
 	class(0, "until epoch 3", "list")
+	c.Play()
+	expectOn(t, c, resultsCommand(), 0, ",gpu\n", "--host", "fast", "--csv")
 }

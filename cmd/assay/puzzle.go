@@ -119,6 +119,9 @@ func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options
 	fmt.Fprintf(w, "For hosts with %d cores in all, use five keepers of %d cores, and:\n\n", options.NetworkCores, r.Advice.KeeperCores)
 	fmt.Fprintf(w, "  --puzzle %s --cost %d --min-score %d --max-claims %d --fee %d\n",
 		shellescape.Quote(path), r.Advice.Cost, r.Advice.MinScore, r.Advice.MaxClaims, r.Advice.Fee)
+	if r.Runner != nil {
+		fmt.Fprintln(w, "\nThat needs every keeper to run with this --runner. If they will not, check again without it.")
+	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s\n", warning)
 	}

@@ -70,3 +70,11 @@ func TestPuzzleCheckNamesTheRunnerBeforeItWaitsForIt(t *testing.T) {
 		t.Errorf("it says %q", line)
 	}
 }
+
+func TestAdviceThatRestsOnARunnerAsksForItOnTheKeepers(t *testing.T) {
+	var out strings.Builder
+	report := puzzlecheck.Report{Runner: new(puzzlecheck.Speedup), Advice: new(puzzlecheck.Settings)}
+	if err := printPuzzleReport(&out, "m.wasm", report, puzzlecheck.Options{}); err != nil || !strings.Contains(out.String(), "every keeper to run with this --runner") {
+		t.Errorf("got %q, %v", out.String(), err)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(resultsCommand()) }
@@ -59,6 +60,7 @@ func resultsCommand() *cobra.Command {
 }
 
 // csvWriter returns the writer that has a column for the class if an epoch has classes.
+// Epoch 0 stands for one host's history, which has it too if the host was in a class that is now retired.
 func csvWriter(ctx context.Context, c *client.Client, epoch uint64) func(io.Writer, results.Hosts) error {
 	return func(w io.Writer, hosts results.Hosts) error {
 		found, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch})
@@ -67,6 +69,14 @@ func csvWriter(ctx context.Context, c *client.Client, epoch uint64) func(io.Writ
 			return err
 		case len(found.GetEpoch().GetClasses()) > 0:
 			return results.WriteClassCSV(w, hosts)
+		case epoch == 0:
+			for host, err := range hosts {
+				if err != nil {
+					return err
+				} else if host.GetClass() != protocol.MainClass {
+					return results.WriteClassCSV(w, hosts)
+				}
+			}
 		}
 		return results.WriteCSV(w, hosts)
 	}

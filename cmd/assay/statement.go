@@ -36,6 +36,7 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	span := spanFlags(cmd)
 	epoch := flags.Uint64("epoch", 0, "list only this `epoch`")
 	order := flags.String("order", "", "list only the lines of the order with this `ID`")
+	skip := flags.Uint("skip", 0, "leave out the first `N` lines; with it, a proof has as many of the rest as fit")
 	cmd.MarkFlagsMutuallyExclusive("json", "csv", "proof")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
@@ -47,6 +48,13 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 		defer c.Close()
 		lines := c.Statement(cmd.Context(), args[0], cmp.Or(*epoch, span.first), cmp.Or(*epoch, span.last))
 		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || operator.IsPartOf(l.GetOrder(), *order) })
+		if flags.Changed("skip") {
+			var seen uint
+			lines = keepLines(lines, func(*pb.Line) bool {
+				seen++
+				return seen > *skip && (!*asProof || seen-*skip <= proof.MaxLines)
+			})
+		}
 		write := printStatement
 		switch {
 		case *asProof:
@@ -110,7 +118,7 @@ func proveLines(ctx context.Context, c *client.Client, lines results.Statement) 
 		case err != nil:
 			return nil, err
 		case request.GetEpoch() != 0 && request.GetEpoch() != line.GetEpoch(), len(request.GetLines()) == proof.MaxLines:
-			return nil, fmt.Errorf("a proof holds up to %d lines of one epoch; choose them with --epoch or --order", proof.MaxLines)
+			return nil, fmt.Errorf("a proof holds up to %d lines of one epoch; choose them with --epoch, --order or --skip", proof.MaxLines)
 		}
 		request.Epoch, request.Host, request.Lines = line.GetEpoch(), line.GetHost(), append(request.Lines, line.GetIndex())
 	}

@@ -220,8 +220,13 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
-	if rate := protocol.RateOf(e.GetParams(), e.GetPeakPace()); rate.Lowered() {
-		fmt.Fprintln(w, explain.Pool(rate))
+	for _, class := range protocol.Classes(e) {
+		in := protocol.InClass(e, class)
+		if rate := protocol.RateOf(in.GetParams(), in.GetPeakPace()); rate.Lowered() && len(e.GetClasses()) > 0 {
+			fmt.Fprintf(w, "Class %s: %s\n", protocol.ClassName(class), explain.Pool(rate))
+		} else if rate.Lowered() {
+			fmt.Fprintln(w, explain.Pool(rate))
+		}
 	}
 	if carried := uint64(e.GetCarriedEpochs()); carried > 0 {
 		// A network that was founded from a backup goes on with the count of the old one.

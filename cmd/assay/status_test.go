@@ -90,3 +90,10 @@ func TestStatusNamesNoEpochForATableThatARefoundingCarriedOver(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusShowsTheRateOfEachClassWithAPool(t *testing.T) {
+	gpu := &pb.ClassEpoch{Name: "gpu", Params: &pb.Params{RewardPerUnit: 3, RewardPool: 100}, PeakPace: 200}
+	if out := statusText(t, &pb.NetworkStatus{Epoch: &pb.Epoch{Number: 1, Classes: []*pb.ClassEpoch{gpu}}}); !strings.Contains(out, "Class gpu: The reward pool of 100") {
+		t.Errorf("got %s", out)
+	}
+}

@@ -4,6 +4,7 @@
 Copies the verified feed into PostgreSQL. Kill it at any point and start it again: each
 item is stored with its cursor, and in order, so the table itself says where to go on.
 """
+import json
 import os
 import subprocess
 import sys
@@ -29,7 +30,8 @@ with psycopg.connect(sys.argv[1], autocommit=True) as db:
             unfinished = b""
             while chunk := os.read(follow.stdout.fileno(), 1 << 20):
                 *items, unfinished = (unfinished + chunk).split(b"\n")
-                db.execute(INSERT, [[item.decode() for item in items]])
+                # A database in SQL_ASCII refuses a character that is escaped.
+                db.execute(INSERT, [[json.dumps(json.loads(item), ensure_ascii=False) for item in items]])
         except BaseException:
             follow.kill()
             raise

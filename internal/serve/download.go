@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 type download struct {
 	*Server
 	extension, contentType string
-	write                  func(io.Writer, results.Hosts) error
+	write                  func(io.Writer, *pb.Epoch, results.Hosts) error
 	measures               *lru.Cache[uint64, measure]
 }
 
@@ -49,13 +50,25 @@ func (m *measure) Write(p []byte) (int, error) {
 
 func (s *Server) routeDownloads() {
 	for _, d := range []download{
-		{extension: "csv", contentType: "text/csv; charset=utf-8", write: results.WriteCSV},
-		{extension: "jsonl", contentType: "application/jsonl", write: results.WriteLines},
+		{extension: "csv", contentType: "text/csv; charset=utf-8", write: writeCSV},
+		{extension: "jsonl", contentType: "application/jsonl", write: writeLines},
 	} {
 		d.Server = s
 		d.measures, _ = lru.New[uint64, measure](keptMeasures) // it fails only for a size below 1
 		s.Handle("GET "+downloadsPath+"{epoch}/results."+d.extension, d)
 	}
+}
+
+// writeCSV leaves the files of earlier rules as they were served, without the class.
+func writeCSV(w io.Writer, e *pb.Epoch, hosts results.Hosts) error {
+	if len(e.GetClasses()) > 0 && protocol.RulesOf(e) >= protocol.Version6 {
+		return results.WriteClassCSV(w, hosts)
+	}
+	return results.WriteCSV(w, hosts)
+}
+
+func writeLines(w io.Writer, _ *pb.Epoch, hosts results.Hosts) error {
+	return results.WriteLines(w, hosts)
 }
 
 func (d download) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -105,11 +118,12 @@ func (d download) measure(ctx context.Context, epoch uint64) (file measure, err 
 
 func (d download) writeFile(ctx context.Context, to io.Writer, epoch uint64) error {
 	out := bufio.NewWriterSize(to, 64*kib)
-	hosts := results.WithEarned(d.allHosts(ctx, epoch), func(uint64) (*pb.Epoch, error) {
-		summary, err := guarded(ctx, d.Server, api.RecordServiceGetEpochProcedure, d.config.Record.GetEpoch, &pb.GetEpochRequest{Epoch: epoch})
-		return summary.GetEpoch(), err
-	})
-	if err := d.write(out, hosts); err != nil {
+	summary, err := guarded(ctx, d.Server, api.RecordServiceGetEpochProcedure, d.config.Record.GetEpoch, &pb.GetEpochRequest{Epoch: epoch})
+	if err != nil {
+		return err
+	}
+	hosts := results.WithEarned(d.allHosts(ctx, epoch), func(uint64) (*pb.Epoch, error) { return summary.GetEpoch(), nil })
+	if err := d.write(out, summary.GetEpoch(), hosts); err != nil {
 		return err
 	}
 	return out.Flush()

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"strconv"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/statements"
@@ -29,22 +31,29 @@ func pageKey(token string) (protocol.Key, error) {
 
 func pageSize(asked uint32) int { return int(min(cmp.Or(asked, defaultPageSize), serve.MaxPageSize)) }
 
-// ListHosts uses the next host's key as the page token.
+// ListHosts uses the next host's key as the page token. If the request names no epoch, the token does too, after a dash.
+// Keepers of version 5 cannot read that.
 func (s *Service) ListHosts(ctx context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	if len(r.GetClaims()) > 0 {
 		return s.listClaimants(ctx, r)
 	}
-	from, err := pageKey(r.GetPageToken())
-	if err != nil {
-		return nil, err
+	key, pinned, _ := strings.Cut(r.GetPageToken(), "-")
+	from, badKey := pageKey(key)
+	number, badNumber := strconv.ParseUint(cmp.Or(pinned, "0"), 10, 64)
+	if badKey != nil || badNumber != nil {
+		return nil, errPageToken
 	}
 	size := pageSize(r.GetPageSize())
-	return lookUp(ctx, s, r.GetEpoch(), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
+	return lookUp(ctx, s, cmp.Or(r.GetEpoch(), number), func(e epochs.Epoch) (*pb.ListHostsResponse, error) {
 		hosts, err := e.Hosts(from[:], size+1)
 		if len(hosts) <= size {
 			return &pb.ListHostsResponse{Hosts: hosts}, err
 		}
-		return &pb.ListHostsResponse{Hosts: hosts[:size], NextPageToken: hex.EncodeToString(hosts[size].GetKey())}, err
+		token := hex.EncodeToString(hosts[size].GetKey())
+		if r.GetEpoch() == 0 && protocol.RulesOf(e.Summary()) >= protocol.Version6 {
+			token += fmt.Sprint("-", e.Summary().GetNumber())
+		}
+		return &pb.ListHostsResponse{Hosts: hosts[:size], NextPageToken: token}, err
 	})
 }
 
