@@ -137,7 +137,7 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 			t.note(o)
 		case <-changed:
 		case inForce = <-stillInForce:
-			t.askAll(ctx, inForce, func(k *pb.Keeper) *Client { return c.atLeaver(ctx, k) })
+			t.askAll(ctx, inForce, func(k *pb.Keeper) *Client { return c.AtLeaver(ctx, k) })
 		case <-tiebreakOver:
 			if found {
 				return agreed.answer, agreed.err

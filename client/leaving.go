@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,3 +40,25 @@ func union(first, second []*pb.Keeper) []*pb.Keeper {
 }
 
 func (l *leavers) members() *members { return cmp.Or(l.Load(), new(members)) }
+
+// ConfirmedLeavers returns those of a survey's leaving keepers that have answered, and that no one keeper can have invented:
+// two others name each, or the genesis or a roster that the operator has signed does. [Client.AtLeaver] reaches them.
+func (c *Client) ConfirmedLeavers(survey *pb.NetworkStatus) []*pb.Keeper {
+	confirmed := c.cluster.founders.Load().GetKeepers()
+	var named []*pb.Keeper
+	for _, report := range survey.GetKeepers() {
+		own := countedBy(report.GetStatus())
+		for _, k := range own {
+			if slices.ContainsFunc(named, func(other *pb.Keeper) bool { return proto.Equal(k, other) }) {
+				confirmed = union([]*pb.Keeper{k}, confirmed)
+			}
+		}
+		named = append(named, own...)
+		if roster := report.GetStatus().GetRoster(); protocol.CheckRoster(c.Network(), roster) == nil {
+			confirmed = union(confirmed, roster.GetKeepers())
+		}
+	}
+	return slices.DeleteFunc(WithRoster(c.Network(), &pb.Roster{Keepers: confirmed}).GetKeepers(), func(k *pb.Keeper) bool {
+		return !slices.ContainsFunc(survey.GetLeaving(), func(r *pb.NetworkStatus_Report) bool { return r.GetKeeper() == k.GetId() && r.GetStatus() != nil })
+	})
+}

@@ -27,7 +27,7 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 		ask:  repeater(r),
 		gist: func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
 	}
-	if slices.ContainsFunc(r.GetOrder().GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
+	if debits(r.GetOrder()) {
 		repeats.needs = c.debitKeepers // guard: debit-keepers
 	}
 	if onlyHolds(r.GetOrder()) {
@@ -43,6 +43,25 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 		return nil, first.err // a repeat may only be told that the order is void
 	}
 	return nil, agreed.err
+}
+
+func debits(o *pb.Order) bool {
+	return slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 })
+}
+
+// CheckDebitKeepers fails if an order debits, and too few keepers serve to confirm that. PostOrder would take the funds all the same.
+func (c *Client) CheckDebitKeepers(ctx context.Context, order *pb.Order) error {
+	if !debits(order) {
+		return nil
+	}
+	_, err := agreement[*pb.GetSettingsResponse]{
+		ask: func(ctx context.Context, keeper *Client) (*pb.GetSettingsResponse, error) {
+			return keeper.GetSettings(ctx, new(pb.GetSettingsRequest))
+		},
+		gist:  func(*pb.GetSettingsResponse) string { return "" },
+		needs: c.debitKeepers,
+	}.reach(ctx, c)
+	return err
 }
 
 // debitKeepers returns how many of a roster's keepers must have a debit.

@@ -251,3 +251,23 @@ func TestOneFaultyKeeperSwallowsNoGoodbye(t *testing.T) {
 		}
 	})
 }
+
+func TestOneKeeperInventsNoLeaver(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, _ := liarFirst(t)
+		naming := func(address string) *pb.NetworkStatus_Report {
+			return &pb.NetworkStatus_Report{Status: &pb.GetStatusResponse{Leaving: []*pb.Keeper{{Id: 9, Address: address}, {Id: 9, Address: address}}}}
+		}
+		survey := &pb.NetworkStatus{Leaving: []*pb.NetworkStatus_Report{{Keeper: 9, Status: new(pb.GetStatusResponse)}}}
+		for _, address := range []string{"invented:1", "true:1"} {
+			survey.Keepers = append(survey.Keepers, naming(address))
+			if got := c.ConfirmedLeavers(survey); len(got) > 0 {
+				t.Errorf("one keeper's word gives %v", got)
+			}
+		}
+		survey.Keepers = append(survey.Keepers, naming("true:1"))
+		if got := c.ConfirmedLeavers(survey); len(got) != 1 || got[0].GetAddress() != "true:1" {
+			t.Errorf("two keepers' word gives %v", got)
+		}
+	})
+}

@@ -53,8 +53,8 @@ func (c *Client) witness(k *pb.Keeper) *Client {
 	return c.Via(k.GetId())
 }
 
-// atLeaver is At for a keeper that the client's roster lacks. Its connection ends with ctx.
-func (c *Client) atLeaver(ctx context.Context, k *pb.Keeper) *Client {
+// AtLeaver is At for a keeper that the client's roster lacks. Its connection ends with ctx.
+func (c *Client) AtLeaver(ctx context.Context, k *pb.Keeper) *Client {
 	at := c.At(k.GetId())
 	at.pinned = c.cluster.newEndpoint(target{id: k.GetId(), address: k.GetAddress(), key: k.GetKey()})
 	context.AfterFunc(ctx, at.pinned.hangUp)

@@ -64,7 +64,7 @@ func newPayerWith(t *testing.T, bin string, c *keepertest.Cluster) payer {
 
 // allow puts the recipe's key in force.
 func (p payer) allow() {
-	get(0, p.AsOperator().SetPaymentsKey(p.t.Context(), keys.Public(get(keys.Load(filepath.Join(p.dir, "payments.key"))))))
+	get(p.AsOperator().SetPaymentsKey(p.t.Context(), keys.Public(get(keys.Load(filepath.Join(p.dir, "payments.key"))))))
 }
 
 // writeOnly leaves a payout as a crash before its debit does.

@@ -20,5 +20,5 @@ An enrolment counts for two epochs, where it did for 1,440. One from a program o
 
 `TestKnownIssueSomeRefusalsAreNotFinal` shows both.
 
-- **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. The command could give that refusal another exit code, but scripts and tests rely on 2 for a revoked key.
+- **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`).
 - **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. It needs a date, as an enrolment has. That was not tried.

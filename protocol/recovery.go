@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
@@ -86,4 +88,16 @@ func RefoundedRecovery(old *pb.Recovery, now int64) *pb.Recovery {
 		r.TakeoverAt = now + r.GetKey().GetDelayMs()
 	}
 	return r
+}
+
+// RepeatsAppointment reports whether a step asks for just what is in force or waits, so that it could only start a wait or be refused.
+func RepeatsAppointment(r *pb.Recovery, step *pb.RecoveryStep) bool {
+	stands, countersigner := r.GetKey(), step.GetCountersigner()
+	if r.GetTakeoverAt() != 0 || len(countersigner) > 0 && (r.GetNext() != nil || bytes.Equal(countersigner, stands.GetKey())) {
+		return false
+	}
+	if r.GetNext() != nil {
+		stands = r.GetNext()
+	}
+	return bytes.Equal(stands.GetKey(), step.GetAppoint().GetKey()) && stands.GetDelayMs() == step.GetAppoint().GetDelayMs()
 }

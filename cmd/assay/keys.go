@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,12 @@ func keysCommand() *cobra.Command {
 		grantCommand(f), revokeCommand(f), jointKeyCommand(), recoveryKeyCommand(f), recoverCommand(f),
 		&cobra.Command{
 			Use: "new FILE", Short: "Make a key, unless the file exists, and print its public half", Args: cobra.ExactArgs(1),
-			RunE: func(cmd *cobra.Command, args []string) error { return printNewKey(cmd, args[0]) },
+			RunE: func(cmd *cobra.Command, args []string) error {
+				if _, err := os.Stat(args[0]); err == nil {
+					cmd.PrintErrf("This key is NOT new: %s exists already. After a theft, make one under another name.\n", args[0])
+				}
+				return printNewKey(cmd, args[0])
+			},
 		},
 		&cobra.Command{
 			Use: "payments PUBLIC-KEY", Short: "Let a key debit and do nothing else, in place of any other", Args: cobra.ExactArgs(1),
@@ -58,10 +64,14 @@ func setPaymentsKey(cmd *cobra.Command, o operator.Operator, args []string) (err
 		if key, err = parsePublicKey(args[0]); err != nil {
 			return err
 		}
-		done = fmt.Sprintf("Key %x may debit now, and no earlier payments key may.", key)
+		done = fmt.Sprintf("Key %x may debit now, and no other but the operator's.", key)
 	}
-	if err := o.SetPaymentsKey(cmd.Context(), key); err != nil {
+	narrowed, err := o.SetPaymentsKey(cmd.Context(), key)
+	if err != nil {
 		return err
+	}
+	for _, grant := range narrowed {
+		printGrant(cmd, grant.GetKey(), grant)
 	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), done)
 	return err

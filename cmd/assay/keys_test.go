@@ -51,10 +51,10 @@ func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
 	keyFile, receipt := filepath.Join(dir, "payments.key"), filepath.Join(dir, "paid.csv")
 	public := strings.TrimSpace(expectOn(t, c, keysCommand(), 0, "", "new", keyFile))
 	payout := []string{"--id", "payout", "--csv", fileHolding(t, all), "--payments-key", keyFile}
-	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", payout...)
+	expectOn(t, c, debitCommand(), exitBadAnswer, "nor the payments key", payout...)
 	expectOn(t, c, keysCommand(), 0, "may debit now", "payments", public)
 	expectOn(t, c, keysCommand(), 0, "payments  "+public, "list")
-	expectOn(t, c, creditCommand(), exitBadInput, "not the operator key", "--id", "b", "host-0", "1", "--operator-key", keyFile)
+	expectOn(t, c, creditCommand(), exitBadAnswer, "not the operator key", "--id", "b", "host-0", "1", "--operator-key", keyFile)
 	expectOn(t, c, debitCommand(), exitBadAnswer, "3999 debited now", payout...)
 
 	// The repeat says the same, though the short row is now covered and the others' accounts are gone.
@@ -67,7 +67,7 @@ func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
 		t.Error("the receipt is not the covered rows")
 	}
 	expectOn(t, c, keysCommand(), 0, "Only the operator's key", "revoke-payments")
-	expectOn(t, c, debitCommand(), exitBadInput, "nor the payments key", append(payout, "--id", "after the revocation")...)
+	expectOn(t, c, debitCommand(), exitBadAnswer, "nor the payments key", append(payout, "--id", "after the revocation")...)
 }
 
 func TestEarningsAreWrittenOnceAndCanBeDebitedWhileHostsClaim(t *testing.T) {
@@ -93,23 +93,23 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	oldKey := filepath.Join(t.TempDir(), "old.key")
 	noError(t, keys.Save(oldKey, old.Signer.Key))
 
-	// The first replacement is cut short after its order, and the command finishes it.
+	// The first replacement is cut short after its order, and the command finishes it before it makes its own.
 	next, err := keys.Generate(c.Layout.OperatorKey() + keys.NextSuffix)
 	noError(t, err)
 	_, err = old.HandOver(ctx, signing.AtHand(next))
 	noError(t, err)
-	expectOn(t, c, keysCommand(), 0, fmt.Sprintf("is now %x", keys.Public(next)), "replace")
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
 	useFirstFile()
 	expectOn(t, c, keysCommand(), 0, "is now", "replace")
 	file, err := client.ReadNetwork(c.Layout.Network())
-	if list := file.GetRelays(); err != nil || len(file.GetSuccessions()) != 2 || len(list.GetSuccessions()) != 2 || len(list.GetRelays()) != 1 {
+	if list := file.GetRelays(); err != nil || len(file.GetSuccessions()) != 3 || len(list.GetSuccessions()) != 3 || len(list.GetRelays()) != 1 {
 		t.Fatalf("the network file is %v (%v)", file, err)
 	}
-	expectOn(t, c, creditCommand(), exitBadInput, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
+	expectOn(t, c, creditCommand(), exitBadAnswer, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
 
 	useFirstFile()
-	expectOn(t, c, keysCommand(), 0, "so far: 2", "list")
-	expectOn(t, c, creditCommand(), exitBadInput, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
+	expectOn(t, c, keysCommand(), 0, "so far: 3", "list")
+	expectOn(t, c, creditCommand(), exitBadAnswer, "has been replaced", "--id", "a", "host-0", "1", "--operator-key", oldKey)
 	expectOn(t, c, keysCommand(), exitBadInput, "has been replaced", "replace", "--operator-key", oldKey)
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "a", "host-0", "1")
 	// The listed relay does not run, and is the only server that the renewal misses.
@@ -182,7 +182,9 @@ func TestReplacingTheKeyTakesBackWhatAThiefHasFrozen(t *testing.T) {
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	expectOn(t, c, relaysCommand(), 0, "Relay 1", "add", notARelay(t))
 	thief, hash := c.AsOperator(), make([]byte, 32)
-	noError(t, thief.SetPaymentsKey(ctx, c.NewHost("thief").Public()))
+	if _, err := thief.SetPaymentsKey(ctx, c.NewHost("thief").Public()); err != nil {
+		t.Fatal(err)
+	}
 	_, err := thief.Hold(ctx, math.MaxUint64)
 	noError(t, err)
 	// Each keeper gets another list, of the highest generation that it takes.

@@ -53,20 +53,26 @@ func revokeCommand(f *operating) *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke KEY...", Short: "Take all rights from keys that have a grant", Args: cobra.MinimumNArgs(1),
 		RunE: f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-			now, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
-			if err != nil {
-				return err
-			}
 			var keys []signing.Key
 			for _, text := range args {
 				// A joint key in hex need not be a usable Ed25519 key.
 				key, err := signing.ReadKey(text)
-				if protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), key.Public) == nil {
-					return errors.Join(err, fmt.Errorf("nothing was revoked, as %s has no grant; `assay keys list` shows those that have", text))
+				if key.Public == nil {
+					return fmt.Errorf("nothing was revoked: %w", err)
 				}
 				keys = append(keys, key)
 			}
-			return grantTo(cmd, o, new(pb.Grant), keys)
+			unknown, err := o.Revoke(cmd.Context(), keys...)
+			if err != nil {
+				return err
+			}
+			for _, key := range keys {
+				printGrant(cmd, key.Public, nil)
+			}
+			if len(unknown) > 0 {
+				return exitError{exitBadAnswer, fmt.Errorf("key %x has no grant, and never had; `assay keys list` shows those that have", unknown[0].Public)}
+			}
+			return nil
 		}),
 	}
 }
@@ -76,9 +82,13 @@ func grantTo(cmd *cobra.Command, o operator.Operator, terms *pb.Grant, keys []si
 		return err
 	}
 	for _, key := range keys {
-		fmt.Fprintf(cmd.OutOrStdout(), "Key %x %s.\n", key.Public, signing.DescribeGrant(terms))
+		printGrant(cmd, key.Public, terms)
 	}
 	return nil
+}
+
+func printGrant(cmd *cobra.Command, key []byte, terms *pb.Grant) {
+	fmt.Fprintf(cmd.OutOrStdout(), "Key %x %s.\n", key, signing.DescribeGrant(terms))
 }
 
 func readKeys(texts []string) (keys []signing.Key, _ error) {

@@ -21,13 +21,13 @@ func TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{})
 	file, public := newKeyFile(t, c)
 	with := func(args ...string) []string { return append(args, "--operator-key", file) }
-	expectOn(t, c, keysCommand(), exitBadInput, "has no grant", "revoke", public)
+	expectOn(t, c, keysCommand(), exitBadAnswer, "has no grant", "revoke", public)
 	expectOn(t, c, keysCommand(), 0, "may deposit, moving up to 100 a day", "grant", public, "--may", "deposit", "--limit", "100/day")
 	expectOn(t, c, creditCommand(), 0, "1 credited now", with("--id", "a", "host-0", "60")...)
 	expectOn(t, c, creditCommand(), exitBadInput, "has moved 60", with("--id", "b", "host-0", "41")...)
 	expectOn(t, c, creditCommand(), exitBadInput, "nobody", with("--id", "c", "nobody", "1")...)
-	expectOn(t, c, creditCommand(), exitBadInput, `lacks the right "reward"`, with("--id", "d", "host-0", "1", "--earnings", "--force")...)
-	expectOn(t, c, debitCommand(), exitBadInput, `lacks the right "debit"`, with("--id", "e", "host-0", "1")...)
+	expectOn(t, c, creditCommand(), exitBadAnswer, `lacks the right "reward"`, with("--id", "d", "host-0", "1", "--earnings", "--force")...)
+	expectOn(t, c, debitCommand(), exitBadAnswer, `lacks the right "debit"`, with("--id", "e", "host-0", "1")...)
 	expectOn(t, c, holdCommand(), exitBadInput, `lacks the right "hold"`, with()...)
 	expectOn(t, c, keysCommand(), exitBadInput, "only the operator's key", with("grant", public, "--may", "hold")...)
 	expectOn(t, c, relaysCommand(), exitBadInput, "only the operator's key", with("add", notARelay(t))...)
@@ -35,7 +35,7 @@ func TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse(t *testing.T) {
 	expectOn(t, c, keysCommand(), 0, `"spent": 60`, "list", "--json")
 
 	expectOn(t, c, keysCommand(), 0, "may do nothing", "revoke", public)
-	expectOn(t, c, creditCommand(), exitBadInput, "has no grant", with("--id", "f", "host-0", "1")...)
+	expectOn(t, c, creditCommand(), exitBadAnswer, "has no grant", with("--id", "f", "host-0", "1")...)
 	expectOn(t, c, creditCommand(), 0, "1 already before", with("--id", "a", "host-0", "60")...)
 }
 

@@ -71,7 +71,7 @@ func inTurn(path func() string, run func(*cobra.Command, []string) error) func(*
 	}
 }
 
-// replaceKey stores the new key before it is ordered, and gives it the old one's name last. So every step can be repeated.
+// replaceKey succeeds only with a key that this very run has made.
 func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []string) error {
 	if o.Key().Private == nil {
 		return errors.New("no key is made here for one that is kept offline: name the next with --with")
@@ -89,22 +89,35 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 		return err
 	}
 	// A key that is not in force gets no next one beside it, which would look like an unfinished replacement.
-	if !file.HasNext() {
-		if o, err = f.confirmKey(cmd.Context(), o); err != nil {
-			return err
-		}
+	if file.HasNext() {
+		o, err = f.promoteNext(cmd, o, file) // it may have leaked with the present one, so it is replaced in turn
+	} else {
+		o, err = f.confirmKey(cmd.Context(), o)
 	}
-	key, err := file.Next()
+	if err == nil {
+		o, err = f.promoteNext(cmd, o, file)
+	}
 	if err != nil {
 		return err
+	}
+	f.warnOfUnawareKeepers(cmd, o)
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The operator's key is now %x. Back up %s, and publish %s.\n", o.Key().Public, file, f.network.path)
+	return err
+}
+
+// promoteNext stores the new key before it is ordered, and gives it the old one's name last. So every step can be repeated.
+func (f *operating) promoteNext(cmd *cobra.Command, o operator.Operator, file keys.Replaceable) (operator.Operator, error) {
+	key, err := file.Next()
+	if err != nil {
+		return o, err
 	}
 	before, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
 	if err != nil {
-		return err
+		return o, err
 	}
 	o, err = o.HandOver(cmd.Context(), signing.AtHand(key))
 	if err != nil {
-		return fmt.Errorf("%w\nKeep %s, since it may be in force", err, file.NextPath())
+		return o, fmt.Errorf("%w\nKeep %s, since it may be in force", err, file.NextPath())
 	}
 	warnOfCancelledChange(cmd, before)
 	// Even an empty list is signed, since it displaces any that a thief has given to a keeper or a host.
@@ -113,11 +126,9 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 		err = file.Promote()
 	}
 	if err != nil {
-		return fmt.Errorf("the key in %s is in force, and this command must be repeated: %w", file.NextPath(), err)
+		return o, fmt.Errorf("the key in %s is in force, and this command must be repeated: %w", file.NextPath(), err)
 	}
-	f.warnOfUnawareKeepers(cmd, o)
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The operator's key is now %x. Back up %s, and publish %s.\n", keys.Public(key), file, f.network.path)
-	return err
+	return o, nil
 }
 
 func warnOfCancelledChange(cmd *cobra.Command, before *pb.GetSettingsResponse) {

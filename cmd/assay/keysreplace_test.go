@@ -35,7 +35,7 @@ func TestAReplacementRepeatedOnAnotherNetworkKeepsTheKeyInForce(t *testing.T) {
 	noError(t, err)
 
 	expectOn(t, other, keysCommand(), exitBadInput, "may be in force", "replace", "--operator-key", path)
-	expectOn(t, c, keysCommand(), 0, fmt.Sprintf("is now %x", keys.Public(next)), "replace")
+	expectOn(t, c, keysCommand(), 0, "is now", "replace")
 	expectKeyInForce(t, c, path)
 }
 

@@ -66,7 +66,7 @@ func exitCode(err error) int {
 	if client.Retryable(err) {
 		return exitUnavailable
 	}
-	if errors.Is(err, operator.ErrPartlyDone) {
+	if errors.Is(err, operator.ErrPartlyDone) || errors.Is(err, operator.ErrNotFinal) {
 		return exitBadAnswer
 	}
 	return exitBadInput

@@ -43,7 +43,7 @@ func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
 	expectOn(t, c, debitCommand(), exitBadInput, "cannot be debited", "--id", "b", "new", "51")
 	expectOn(t, c, debitCommand(), exitBadInput, "is named", "--id", "b", "--csv",
 		fileHolding(t, fmt.Sprintf("name,key,amount\nhost-0,,1\nother,%x,1", c.Hosts[1].Public())))
-	expectOn(t, c, debitCommand(), exitBadInput, "not the operator key", "--id", "b", "new", "1", "--operator-key", c.Layout.Keys(1).Path(keys.SigningFile))
+	expectOn(t, c, debitCommand(), exitBadAnswer, "not the operator key", "--id", "b", "new", "1", "--operator-key", c.Layout.Keys(1).Path(keys.SigningFile))
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "b", "new", "20")
 	expectOn(t, c, accountCommand(), 0, "balance  30 free", "new")
 

@@ -100,3 +100,15 @@ func TestRowsOverTheKeysLimitHoldUpNoOthers(t *testing.T) {
 	}
 	expectEarnings(t, c, "host-1", 80_000)
 }
+
+func TestADebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	before := balanceOf(t, c, "host-0")
+	c.Stop(4)
+	c.Stop(5)
+	c.Leader()
+	expectOn(t, c, debitCommand(), exitUnavailable, "--keepers", "--id", "a", "host-0", "5")
+	expectBalance(t, c, "host-0", before)
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "a", "host-0", "5", "--keepers", "3")
+}

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
@@ -173,7 +175,12 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 		if beside == nil || *draftFor != "" {
 			return give(func([]byte, proto.Message) error { return nil })
 		}
-		request, earlier := pending{beside(args) + pendingSuffix, args}, new(pb.OwnerOrder)
+		request, earlier := pending{beside(args) + pendingSuffix, slices.Clone(args)}, new(pb.OwnerOrder)
+		cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed {
+				request.args = append(request.args, flag.Name+"="+flag.Value.String())
+			}
+		})
 		return request.once(cmd, earlier,
 			func([]byte) error { return resendOwnerOrder(cmd, c, earlier) },
 			func() error { return give(request.keep) })

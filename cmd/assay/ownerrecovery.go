@@ -22,7 +22,7 @@ The first counts at once. A change waits for the present one's delay, unless tha
 With --draft-for, --countersign takes a public key, and both keys sign with "assay owner sign".`,
 	}
 	appoint := addAppointFlags(cmd)
-	return f.giveOrder(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
+	return f.giveOrderOnce(cmd, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
 		key, countersigner, badKeys := appoint.keys(args[0])
 		network, badNetwork := f.network.read()
 		if err := errors.Join(badKeys, badNetwork); err != nil {
@@ -32,11 +32,14 @@ With --draft-for, --countersign takes a public key, and both keys sign with "ass
 			return nil, errors.New("a joint key cannot sign for an owner")
 		}
 		order := d.Appoint(key.Public, appoint.delay, countersigner.Public)
+		if protocol.RepeatsAppointment(d.Recovery(), order.GetRecovery()) {
+			return nil, alreadyDone{errors.New("that key is appointed already")}
+		}
 		if countersigner.Private != nil {
 			owner.Sign(order, protocol.Signer{Network: protocol.NetworkID(network), Key: countersigner.Private})
 		}
 		return order, nil
-	})
+	}, func([]string) string { return f.keyFile + ".recovery" })
 }
 
 func (f *ownerFlags) recoverCommand() *cobra.Command {

@@ -66,7 +66,7 @@ func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) 
 	}
 	c.Leader()
 	expectOn(t, c, keysCommand(), 0, "is now", "replace")
-	expectOn(t, c, keysCommand(), 0, "so far: 1", "list")
+	expectOn(t, c, keysCommand(), 0, "so far: 2", "list")
 }
 
 func TestADiskThatStoppedWhileTheRecordWasIdleDoesNotLookOld(t *testing.T) {

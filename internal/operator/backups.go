@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,7 +16,9 @@ func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
 		return err
 	}
 	if !slices.ContainsFunc(now.GetBackups(), func(b *pb.Backup) bool { return b.GetId() == id }) {
-		return fmt.Errorf("backup %d is not listed, or no longer: see `assay status`", id)
+		if repeat, err := o.hasOrdered(ctx, func(past *pb.Order) bool { return past.ForgetBackup != nil && past.GetForgetBackup() == id }); !repeat {
+			return cmp.Or(err, fmt.Errorf("backup %d is not listed: see `assay status`", id))
+		}
 	}
 	_, err = o.give(ctx, now, &pb.Order{ForgetBackup: &id})
 	return err

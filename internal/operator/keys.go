@@ -15,14 +15,49 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// SetPaymentsKey lets a key order debits, in place of any other. With no key, none may.
-func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) error {
+// SetPaymentsKey lets a key order debits, and takes that right from all others but the operator's. With no key, none has it.
+// It returns the grants that it has narrowed.
+func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, error) {
 	now, err := o.settings(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	_, err = o.give(ctx, now, &pb.Order{PaymentsKey: append([]byte{}, key...)})
-	return err
+	order := &pb.Order{PaymentsKey: append([]byte{}, key...)}
+	for _, g := range now.GetGrants() {
+		if at := slices.Index(g.GetRights(), pb.Right_RIGHT_DEBIT); at >= 0 && !bytes.Equal(g.GetKey(), key) {
+			rights := slices.Delete(slices.Clone(g.GetRights()), at, at+1)
+			order.Grants = append(order.Grants, &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil()})
+		}
+	}
+	_, err = o.give(ctx, now, order)
+	return order.GetGrants(), err
+}
+
+// Revoke takes all rights from keys, and voids any grant to them that is on its way.
+// It returns those that never had a grant, and so may be mistyped.
+func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []signing.Key, _ error) {
+	now, err := o.settings(ctx)
+	if err == nil {
+		err = o.Grant(ctx, new(pb.Grant), keys...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	unknown = withoutRights(keys, now.GetGrants(), now.GetPaymentsKey())
+	if len(unknown) == 0 {
+		return nil, nil
+	}
+	_, err = o.hasOrdered(ctx, func(past *pb.Order) bool {
+		unknown = withoutRights(unknown, past.GetGrants(), past.GetPaymentsKey())
+		return len(unknown) == 0
+	})
+	return unknown, err
+}
+
+func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) []signing.Key {
+	return slices.DeleteFunc(slices.Clone(keys), func(key signing.Key) bool {
+		return len(protocol.FindGrant(grants, paymentsKey, key.Public).GetRights()) > 0
+	})
 }
 
 // Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it.
@@ -48,13 +83,22 @@ func (o Operator) Approve(ctx context.Context, consent *pb.Consent) error {
 	if err != nil {
 		return err
 	}
-	if !o.IsOperatorBy(now.GetRoster().GetSuccessions()) {
-		if err := protocol.CheckGrant(o.Key().Public, o.grant(now), time.Now().UnixMilli(), pb.Right_RIGHT_APPROVE); err != nil {
-			return err
-		}
+	if err := o.checkRights(now, pb.Right_RIGHT_APPROVE); err != nil {
+		return err
 	}
 	consent.Approver = o.Key().Public
 	return o.Sign(ctx, nil, &pb.Paper{Kind: &pb.Paper_Approval{Approval: consent}})
+}
+
+// checkRights refuses a key that is frozen, or lacks one of some rights.
+func (o Operator) checkRights(now *pb.GetSettingsResponse, rights ...pb.Right) error {
+	if !o.IsOperatorBy(now.GetRoster().GetSuccessions()) {
+		return protocol.CheckGrant(o.Key().Public, o.grant(now), time.Now().UnixMilli(), rights...)
+	}
+	if now.GetRecovery().GetTakeoverAt() != 0 {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "this key is frozen, as the recovery key takes its place")
+	}
+	return nil
 }
 
 // grant returns that of the key that signs, or nil.

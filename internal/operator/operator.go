@@ -88,6 +88,16 @@ func (o Operator) post(ctx context.Context, order *pb.Order) (*pb.PostOrderRespo
 	return o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 }
 
+// hasOrdered reports whether any order on the record fits. That is one keeper's word, and only tells a repeat from a typo.
+func (o Operator) hasOrdered(ctx context.Context, fits func(*pb.Order) bool) (bool, error) {
+	for past, err := range o.Client.Orders(ctx, 0, 0) {
+		if err != nil || fits(past.GetOrder()) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // Hold keeps an epoch and later ones from beginning, and returns the first
 // that is held. Epoch 0 stands for the first that has not begun.
 func (o Operator) Hold(ctx context.Context, epoch uint64) (uint64, error) {

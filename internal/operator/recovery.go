@@ -25,6 +25,9 @@ func (o Operator) Appoint(ctx context.Context, key signing.Key, delay time.Durat
 	if key.Public != nil {
 		step.Appoint = &pb.RecoveryKey{Key: key.Public, DelayMs: delay.Milliseconds(), Appointer: o.Key().Public}
 	}
+	if protocol.RepeatsAppointment(now.GetRecovery(), step) {
+		return now.GetRecovery(), nil
+	}
 	if _, err := o.give(ctx, now, &pb.Order{Recovery: step}, key, countersigner); err != nil {
 		return nil, err
 	}
@@ -64,9 +67,15 @@ func (o Operator) beginTakeover(ctx context.Context, keepGrants bool) (*pb.GetSe
 	if err != nil {
 		return nil, err
 	}
+	if chain := now.GetRoster().GetSuccessions(); o.IsOperatorBy(chain) {
+		if len(chain) == 0 || len(chain[len(chain)-1].GetKeepersWord()) == 0 || now.GetRecovery() != nil {
+			return nil, errors.New("nothing is frozen, as this is the operator's key; give the recovery key, or run `assay keys replace`")
+		}
+		return now, nil
+	}
 	begun := now.GetRecovery().GetTakeoverAt() != 0 && bytes.Equal(now.GetRecovery().GetKey().GetKey(), o.Key().Public)
 	revokes := !keepGrants && len(now.GetGrants())+len(now.GetPaymentsKey()) > 0
-	if begun && !revokes || o.IsOperatorBy(now.GetRoster().GetSuccessions()) {
+	if begun && !revokes {
 		return now, nil
 	}
 	if _, err := o.give(ctx, now, &pb.Order{Recovery: &pb.RecoveryStep{TakeOver: true, KeepGrants: keepGrants}}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -20,16 +21,19 @@ const surveyTimeout = 3 * time.Second
 func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
 	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
 	survey := o.Client.Survey(ctx, surveyTimeout)
-	keepers := slices.Clone(o.Client.Keepers())
+	keepers, at := slices.Clone(o.Client.Keepers()), map[uint64]*client.Client{}
+	for _, k := range keepers {
+		at[k.GetId()] = o.Client.At(k.GetId())
+	}
 	// A keeper that is leaving stays if the change is undone. One that is down is on its way out, and no failure.
-	for _, report := range survey.GetLeaving() {
-		if report.GetStatus() != nil {
-			keepers = append(keepers, &pb.Keeper{Id: report.GetKeeper(), Address: report.GetAddress()})
-		}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	for _, k := range o.Client.ConfirmedLeavers(survey) {
+		keepers, at[k.GetId()] = append(keepers, k), o.Client.AtLeaver(ctx, k)
 	}
 	papers := papersFor(keepers)
 	asked, unreached := setup.AskEach(keepers, func(k *pb.Keeper) (*pb.Keeper, error) {
-		old, err := o.Client.At(k.GetId()).GetCertificate(ctx, new(pb.GetCertificateRequest))
+		old, err := at[k.GetId()].GetCertificate(ctx, new(pb.GetCertificateRequest))
 		if err != nil {
 			return nil, err
 		}
@@ -39,7 +43,7 @@ func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64
 		return nil, err
 	}
 	renewed, failures := setup.AskEach(asked, func(k *pb.Keeper) (uint64, error) {
-		_, err := o.Client.At(k.GetId()).Renew(ctx, o.renewRequest(papers[k.GetId()]))
+		_, err := at[k.GetId()].Renew(ctx, o.renewRequest(papers[k.GetId()]))
 		return k.GetId(), err
 	})
 	return renewed, errors.Join(unreached, failures)

@@ -62,6 +62,22 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 	return o.giveParts(ctx, parts)
 }
 
+// ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
+var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
+
+// giveUnderID is give for an order whose ID the user has chosen.
+func (o Operator) giveUnderID(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
+	answer, refusal := o.give(ctx, now, order)
+	if pb.ReasonOf(refusal) != pb.Reason_REASON_WRONG_KEY {
+		return answer, refusal
+	}
+	after, err := o.settings(ctx)
+	if rights := protocol.RightsFor(order); err != nil || o.checkRights(now, rights...) != nil || o.checkRights(after, rights...) != nil {
+		return nil, fmt.Errorf("%w\n%w", refusal, ErrNotFinal)
+	}
+	return nil, refusal
+}
+
 func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amount, direction Direction) (parts []part, _ error) {
 	if err := protocol.CheckName(id); err != nil {
 		return nil, fmt.Errorf("the ID: %w", err)
@@ -136,7 +152,7 @@ func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ e
 	if err != nil {
 		return false, err
 	}
-	_, err = o.give(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
+	_, err = o.giveUnderID(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
 	if !slices.Contains([]pb.Reason{pb.Reason_REASON_UNFUNDED, pb.Reason_REASON_LIMIT, pb.Reason_REASON_CONFLICT}, pb.ReasonOf(err)) {
 		return false, err
 	}
@@ -155,8 +171,13 @@ func impossibleOrder(id string, grant *pb.Grant, usableKey []byte) *pb.Order {
 
 func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
 	count := Transferred{Short: []int{}}
+	if done := countDone(parts); done < len(parts) {
+		if err := o.Client.CheckDebitKeepers(ctx, parts[done].order); err != nil {
+			return count, fmt.Errorf("this run has debited nothing, as too few keepers could confirm it; start the others, or lower --keepers: %w", err)
+		}
+	}
 	for i, p := range parts {
-		answer, err := o.give(ctx, p.now, p.order)
+		answer, err := o.giveUnderID(ctx, p.now, p.order)
 		if pb.ReasonOf(err) == pb.Reason_REASON_LIMIT && p.mayWait && p.order.GetSkipShort() {
 			answer, err = o.leaveForLater(ctx, p.order)
 		}

@@ -30,6 +30,9 @@ func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, err
 	return Drafter{c, account, now}, err
 }
 
+// Recovery returns the owner's.
+func (d Drafter) Recovery() *pb.Recovery { return d.owner.GetRecovery() }
+
 func (d Drafter) about(machine []byte) *pb.OwnerOrder {
 	return &pb.OwnerOrder{
 		Owner: d.owner.GetKey(), Signer: d.owner.GetSigner(), Nonce: d.owner.GetNonce() + 1, Machine: machine,
