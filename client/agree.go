@@ -34,7 +34,7 @@ type agreement[T any] struct {
 	blend func([]T) (_ T, firm bool)
 	// needs returns how many of a roster's keepers must give an answer. The default is secondOpinion, which is also enough for any refusal.
 	needs func(keepers int) int
-	// lookUp is set if a keeper may answer otherwise later, and if refusals must have the same reason. All final refusals of a post are alike.
+	// lookUp is set if a keeper may answer otherwise later.
 	lookUp bool
 	// lone, if set, reports whether to take the word of the only keeper that answers.
 	lone func(ctx context.Context, keeper uint64, answer T) bool
@@ -65,10 +65,6 @@ func (o opinion[T]) isLike(other opinion[T]) bool {
 // isKeepersRefusal reports whether a keeper has turned down the request itself.
 func isKeepersRefusal(err error) bool {
 	return pb.ReasonOf(err) != pb.Reason_REASON_UNSPECIFIED && !Retryable(err)
-}
-
-func isFinalRefusal(err error) bool {
-	return isKeepersRefusal(err) && pb.ReasonOf(err) != pb.Reason_REASON_TOO_EARLY
 }
 
 // namesKeeper reports whether the caller has chosen the keeper that is to answer.
@@ -172,7 +168,7 @@ func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func
 		o.answer, o.err = t.ask(ctx, reach(keeper))
 		if o.err == nil {
 			o.gist = t.gist(o.answer)
-		} else if t.lookUp || !isFinalRefusal(o.err) {
+		} else {
 			o.gist = pb.ReasonOf(o.err).String()
 		}
 		o.last = o.err == nil && !t.lookUp || time.Now().After(giveUpAt)

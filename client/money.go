@@ -39,8 +39,9 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	switch {
 	case agreed.err == nil:
 		return &pb.PostOrderResponse{Repeated: first.answer.GetRepeated(), Short: agreed.answer.GetShort()}, nil
-	case isFinalRefusal(agreed.err) && isFinalRefusal(first.err):
-		return nil, first.err // a repeat may only be told that the order is void
+	case pb.ReasonOf(agreed.err) == pb.Reason_REASON_CONFLICT && isKeepersRefusal(first.err) && first.err.Error() != agreed.err.Error():
+		// A repeat may only be told that the order is void. Callers act on the reason, so that stays the agreed one.
+		return nil, fmt.Errorf("%s\n%w", first.err.Error(), agreed.err)
 	}
 	return nil, agreed.err
 }

@@ -11,8 +11,9 @@ import (
 
 // books is what a mock says of money.
 type books struct {
-	short   []uint32
-	refuses bool
+	givesNoReason bool
+	short         []uint32
+	refuses       bool
 	// unserved makes it give nothing but its status.
 	unserved bool
 	// conflicts makes it say that an order's nonce is taken.
@@ -24,6 +25,9 @@ type books struct {
 func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	if m.books.unserved {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
+	}
+	if m.books.givesNoReason {
+		return nil, refuse(&pb.Refusal{Message: "no"})
 	}
 	if m.books.conflicts {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_CONFLICT})
@@ -208,5 +212,28 @@ func BesideAFalseAccount(t *testing.T, lie, truth *pb.Account, test func(*testin
 			m.books.refuses, m.books.payee = true, truth
 		}
 		test(t, c)
+	})
+}
+
+func TestOneFaultyKeeperChoosesNoReason(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		liar.books.conflicts = true
+		for _, m := range sound {
+			m.books.refuses = true
+		}
+		if _, err := c.PostOrder(t.Context(), aCredit); pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED {
+			t.Errorf("the keepers found the order unfunded, and the client has %v", pb.ReasonOf(err))
+		}
+	})
+}
+
+func TestARefusalWithNoReasonIsNoAnswer(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, _ := liarFirst(t)
+		liar.books.givesNoReason = true
+		if _, err := c.PostOrder(t.Context(), aDebit); err != nil {
+			t.Errorf("the keepers carried the order out, and the client has %v", err)
+		}
 	})
 }

@@ -32,7 +32,8 @@ func (a *attempt) refusalFor(caller context.Context, err error) error {
 		return e.unavailable(context.Cause(a.ctx))
 	}
 	refusal := refusalOf(err)
-	if refusal.GetReason() != pb.Reason_REASON_UNAVAILABLE {
+	// Only a faulty server refuses with no reason, and callers would take that for an error of their own.
+	if reason := refusal.GetReason(); reason != pb.Reason_REASON_UNAVAILABLE && reason != pb.Reason_REASON_UNSPECIFIED {
 		return refusal
 	}
 	return e.unavailable(refusal)

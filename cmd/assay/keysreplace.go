@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func replaceKeyCommand(f *operating) *cobra.Command {
@@ -71,7 +72,7 @@ func inTurn(path func() string, run func(*cobra.Command, []string) error) func(*
 	}
 }
 
-// replaceKey succeeds only with a key that this very run has made.
+// replaceKey ends with a key that this very run has made, while the network has room for one.
 func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []string) error {
 	if o.Key().Private == nil {
 		return errors.New("no key is made here for one that is kept offline: name the next with --with")
@@ -89,12 +90,15 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 		return err
 	}
 	// A key that is not in force gets no next one beside it, which would look like an unfinished replacement.
-	if file.HasNext() {
+	leftOver := file.HasNext()
+	if leftOver {
 		o, err = f.promoteNext(cmd, o, file) // it may have leaked with the present one, so it is replaced in turn
 	} else {
 		o, err = f.confirmKey(cmd.Context(), o)
 	}
-	if err == nil {
+	if err == nil && leftOver && len(o.Signer.Successions) == protocol.MaxSuccessions {
+		cmd.PrintErrf("The last possible key is the one that an earlier run left in %s. If that has leaked, recover the network.\n", file.NextPath())
+	} else if err == nil {
 		o, err = f.promoteNext(cmd, o, file)
 	}
 	if err != nil {

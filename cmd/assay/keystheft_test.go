@@ -69,6 +69,7 @@ func TestRevocationsAndAppointmentsAreSafeToRepeat(t *testing.T) {
 	}
 	owner := strings.TrimSpace(expectOn(t, c, ownerCommand(), 0, "", "init", "--owner-key", ownerKey))
 	expectOn(t, c, creditCommand(), 0, "", "--id", "a", "--name", "acme", owner, "100000")
+	expectOn(t, c, ownerCommand(), 0, "", "token", ownerKey+".token", "1", "5", "--owner-key", ownerKey)
 	for _, args := range [][]string{{"recovery", first}, {"recovery", second, "--countersign", firstFile}} {
 		for range 2 {
 			said := expectOn(t, c, keysCommand(), 0, args[1], args...) + expectOn(t, c, ownerCommand(), 0, "", append(args, "--owner-key", ownerKey)...)

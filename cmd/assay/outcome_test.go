@@ -112,3 +112,15 @@ func TestADebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
 	expectBalance(t, c, "host-0", before)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "a", "host-0", "5", "--keepers", "3")
 }
+
+func TestOnlyATokenWithTheSameTermsIsARepeat(t *testing.T) {
+	t.Parallel()
+	c, key := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "owner.key")
+	owner := strings.TrimSpace(expectOn(t, c, ownerCommand(), 0, "", "init", "--owner-key", key))
+	expectOn(t, c, creditCommand(), 0, "", "--id", "a", "--name", "acme", owner, "100000")
+	for range 2 {
+		expectOn(t, c, ownerCommand(), 0, "", "token", key+".token", "3", "5", "--owner-key", key)
+		expectOn(t, c, ownerCommand(), exitBadInput, "enrol 3", "token", key+".token", "500", "5", "--owner-key", key)
+		expectOn(t, c, ownerCommand(), exitBadInput, "enrol 3", "token", key+".token", "3", "5", "--lasts", "720h", "--owner-key", key)
+	}
+}

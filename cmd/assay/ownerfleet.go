@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"strconv"
@@ -67,26 +70,25 @@ a thief can burn that much, though it cannot be paid any of it.`,
 		}
 		order := d.Fleet()
 		order.Token = &pb.Token{Machines: uint32(machines), Allowance: allowance, Until: uint64(time.Now().Add(*lasts).UnixMilli())}
-		order.Token.Key, err = writeToken(args[0], d.Owner(), order.GetToken())
+		order.Token.Key, err = writeToken(args[0], d.Owner(), fmt.Sprint(machines, allowance, *lasts))
 		return order, err
 	}, func(args []string) string { return args[0] })
 }
 
 // writeToken returns the key of a new token. It never takes up an old one, which may have leaked or been used up.
-func writeToken(path string, account *pb.Account, wanted *pb.Token) ([]byte, error) {
-	_, secret, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
-	token := owner.Token{Owner: account.GetKey(), Secret: secret}
-	err = keys.WriteSecret(path, token.Text())
+// The secret begins with a checksum of its terms, by which a repeat knows it: the record has only what is left of them.
+func writeToken(path string, account *pb.Account, terms string) ([]byte, error) {
+	seed, mark := make([]byte, ed25519.SeedSize), binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte(terms)))
+	rand.Read(seed[copy(seed, mark):])
+	token := owner.Token{Owner: account.GetKey(), Secret: ed25519.NewKeyFromSeed(seed)}
+	err := keys.WriteSecret(path, token.Text())
 	if errors.Is(err, fs.ErrExist) {
-		return nil, errTokenExists(path, account, wanted)
+		return nil, errTokenExists(path, account, mark)
 	}
 	return token.Key(), err
 }
 
-func errTokenExists(path string, account *pb.Account, wanted *pb.Token) error {
+func errTokenExists(path string, account *pb.Account, mark []byte) error {
 	text, unread := os.ReadFile(path)
 	token, malformed := owner.ParseToken(text)
 	for _, t := range account.GetTokens() {
@@ -94,8 +96,7 @@ func errTokenExists(path string, account *pb.Account, wanted *pb.Token) error {
 			continue
 		}
 		inForce := fmt.Errorf("%s has a token already, which can %s", path, owner.DescribeToken(t))
-		// Machines may have enrolled since.
-		if t.GetAllowance() == wanted.GetAllowance() && t.GetMachines() <= wanted.GetMachines() && t.GetUntil() <= wanted.GetUntil() {
+		if bytes.HasPrefix(token.Secret.Seed(), mark) {
 			return alreadyDone{inForce}
 		}
 		return inForce
