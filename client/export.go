@@ -67,7 +67,7 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 			return yielded > before, err
 		}
 		err := c.failover(ctx, resume)
-		if (pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND || relayed.refused) && c.only == 0 {
+		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {
 			err = c.searchKeepers(resume)
 		}
 		if err != nil && !errors.Is(err, errStop) {
@@ -100,7 +100,7 @@ func (c *Client) searchKeepers(try func(*endpoint) (bool, error)) error {
 		switch {
 		case Retryable(err):
 			unasked = err
-		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND, e.relay && isRefusal(err):
+		case isRefusal(err), pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
 			missing = err
 		default:
 			return err

@@ -301,6 +301,9 @@ func (m *mock) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream
 
 // Export sends entries 0 to 9, or if the keeper is cut off, fails halfway.
 func (m *mock) Export(_ context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	if m.books.refuses {
+		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_MALFORMED})
+	}
 	if m.pruned {
 		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND, Message: "pruned"})
 	}

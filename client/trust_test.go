@@ -109,7 +109,7 @@ func TestSoundKeepersThatAreUnequallyFarAgree(t *testing.T) {
 			n := uint64(10 + i)
 			m.says(&pb.GetSettingsResponse{
 				Index: n, Epoch: &pb.Epoch{ServedUntil: int64(n), Counts: &pb.Counts{Claims: uint32(n)}}, Usage: []*pb.Usage{{Rows: n}},
-				Backups: []*pb.Backup{{Id: 1, Index: n}}, Grants: []*pb.Grant{{Spent: []*pb.Spending{{Amount: n}}}},
+				Backups: []*pb.Backup{{Id: 1, Index: n}}, Grants: []*pb.Grant{{Spent: []*pb.Spending{{Amount: n, LastAt: int64(n)}}}},
 			})
 		}
 		for _, lost := range others[:3] {
@@ -268,6 +268,18 @@ func TestOneKeeperInventsNoLeaver(t *testing.T) {
 		survey.Keepers = append(survey.Keepers, naming("true:1"))
 		if got := c.ConfirmedLeavers(survey); len(got) != 1 || got[0].GetAddress() != "true:1" {
 			t.Errorf("two keepers' word gives %v", got)
+		}
+	})
+}
+
+func TestOneKeeperWithholdsNoExport(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, _ := liarFirst(t)
+		liar.books.refuses = true
+		for _, err := range c.ExportMessages(t.Context(), &pb.ExportRequest{Epoch: 1}) {
+			if err != nil {
+				t.Error(err)
+			}
 		}
 	})
 }

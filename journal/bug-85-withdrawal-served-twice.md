@@ -11,3 +11,5 @@ Model testers found these on real processes.
 An ID for each withdrawal was not built: it needs new rules, and a new argument in every script.
 
 **Cost.** The host's folder, or that of the owner's key, must be writable. A command that is killed between removing the file and its exit has printed its success, and its repeat is a new request. Debits with no address cost a look-up for each account.
+
+**A second find.** A model tester repeated an owner's kept withdrawal after a refounding, and the bank paid it twice. The order hashes otherwise in the new network, and its `CONFLICT` was taken for proof that it never counted. The owner's last order is now compared under the kept network's ID (`TestAnOwnersKeptOrderIsKnownByItsOwnNetwork`).

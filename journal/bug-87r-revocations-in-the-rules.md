@@ -20,7 +20,9 @@ None of these was built.
 
 ## Cost
 
-A takeover comes later by the length of each outage. A barred key can log one more refusal an hour. While a takeover waits, nobody can renew a keeper's certificate or vouch for a disk.
+A takeover comes later by the length of each outage. A barred key can log one more refusal an hour.
+
+At first nobody could renew or vouch while a takeover waited. A model tester showed that a power cut then stopped the record for good. The recovery key now signs both (`TestTheRecoveryKeyVouchesAndRenewsWhileItsTakeoverWaits`).
 
 ## Left
 

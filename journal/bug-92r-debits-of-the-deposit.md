@@ -4,7 +4,7 @@ Model testers found these while they played a market's staff. The rules knew onl
 
 | how it showed | fix | test |
 | --- | --- | --- |
-| A withdrawal that was paid by hand was paid again. | Every debit of the deposit serves it, unless it undoes the last credit. | `TestADebitByHandServesAWithdrawal` |
+| A withdrawal that was paid by hand was paid again. | Every debit of the deposit serves it. | `TestADebitByHandServesAWithdrawal` |
 | With no payout delay, a withdrawal stopped its host and was never paid. | It is refused, as an address is. | `TestAWithdrawalNeedsAPayoutDelay` |
 | An undone credit went on holding the host's earnings. | The operator's `deposit` debit ends the hold. | `TestUndoingACreditLeavesTheAccountAsItWas` |
 | An unmarked debit, sent to the API to undo a credit, wiped earnings. | An account keeps its last credit, and a debit of just that must be marked. | the same |
@@ -13,6 +13,8 @@ Model testers found these while they played a market's staff. The rules knew onl
 ## What failed
 
 The first plan had every `deposit` debit lower the hold by its amount. The refund of an old deposit would then clear a false credit early. So only a debit of just the last credit does, and any other takes the cleared deposit first (`TestRefundingAnOldDepositClearsNoCreditEarly`). The first build let a granted key end a hold, and `TestNoGrantedKeyShortensAHold` caught that.
+
+It also let a debit of just the last credit serve no withdrawal. A model tester then had a refunded deposit paid twice (`TestARefundOfTheLastCreditServesAWithdrawal`). So undoing a credit lowers an open withdrawal too, and its host must ask again.
 
 ## Cost and limits
 

@@ -46,10 +46,15 @@ func HasBeenOperators(key, first []byte, chain []*pb.Succession) bool {
 	return bytes.Equal(key, first) || slices.ContainsFunc(chain, func(s *pb.Succession) bool { return bytes.Equal(s.GetKey(), key) })
 }
 
+// MostSuccessions returns how long a chain can grow with no further recovery.
+func MostSuccessions(chain []*pb.Succession) int {
+	return MaxSuccessions + Recoveries(chain)*successionsARecovery
+}
+
 // CheckSuccessions refuses a chain that does not lead from the network's first operator key, or that returns to a key.
 func CheckSuccessions(network *pb.Network, chain []*pb.Succession) error {
 	recoveries := Recoveries(chain)
-	if most := MaxSuccessions + recoveries*successionsARecovery; len(chain) > most {
+	if most := MostSuccessions(chain); len(chain) > most {
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "the operator's key can be replaced %d times, not %d", most, len(chain))
 	}
 	if recoveries > MaxRecoveries {

@@ -44,7 +44,9 @@ the same group key anew and updates the network file. It is safe to repeat.`,
 	sub("replace ID INVITATION", "Put a new keeper in the place of one, which need not be running", 2, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, &args[0], &args[1])
 	})
-	sub("renew", "Give every keeper and relay a fresh TLS certificate, with no restart", 0, f.renew)
+	cmd.AddCommand(&cobra.Command{
+		Use: "renew", Short: "Give every keeper and relay a fresh TLS certificate, with no restart", Args: cobra.NoArgs, RunE: f.runAsOperatorOrRecoverer(f.renew),
+	})
 	return cmd
 }
 

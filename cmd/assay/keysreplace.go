@@ -96,7 +96,7 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	} else {
 		o, err = f.confirmKey(cmd.Context(), o)
 	}
-	if err == nil && leftOver && len(o.Signer.Successions) == protocol.MaxSuccessions {
+	if err == nil && leftOver && len(o.Signer.Successions) == protocol.MostSuccessions(o.Signer.Successions) {
 		cmd.PrintErrf("The last possible key is the one that an earlier run left in %s. If that has leaked, recover the network.\n", file.NextPath())
 	} else if err == nil {
 		o, err = f.promoteNext(cmd, o, file)

@@ -79,3 +79,19 @@ func TestRevocationsAndAppointmentsAreSafeToRepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRecoveryKeyVouchesAndRenewsWhileItsTakeoverWaits(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	recovery, public := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "recovery", public)
+	expectOn(t, c, keysCommand(), 0, "is frozen", "recover", recovery)
+	expectOn(t, c, keepersCommand(), 0, "[1 2 3]", "renew", "--operator-key", recovery)
+	c.Play()
+	awaitVouching(c, 1, 2)
+	for _, id := range []string{"1", "2"} {
+		expectOn(t, c, vouchCommand(), exitBadInput, "is frozen", "--keeper", id)
+		expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", id, "--operator-key", recovery)
+	}
+	c.Leader()
+}

@@ -68,6 +68,17 @@ func (f *operating) runAsOperator(act operation) func(*cobra.Command, []string) 
 	})
 }
 
+// runAsOperatorOrRecoverer is runAsOperator for what keepers also take from a recovery key that is taking over. Only they can judge that one without a quorum.
+func (f *operating) runAsOperatorOrRecoverer(act operation) func(*cobra.Command, []string) error {
+	return f.runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		o, notOperator := f.confirmKey(cmd.Context(), o)
+		if err := act(cmd, o, args); err != nil {
+			return errors.Join(notOperator, err)
+		}
+		return nil
+	})
+}
+
 // confirmKey refuses a key that is not the operator's. If the network file names another, the keepers may know of a later one.
 func (f *operating) confirmKey(ctx context.Context, o operator.Operator) (operator.Operator, error) {
 	if !o.IsOperatorBy(o.Signer.Successions) {

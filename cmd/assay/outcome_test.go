@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/owner"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -122,5 +123,26 @@ func TestOnlyATokenWithTheSameTermsIsARepeat(t *testing.T) {
 		expectOn(t, c, ownerCommand(), 0, "", "token", key+".token", "3", "5", "--owner-key", key)
 		expectOn(t, c, ownerCommand(), exitBadInput, "enrol 3", "token", key+".token", "500", "5", "--owner-key", key)
 		expectOn(t, c, ownerCommand(), exitBadInput, "enrol 3", "token", key+".token", "3", "5", "--lasts", "720h", "--owner-key", key)
+	}
+}
+
+func TestAnOwnersKeptOrderIsKnownByItsOwnNetwork(t *testing.T) {
+	t.Parallel()
+	key := filepath.Join(t.TempDir(), "owner.key")
+	withdraw := []string{"withdraw", "100", "--owner-key", key}
+	old := keepertest.New(t, keepertest.Options{})
+	expectOn(t, old, payoutsCommand(), 0, "", "delay", "1s")
+	expectOn(t, old, creditCommand(), 0, "", "--id", "a", "--name", "acme", strings.TrimSpace(expectOn(t, old, ownerCommand(), 0, "", "init", "--owner-key", key)), "100000")
+	expectLostAnswer(t, old, ownerCommand(), withdraw...)
+	old.Play()
+	last := backupOf(t, old)
+	for _, a := range last.GetAccounts() {
+		a.Payee = nil // a payout has served it
+	}
+	next := keepertest.New(t, keepertest.Options{From: last})
+	expectOn(t, next, payoutsCommand(), 0, "", "delay", "1s")
+	expectOn(t, next, ownerCommand(), 0, "", withdraw...)
+	if account, err := owner.Account(t.Context(), next.Client, "acme"); err != nil || account.GetPayee().GetWithdrawal() != 0 {
+		t.Errorf("after the repeat the owner is %v (%v)", account, err)
 	}
 }

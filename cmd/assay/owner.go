@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
@@ -175,14 +173,9 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 		if beside == nil || *draftFor != "" {
 			return give(func([]byte, proto.Message) error { return nil })
 		}
-		request, earlier := pending{beside(args) + pendingSuffix, slices.Clone(args)}, new(pb.OwnerOrder)
-		cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
-			if flag.Changed {
-				request.args = append(request.args, flag.Name+"="+flag.Value.String())
-			}
-		})
+		request, earlier := pending{beside(args) + pendingSuffix, withOwnFlags(cmd, args)}, new(pb.OwnerOrder)
 		return request.once(cmd, earlier,
-			func([]byte) error { return resendOwnerOrder(cmd, c, earlier) },
+			func(network []byte) error { return resendOwnerOrder(cmd, c, network, earlier) },
 			func() error { return give(request.keep) })
 	}
 	return cmd
@@ -191,12 +184,16 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 // alreadyDone is a draft's answer if the record has what its command asks for.
 type alreadyDone struct{ error }
 
-func resendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) error {
+func resendOwnerOrder(cmd *cobra.Command, c *client.Client, network []byte, order *pb.OwnerOrder) error {
 	refusal := sendOwnerOrder(cmd, c, order)
 	if refusal == nil || exitCode(refusal) != exitBadInput {
 		return refusal
 	}
-	return cmp.Or(owner.CheckNeverCounted(cmd.Context(), c, order, refusal), errNeverCounted)
+	counted, err := owner.HasCounted(cmd.Context(), c, network, order)
+	if counted {
+		return nil
+	}
+	return cmp.Or(err, errNeverCounted)
 }
 
 // sendOwnerOrder also says how the machine stands afterwards.

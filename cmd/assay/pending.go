@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -24,6 +25,16 @@ type pending struct {
 	path string
 	// args are the command's arguments.
 	args []string
+}
+
+// withOwnFlags adds to a command's arguments those of its own flags that were given.
+func withOwnFlags(cmd *cobra.Command, args []string) []string {
+	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			args = append(slices.Clip(args), flag.Name+"="+flag.Value.String())
+		}
+	})
+	return args
 }
 
 // keptMessage is what a pending file holds.

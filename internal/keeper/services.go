@@ -72,7 +72,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Renewer: serve.Renewer{
 			Network: k.config.Network, Identity: k.identity.Identity, Save: k.config.Keys.SaveCertificate, Logger: k.log,
 			Successions: func() []*pb.Succession { return k.latest.State().Roster.GetSuccessions() }, AskOthers: k.members.AskForSuccessions,
-			CheckUnfrozen: func() error { return k.core.View().CheckOperatorUnfrozen() },
+			Recovery: func() *pb.Recovery { return k.core.View().Recovery() },
 		},
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
 		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,

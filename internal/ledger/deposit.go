@@ -9,7 +9,7 @@ import (
 )
 
 // A debit of the deposit either pays it out or takes a credit back. It undoes the last credit if it has just that amount
-// and is marked as a deposit. Any other is taken for cash, so it serves a withdrawal and frees nothing early.
+// and is marked as a deposit. Any other frees nothing early. Either may be cash, so both serve a withdrawal.
 
 // beyond returns what is left of an amount once a part is taken, or 0.
 func beyond(amount, part uint64) uint64 { return amount - min(amount, part) }
@@ -35,7 +35,7 @@ func (s *state) payeeAfter(h *holding, o *pb.Order, t *pb.Transfer) *pb.Payee {
 	served := beyond(t.GetDebit(), h.earnings)
 	switch {
 	case t.GetAddress() != "":
-	case !s.hasRules6(), o.GetEarnings(), o.GetDeposit() && matchesLastCredit(h.payee, t):
+	case !s.hasRules6(), o.GetEarnings():
 		served = 0
 	case o.GetDeposit():
 		served = t.GetDebit()

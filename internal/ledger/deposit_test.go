@@ -23,10 +23,18 @@ func TestADebitByHandServesAWithdrawal(t *testing.T) {
 	b.wantDue(h.Public(), 500)
 }
 
+func TestARefundOfTheLastCreditServesAWithdrawal(t *testing.T) {
+	b := newBazaar(t)
+	h := b.homed()
+	b.credit(h.Public(), 5000)
+	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(5000))}))
+	must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), 5000))
+	equal(t, "the withdrawal", b.AccountOf(h.Public()).GetPayee().GetWithdrawal(), 0)
+}
+
 func TestUndoingACreditLeavesTheAccountAsItWas(t *testing.T) {
 	b := newBazaar(t)
 	h := b.homed()
-	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(1000))}))
 	due := protocol.Due(b.AccountOf(h.Public()))
 	const slip = 5 * ledgertest.Funds
 	b.credit(h.Public(), slip)

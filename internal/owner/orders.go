@@ -137,16 +137,13 @@ func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Acco
 	return machine, nil
 }
 
-// CheckNeverCounted returns nil if an order that is refused now was not carried out before, in this network or an earlier one.
-func CheckNeverCounted(ctx context.Context, c *client.Client, order *pb.OwnerOrder, refusal error) error {
-	if pb.ReasonOf(refusal) == pb.Reason_REASON_CONFLICT {
-		return nil // it is void, or another order is known to have its nonce
-	}
+// HasCounted reports whether an order that is refused now was carried out before. It was signed for the network with the given ID, which may be an earlier one.
+func HasCounted(ctx context.Context, c *client.Client, network []byte, order *pb.OwnerOrder) (bool, error) {
 	owner, err := confirmedAccount(ctx, c, order.GetOwner())
-	if err == nil && owner.GetNonce() >= order.GetNonce() {
-		return ErrInDoubt
+	if owner.GetNonce() > order.GetNonce() {
+		return false, ErrInDoubt
 	}
-	return err
+	return bytes.Equal(owner.GetLastOrder(), protocol.OwnerOrderHash(network, order)), err
 }
 
 func confirmedAccount(ctx context.Context, c *client.Client, key []byte) (*pb.Account, error) {

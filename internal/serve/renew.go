@@ -21,9 +21,9 @@ type Renewer struct {
 	Successions func() []*pb.Succession
 	// AskOthers, if set, returns the longest chain of replacements that other servers know.
 	AskOthers func(context.Context) []*pb.Succession
-	// CheckUnfrozen, if set, fails while the server knows that a recovery has frozen the operator's key.
-	CheckUnfrozen func() error
-	Logger        *slog.Logger
+	// Recovery, if set, returns the operator's as the server knows it.
+	Recovery func() *pb.Recovery
+	Logger   *slog.Logger
 }
 
 // CheckOperator refuses a signature that is not by the operator's latest key. It needs no quorum: a server
@@ -32,9 +32,9 @@ func (s Renewer) CheckOperator(ctx context.Context, offered []*pb.Succession, ha
 	known := protocol.Longest(s.Successions(), s.Network.GetSuccessions())
 	// Only a recovery ends the freeze. The frozen key can sign any other succession itself.
 	recovered := protocol.Extends(offered, known) && protocol.Recoveries(offered) > protocol.Recoveries(s.Successions())
-	if s.CheckUnfrozen != nil && !recovered {
-		if err := s.CheckUnfrozen(); err != nil {
-			return err
+	if s.Recovery != nil && !recovered {
+		if r := s.Recovery(); r.GetTakeoverAt() != 0 {
+			return checkRecoverer(r.GetKey().GetKey(), hash, signature)
 		}
 	}
 	// The first check keeps strangers from making it ask.
@@ -44,6 +44,14 @@ func (s Renewer) CheckOperator(ctx context.Context, offered []*pb.Succession, ha
 	known = protocol.Longest(known, s.AskOthers(ctx))
 	// A caller that hangs up cuts the asking short.
 	return cmp.Or(ctx.Err(), s.checkAfter(known, offered, hash, signature))
+}
+
+// checkRecoverer lets the key that takes over stand in for the frozen one. Its delay needs a running record, and that may need a vouch or a renewal.
+func checkRecoverer(key, hash, signature []byte) error {
+	if protocol.CheckAnySignature(key, hash, signature) != nil {
+		return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the operator's key is frozen, so give recovery key %x as --operator-key", key)
+	}
+	return nil
 }
 
 func (s Renewer) checkAfter(chain, offered []*pb.Succession, hash, signature []byte) error {

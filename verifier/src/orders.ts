@@ -22,7 +22,7 @@ import {
 } from "./keys.js";
 import { checkAdditions, checkOrder, checkOrderKeys, checkOrderRows } from "./limits.js";
 import { inRange } from "./money.js";
-import { changePayee, clearOf, dueTo, holdCredit, matches, needsMark, payeeOf, takeBack } from "./payees.js";
+import { changePayee, clearOf, dueTo, holdCredit, needsMark, payeeOf, takeBack } from "./payees.js";
 import { isModuleOf } from "./puzzle.js";
 import { useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
@@ -186,7 +186,7 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
     const uncovered = address
       ? !order.alreadyPaid && debit > (dueTo(account, address) ?? -1n)
       : earnings && debit > credit + clearOf(account);
-    const serves = address || (books.rules >= 6 && !earnings && !(deposit && matches(account, transfer)));
+    const serves = address || (books.rules >= 6 && !earnings);
     const withdrawn = serves ? debit - (deposit ? 0n : least(debit, account.earnings)) : 0n;
     const cashier = account.owner.length > 0 ? draftOf(account.owner) : account;
     if (books.rules >= 6 && deposit) takeBack(cashier, account, transfer, byOperator);

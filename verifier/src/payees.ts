@@ -45,7 +45,7 @@ export function holdCredit(books: Books, cashier: pb.Account, amount: bigint, de
   if (delayMs > 0n && amount > 0n) hold(cashier, create(pb.HeldSchema, { amount, waitMs: delayMs + countedMs(books) }));
 }
 
-export function matches(account: pb.Account, { credit, debit, address }: pb.Transfer): boolean {
+function matches(account: pb.Account, { credit, debit, address }: pb.Transfer): boolean {
   return debit > 0n && debit === payeeOf(account).lastCredit && credit === 0n && address === "";
 }
 

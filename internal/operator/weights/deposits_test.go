@@ -22,13 +22,13 @@ func TestTheBanksAndTheFleetsFilesAreReadAsTheyAreSaved(t *testing.T) {
 			t.Errorf("%q gives %v, %v, %v", text, rows, skipped, err)
 		}
 	}
-	for _, text := range savedForms("machine,allowance\n7,500\n") {
+	for _, text := range savedForms("machine,new_key,allowance\n7,,500\n") {
 		rows, _, err := ReadFleetFile(saved(t, text))
 		if err != nil || len(rows) != 1 || rows[0].Machine != "7" || *rows[0].Allowance != 500 {
 			t.Errorf("%q gives %v, %v", text, rows, err)
 		}
 	}
-	_, _, err := ReadFleetFile(saved(t, "machine,allowance,note\nm1,60,000\n"))
+	_, _, err := ReadFleetFile(saved(t, "machine,new_key,allowance,note\nm1,,60,000\n"))
 	expectError(t, "a split allowance", err, "line 2: 60,000 may be one number")
 }
 
@@ -40,5 +40,15 @@ func TestABadRowOfTheBanksCostsOnlyItself(t *testing.T) {
 		}
 		expectError(t, bad, skipped[0], "line 2: ")
 		expectError(t, bad, skipped[1], "line 4: ")
+	}
+}
+
+func TestAFleetsFileLosesNoMistitledColumn(t *testing.T) {
+	for _, text := range []string{"machine,allowance,new public key\nm1,7,abc\n", "machine,new_key,budget\nm1,abc,7\n"} {
+		_, _, err := ReadFleetFile(saved(t, text))
+		expectError(t, text, err, "may be meant as")
+	}
+	if _, _, err := ReadFleetFile(saved(t, "machine,allowance,new_key,rack\nm1,7,,r2\n")); err != nil {
+		t.Error(err)
 	}
 }

@@ -14,7 +14,7 @@ type FleetRow struct {
 }
 
 var fleetLayout = layout{
-	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", figures: []string{"allowance"},
+	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", wary: true, figures: []string{"allowance"},
 	columns: []string{"machine", "allowance", "new_key"}, required: [][]string{{"machine"}, {"allowance", "new_key"}},
 }
 

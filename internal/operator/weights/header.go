@@ -19,6 +19,8 @@ type layout struct {
 	escaped bool
 	// nameTitle is the title of the column of names, if that is not "name".
 	nameTitle string
+	// wary is set if an unknown title may be a misspelling of any column that the file lacks, with no other sign of it.
+	wary bool
 }
 
 // spellings gives each column's other titles, without case, spaces or punctuation.
@@ -90,5 +92,9 @@ func (l layout) locate(h header) (positions map[string]int, others []string, err
 			positions[column], others[found[0]] = found[0], ""
 		}
 	}
-	return positions, slices.DeleteFunc(others, func(title string) bool { return title == "" }), nil
+	others = slices.DeleteFunc(others, func(title string) bool { return title == "" })
+	if lacking := slices.DeleteFunc(slices.Clone(l.columns), h.has); l.wary && len(others) > 0 && len(lacking) > 0 {
+		return nil, nil, fmt.Errorf("the column %.40q may be meant as %q: rename it, or add an empty column of that name", others[0], lacking[0])
+	}
+	return positions, others, nil
 }
