@@ -305,3 +305,32 @@ func TestOneFaultyKeepersWordOnABackupReleasesNoPayment(t *testing.T) {
 	d.down.Store(false)
 	get(0, debit(t, c.AsOperator(), "second"))
 }
+
+// withLostMounts returns keepers that share a backup, of which only the first few have ever reached it.
+func withLostMounts(t *testing.T, keepers int, mounted uint64) (*keepertest.Cluster, *backupDisk) {
+	volume, lost := newBackupDisk(t), newBackupDisk(t)
+	lost.fail()
+	c := keepertest.New(t, keepertest.Options{Keepers: keepers, Configure: func(id uint64, config *keeper.Config) {
+		if id <= mounted {
+			volume.feedFrom(config)
+		} else {
+			lost.feedFrom(config)
+		}
+	}})
+	awaitBackups(c, 1)
+	return c, volume
+}
+
+func TestKeepersWithoutTheirMountConfirmWhatTwoOthersHaveSeen(t *testing.T) {
+	t.Parallel()
+	c, volume := withLostMounts(t, 5, 3)
+	get(0, debit(t, c.AsOperator(), "first"))
+	volume.fail()
+	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "second"))
+}
+
+func TestKeepersThatNeverReachedTheirBackupTakeNoOneKeepersWord(t *testing.T) {
+	t.Parallel()
+	c, _ := withLostMounts(t, 3, 1)
+	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "payout"))
+}

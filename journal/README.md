@@ -618,3 +618,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 83 | [A stale copy of the backup founded a network](bug-83c-a-stale-copy-founded-a-network.md) |
 | 83 | [The last settled epoch had no export after a disaster](bug-83d-the-last-epoch-had-no-export.md) |
 | 109 | [Examples stopped, and answers misled](bug-109a-misleading-answers.md) |
+| 94 | [One lost old file ended backups, refills and refounding](bug-94c-one-lost-file-ended-backups.md) |
+| 94 | [What rotted in a backup stayed so](bug-94d-rot-in-a-backup-stayed.md) |
+| 98 | [Keepers without their mount confirmed too much, or too little](bug-98b-keepers-without-their-mount.md) |

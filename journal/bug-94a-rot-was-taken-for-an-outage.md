@@ -10,4 +10,4 @@
 
 **Test.** `TestARottenCopyIsMendedBeforeOrAfterItsEpochLeavesTheDisk`, `TestAStoreThatCutsEveryReadShortHasLostNothing`, `TestAFileThatRotsInSeaweedFSIsDamagedAndCanBeWrittenAgain` and `TestAFeederAsksForTheRepairOfAFileThatItCannotCopy`.
 
-**Cost, and what is left.** A read that ends early costs a listing and a few more reads. A proxy that cuts only long answers looks like damage. A store that answers 500 for a rotten file still looks down. A file that every keeper has lost still ends refills and new backups (`TestKnownIssueALostOldEpochEndsRefills`): that needs an order to give the epoch up, which was not tried.
+**Cost, and what is left.** A read that ends early costs a listing and a few more reads. A proxy that cuts only long answers looks like damage. A store that answers 500 for a rotten file still looks down.

@@ -13,5 +13,3 @@
 **Tests.** `TestAKeeperThatIsBehindTheBackupConfirmsOnlyItsOwnHistory`, `TestPiecesAreReadSideBySideAndOnlyOnce`, `TestAFailedCopyToABucketGoesOnWhereItStopped`.
 
 **Cost.** A feeder keeps 24 bytes for each entry of the open epoch, and can hold 16 pieces of 16 MiB while it reads.
-
-**What stays.** Two lost mounts of five still stop debits, after the funds are taken.

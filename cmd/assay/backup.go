@@ -81,7 +81,7 @@ answers. What could be copied is kept.` + placeHelp,
 		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
 			err = errUnconfirmed
 		}
-		if *verify && (err == nil || errors.Is(err, backup.ErrIncomplete)) {
+		if *verify && backup.IsUsable(err) {
 			err = errors.Join(err, verifyBackup(cmd.Context(), b, *data))
 		}
 		if err != nil {

@@ -106,6 +106,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 		return err
 	}
 	k.mender.Register(mux)
+	k.feeder.Register(mux)
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
 		DeliverProofs: k.proofs.Deliver, ProofsArriving: k.proofs.Arriving, Handler: mux, Dial: k.config.Connect, Logger: k.log,

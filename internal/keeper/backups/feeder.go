@@ -5,7 +5,9 @@ package backups
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/retry"
@@ -47,20 +50,18 @@ type Feeder struct {
 	Submitted func()
 	// CopyFailed gets each error of a copy of epochs, since the cause may be a file of the keeper's that needs a repair.
 	CopyFailed func(error)
-	Logger     *slog.Logger
+	// Others returns all other keepers, and those of them that are heard from. Peers returns the client that reaches their peer ports.
+	Others func() (all, live []uint64)
+	Peers  func() *http.Client
+	Logger *slog.Logger
 
 	streaming, copying outcome
 	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
 	seen   atomic.Pointer[pb.Backup]
 	onSeen wake.Signal
-}
-
-// Lacks reports whether the backup is listed and, as this keeper last saw it, lacks an entry. The
-// record's list is one keeper's word, which may say otherwise. The channel is closed at the next look.
-func (f *Feeder) Lacks(view *ledger.View, index uint64) (_ bool, looked <-chan struct{}) {
-	looked = f.onSeen.Wait()
-	seen := f.seen.Load()
-	return seen != nil && view.Backup(seen.GetId()) != nil && seen.GetIndex() < index, looked
+	// parted is set while the backup is known to hold another history, in which the others' sightings lie.
+	parted    atomic.Bool
+	sightings sightings
 }
 
 // outcome is how the last tries at one job ended.
@@ -83,7 +84,7 @@ func (f *Feeder) Trouble() string {
 }
 
 func (f *Feeder) note(o *outcome, err error) {
-	if err == nil {
+	if err == nil || errors.Is(err, ErrGap) {
 		o.failingSince = time.Time{}
 		o.failure.Store(nil)
 		return
@@ -110,6 +111,7 @@ func (f *Feeder) Run(ctx context.Context) error {
 		jobs.Go(func() { f.keepListed(ctx) })
 		jobs.Go(func() { f.streamLog(ctx) })
 		jobs.Go(func() { f.copyEpochs(ctx) })
+		jobs.Go(func() { f.askOthers(ctx) })
 		jobs.Wait()
 		close(ended)
 	}()
@@ -135,6 +137,9 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		log.End = f.Core.View().Index()
 		word, err := f.Target.Append(ctx, log)
 		f.note(&f.streaming, err)
+		if err == nil || epochs.IsForeign(err) {
+			f.parted.Store(err != nil)
+		}
 		if err == nil {
 			f.seen.Store(&pb.Backup{Id: word.GetId(), Index: word.GetIndex()})
 			f.onSeen.Fire()

@@ -2,6 +2,7 @@ package backups
 
 import (
 	"context"
+	"errors"
 	"iter"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
@@ -19,6 +20,9 @@ type Log struct {
 
 // Listed returns the backups that the record lists, as a quorum has it.
 type Listed func(ctx context.Context) ([]*pb.Backup, error)
+
+// ErrGap means that a backup lacks an old epoch which the keeper lacks too. It has all that a new network needs.
+var ErrGap = errors.New("the backup goes on without an old epoch")
 
 // Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
 type Target interface {

@@ -87,7 +87,7 @@ func (s *Store) planEnding(before, after *pb.Checkpoint) (ending *Ending, whole 
 	ending = newEnding(before, after)
 	previous := stored{store: s, number: before.GetEpoch() - 1}
 	has, err := s.archive.Has(previous.number)
-	if err != nil || !has || ending.GetReplayRows() >= rows(before) {
+	if err != nil || s.startWhole.Swap(false) || !has || ending.GetReplayRows() >= rows(before) {
 		return ending, true, err
 	}
 	// A record that starts whole depends on no other, so a bad one before it stops nothing.
@@ -171,3 +171,12 @@ func (s *Store) CheckpointRows(number uint64) (uint64, error) {
 	}
 	return s.sizes[number], nil
 }
+
+// WholeStart returns the checkpoint before a stored epoch if its own record has that, and otherwise nil.
+func (s *Store) WholeStart(number uint64) (*pb.Checkpoint, error) {
+	whole, _, err := stored{store: s, number: number}.readEnds()
+	return whole, err
+}
+
+// StartWhole has the next record start with a whole checkpoint, since one that it would depend on may be lost.
+func (s *Store) StartWhole() { s.startWhole.Store(true) }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +31,8 @@ type Store struct {
 	archive *archive.Archive
 	network []byte
 	lineage *lineage
+
+	startWhole atomic.Bool
 
 	seatsOnDisk, seatsInBucket lastSeats
 

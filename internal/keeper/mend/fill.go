@@ -1,6 +1,7 @@
 package mend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,17 +31,43 @@ func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoin
 		return err
 	}
 	from.end = snapshot
-	if err := m.trace(ctx, from, snapshot, served); err != nil {
+	if err := m.traceAll(ctx, from, served); err != nil {
 		return err
 	}
 	// An epoch that took a replay still lacks its openings and proofs.
 	return m.copyMissing(ctx, from, max(served+1, m.Core.FirstOpenings(last)), last)
 }
 
-// trace goes back from the snapshot to the last epoch that this keeper has served, and replaces each file that is bad or missing.
-func (m *Mender) trace(ctx context.Context, from *donors, snapshot *pb.Checkpoint, served uint64) error {
-	last := snapshot.GetEpoch() - 1
-	return m.Core.Store().Trace(snapshot, served, func(f archive.File, check archive.Check) error {
+// isLost reports whether a fetch has failed because no keeper at all has the file.
+func (m *Mender) isLost(from *donors, err error) bool {
+	all, _ := m.Others()
+	asked := from.list()
+	return errors.Is(err, errNowhere) && !slices.ContainsFunc(all, func(id uint64) bool { return !slices.Contains(asked, id) })
+}
+
+// traceAll traces from the snapshot. It leaves each older epoch that is lost to the repairs, and goes on from the end of the one before, as two keepers gave it.
+func (m *Mender) traceAll(ctx context.Context, from *donors, served uint64) error {
+	reached, err := m.trace(ctx, from, from.end, served)
+	for m.isLost(from, err) && reached+1 < from.end.GetEpoch() {
+		m.noteBad(reached, err)
+		if reached--; reached < max(served, 1) {
+			return nil
+		}
+		end, fault := m.Core.Store().End(reached)
+		if fault == nil {
+			reached, err = m.trace(ctx, from, end, served)
+		} else {
+			err = cmp.Or(m.fetch(ctx, from, archive.File{Epoch: reached, Part: archive.Record}), fault)
+		}
+	}
+	return err
+}
+
+// trace goes back from a checkpoint to the last epoch that this keeper has served, and replaces each file that is bad or missing.
+func (m *Mender) trace(ctx context.Context, from *donors, end *pb.Checkpoint, served uint64) (reached uint64, _ error) {
+	last := from.end.GetEpoch() - 1
+	err := m.Core.Store().Trace(end, served, func(f archive.File, check archive.Check) error {
+		reached = f.Epoch
 		fault := m.Archive.Check(f, check)
 		switch {
 		case fault == nil:
@@ -54,8 +81,12 @@ func (m *Mender) trace(ctx context.Context, from *donors, snapshot *pb.Checkpoin
 		if foreign, _ := errors.AsType[epochs.ForeignError](fault); err != nil && f.Epoch == last && foreign.OtherNetwork {
 			return fault
 		}
+		if errors.Is(err, errNowhere) && epochs.IsForeign(fault) {
+			return errors.New(err.Error()) // a file of another history is no gap
+		}
 		return err
 	})
+	return reached, err
 }
 
 func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint64) error {
@@ -85,7 +116,7 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 		if errors.Is(err, errOneWord) {
 			return nil
 		}
-		if err != nil {
+		if err != nil && !m.isLost(from, err) {
 			return err
 		}
 	}

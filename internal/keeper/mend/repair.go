@@ -64,6 +64,7 @@ func (m *Mender) noteBad(number uint64, fault error) {
 	if m.bad[number] == nil && !errors.Is(fault, bucket.ErrFailed) {
 		m.Logger.Error("the archive is damaged", "epoch", number, "reason", fault)
 		m.bad[number] = fault
+		m.Core.Store().StartWhole()
 		m.toRepair.Send()
 	}
 }
@@ -93,6 +94,9 @@ func (m *Mender) repairBad(ctx context.Context) error {
 		all, live := m.Others()
 		from := &donors{ids: live, end: m.Core.LastArchived()}
 		for _, number := range slices.Backward(m.damaged()) {
+			if number >= from.end.GetEpoch() {
+				continue // a refill has found it, and the log is yet to reach it
+			}
 			if err := m.repair(ctx, from, number); err != nil || ctx.Err() != nil {
 				return err
 			}

@@ -5,6 +5,7 @@ package shelving_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -196,14 +196,35 @@ func TestAStoreThatCutsEveryReadShortHasLostNothing(t *testing.T) {
 	})
 }
 
-func TestKnownIssueALostOldEpochEndsRefills(t *testing.T) {
-	withArchives(t, func(t *testing.T, a *archives) {
-		for _, k := range a.keepers {
-			get(0, k.disk.Remove(archive.File{Epoch: 2, Part: archive.Record}.Name()))
-		}
-		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
-		k.end = &pb.Checkpoint{Epoch: 1}
-		err := k.Mender.Fill(t.Context(), 2, a.end)
-		knownbug.Want(t, err == nil, "the refill gives %v", err)
-	})
+func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
+	for _, lost := range [][]archive.File{
+		{{Epoch: 1, Part: archive.Record}}, {{Epoch: 3, Part: archive.Index}}, append(archive.KeptFilesOf(2), archive.KeptFilesOf(3)...),
+	} {
+		withArchives(t, func(t *testing.T, a *archives) {
+			a.runAWhile(a.keepers[:]...)
+			for i, k := range a.keepers {
+				for _, f := range lost {
+					k.server.Set(pathOf(f), nil)
+				}
+				a.keepers[i] = a.newKeeper(uint64(i+1), k.disk, k.server)
+			}
+			k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+			k.end = &pb.Checkpoint{Epoch: 1}
+			a.keepers[2].server.Fail(buckettest.Down)
+			if k.Mender.Fill(t.Context(), 2, a.end) == nil {
+				t.Error("a file is given up though a store that is down may have it")
+			}
+			a.keepers[2].server.Fail("")
+			get(0, k.Mender.Fill(t.Context(), 2, a.end))
+			for _, f := range get(archive.List(a.sound)) {
+				if data, _ := disk.ReadFile(k.Shelf, f.Name()); bytes.Equal(data, a.file(f)) == slices.Contains(lost, f) {
+					t.Errorf("with %v lost, %s has %d bytes", lost, f.Name(), len(data))
+				}
+			}
+			k.end = a.end
+			if a.runAWhile(k); !k.Mender.HasEpochs() || k.Mender.Trouble() == nil {
+				t.Errorf("the keeper is not ready, or names no loss: %v", k.Mender.Trouble())
+			}
+		})
+	}
 }

@@ -45,6 +45,10 @@ type Backup struct {
 	lock     io.Closer
 	// copying is the epoch that an update has got to, or 0. The files of all before it are whole.
 	copying uint64
+	// rotten has the archive's files that were found damaged. One that has been written again is false.
+	rotten fileSet
+	// gaps names the lost epochs that the last copy has passed over.
+	gaps error
 	// unlocked is set if another process has the lock. Files may then only be added.
 	unlocked bool
 }

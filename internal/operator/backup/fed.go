@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -57,6 +58,23 @@ func fedAt(data string, at place) (id uint64, _ error) {
 	return 0, err
 }
 
+// idFedAt is idAt, but writes a damaged ID again from the keeper's note. A missing one stays so: the place may be a mount point.
+func idFedAt(data string, at place) (uint64, error) {
+	id, damage := idAt(at)
+	if !isDamage(damage) {
+		return id, damage
+	}
+	fed, err := fedAt(data, at)
+	if fed == 0 || err != nil {
+		return 0, errors.Join(damage, err)
+	}
+	entries, err := at.sub(entriesFolder)
+	if err != nil {
+		return 0, err
+	}
+	return fed, putID(context.Background(), folderStore{entries}, fed)
+}
+
 // checkNotAway fails if a place that has no ID has held a backup that is still listed.
 func checkNotAway(at place, fed uint64, listed []*pb.Backup) error {
 	if fed == 0 || !slices.ContainsFunc(listed, func(b *pb.Backup) bool { return b.GetId() == fed }) {
@@ -89,7 +107,7 @@ func CheckInPlace(location, data string, listed []*pb.Backup, toVerify bool) err
 	if err != nil {
 		return err
 	}
-	if _, err := idAt(at); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := idFedAt(data, at); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	fed, err := fedAt(data, at)

@@ -60,6 +60,10 @@ func giveID(ctx context.Context, s store) error {
 	if _, err := readID(ctx, s); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	return putID(ctx, s, id)
+}
+
+func putID(ctx context.Context, s store, id uint64) error {
 	return s.Put(ctx, idFile, fmt.Appendln(nil, id))
 }
 

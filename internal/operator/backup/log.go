@@ -19,7 +19,7 @@ type Log struct {
 	store   store
 	network []byte
 	// outlines has each sound piece that reach has read.
-	outlines map[span]outline
+	outlines map[span]*outline
 }
 
 // link is a piece, entered at a mark.
@@ -35,7 +35,7 @@ var (
 
 // LogIn returns the log that a folder holds for the network of the given ID.
 func LogIn(folder disk.FS, network []byte) *Log {
-	return &Log{store: folderStore{folder}, network: network, outlines: map[span]outline{}}
+	return &Log{store: folderStore{folder}, network: network, outlines: map[span]*outline{}}
 }
 
 // Append stores what it lacks of a keeper's log after a checkpoint, and returns the index and stamp that it then reaches.

@@ -41,23 +41,28 @@ func OpenOrCreate(location string, network *pb.Network, genesis *pb.Checkpoint) 
 	if err != nil {
 		return nil, err
 	}
-	return openOrCreate(at, network, genesis)
+	return openOrCreate(at, network, genesis, nameDamage)
 }
 
 // Claim starts a network's backup in a bucket, unless there is one. The epochs that a keeper copies there are then a part of it.
 func Claim(in *bucket.Bucket, network *pb.Network, genesis *pb.Checkpoint) error {
-	b, err := openOrCreate(inBucket{Bucket: in, ofOneKeeper: true}, network, genesis)
+	b, err := openOrCreate(inBucket{Bucket: in, ofOneKeeper: true}, network, genesis, mendDamage)
 	if err != nil {
 		return err
 	}
 	return b.Close()
 }
 
-func openOrCreate(at place, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+// onDamage is what becomes of a damaged manifest or network file. A command tells its operator, and a keeper must go on.
+type onDamage bool
+
+const nameDamage, mendDamage onDamage = false, true
+
+func openOrCreate(at place, network *pb.Network, genesis *pb.Checkpoint, policy onDamage) (*Backup, error) {
 	if err := checkUsable(at); err != nil {
 		return nil, err
 	}
-	return openLocked(at, func(b *Backup) error { return b.adopt(network, genesis) })
+	return openLocked(at, func(b *Backup) error { return b.adopt(network, genesis, policy) })
 }
 
 // checkUsable also passes a backup that has lost its manifest.
@@ -98,7 +103,7 @@ func openShared(ctx context.Context, at place, network *pb.Network, genesis *pb.
 		return nil, err
 	}
 	b := &Backup{place: at, lock: lock, unlocked: err != nil}
-	if err := b.adopt(network, genesis); err != nil {
+	if err := b.adopt(network, genesis, mendDamage); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
@@ -168,13 +173,22 @@ func (b *Backup) asDamage(name string, err error) error {
 }
 
 // adopt takes the folder for a network, unless anything in it is another's.
-func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint) error {
+func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint, policy onDamage) error {
 	networkErr := b.readNetwork()
 	if networkErr == nil {
 		networkErr = b.isOf(network)
 	}
 	b.Network, b.Genesis = network, genesis // it may list newer keepers
-	for _, err := range []error{networkErr, b.readManifest()} {
+	manifestErr := b.readManifest()
+	// Either file shows whose the backup is. If the other is damaged, it is written again.
+	switch {
+	case policy == nameDamage:
+	case networkErr == nil && isDamage(manifestErr):
+		b.Manifest, manifestErr = Manifest{}, nil
+	case manifestErr == nil && b.Version == manifestVersion && !isFailedRead(networkErr) && !errors.Is(networkErr, protocol.ErrUnknownVersion):
+		networkErr = nil
+	}
+	for _, err := range []error{networkErr, manifestErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -217,7 +231,7 @@ func (b *Backup) readManifest() error {
 // findEpochs opens the archive. Its files outrank a manifest that names fewer
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
 func (b *Backup) findEpochs(folder disk.FS) error {
-	b.folder = folder
+	b.folder, b.rotten = folder, fileSet{}
 	if !b.unlocked {
 		// A keeper that is writing one of these without the lock tries again.
 		if _, err := disk.RemoveDrafts(b.folder); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -12,19 +14,37 @@ import (
 const parallelReads = 16
 
 // outline is what is remembered of a sound piece: the mark before it, and those of its entries.
-type outline []mark
+type outline struct {
+	marks []mark
+	bytes int
+	read  time.Time
+}
 
-func outlineOf(p piece) outline {
-	o := outline{p.after}
+func outlineOf(p piece) *outline {
+	o := &outline{marks: []mark{p.after}, read: time.Now()}
 	for _, entry := range p.entries {
-		o = append(o, markOf(entry))
+		o.marks = append(o.marks, markOf(entry))
+		o.bytes += len(entry.Data)
 	}
 	return o
 }
 
-func (o outline) passesThrough(m mark) bool { return slices.ContainsFunc(o, m.matches) }
+func (o *outline) passesThrough(m mark) bool { return slices.ContainsFunc(o.marks, m.matches) }
 
-// reach returns how far the log leads from a mark. It reads no sound piece twice.
+// scrubEvery is the least time between a feeder's calls of doubtNext.
+const scrubEvery = 5 * time.Second
+
+// doubtNext has the next reach read again the pieces that were read longest ago: as many as one round of reads takes, and about one
+// full piece's bytes. So one that rots is covered while keepers still have its entries.
+func (l *Log) doubtNext() {
+	oldest := slices.SortedFunc(maps.Keys(l.outlines), func(a, b span) int { return l.outlines[a].read.Compare(l.outlines[b].read) })
+	for i, bytes := 0, 0; i < min(len(oldest), parallelReads) && bytes < pieceBytes; i++ {
+		bytes += l.outlines[oldest[i]].bytes
+		delete(l.outlines, oldest[i])
+	}
+}
+
+// reach returns how far the log leads from a mark. It reads no piece whose outline it has.
 func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
 	spans, err := l.spansAfter(ctx, from.index)
 	if err != nil {
@@ -45,7 +65,7 @@ func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
 		if !o.passesThrough(at.from) {
 			return mark{}, l.ofAnotherHistory(at.name())
 		}
-		return o[len(o)-1], nil
+		return o.marks[len(o.marks)-1], nil
 	})
 }
 

@@ -39,6 +39,9 @@ func (b *Backup) retention() (epochs uint64, recorded bool, _ error) {
 // raiseRetention records a writer's wish in a new backup, and in one that would keep less.
 func (b *Backup) raiseRetention(wanted uint64) error {
 	epochs, recorded, err := b.retention()
+	if isDamage(err) {
+		return nil // copies go on, and pruneOpenings names it
+	}
 	if err != nil {
 		return err
 	}

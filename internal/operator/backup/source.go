@@ -37,7 +37,7 @@ func (b *Backup) openSource(data string) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &source{data: data, archive: archive.View(folder), both: archive.View(overlay{FS: folder, top: b.folder})}
+	s := &source{data: data, archive: archive.View(folder), both: archive.View(overlay{FS: folder, top: b.folder, rotten: b.rotten})}
 	s.joined = b.storeOf(s.both)
 	// The log is read first, since it never names an epoch before the archive has it.
 	s.settled, err = setup.ReadSettled(data)
@@ -100,14 +100,22 @@ func listFiles(a *archive.Archive) (fileSet, error) {
 	return set, err
 }
 
-// overlay reads a file from the top folder if that has it.
+// overlay reads a file from the top folder if that has it, and it is not rotten.
 type overlay struct {
 	disk.FS
-	top disk.FS
+	top    disk.FS
+	rotten fileSet
+}
+
+func (o overlay) openTop(name string) (disk.File, error) {
+	if f, _ := archive.ParseName(name); o.rotten[f] {
+		return nil, fs.ErrNotExist
+	}
+	return o.top.Open(name)
 }
 
 func (o overlay) Open(name string) (disk.File, error) {
-	file, err := o.top.Open(name)
+	file, err := o.openTop(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return o.FS.Open(name)
 	}
@@ -115,7 +123,7 @@ func (o overlay) Open(name string) (disk.File, error) {
 }
 
 func (o overlay) Path(name string) string {
-	file, err := o.top.Open(name)
+	file, err := o.openTop(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return o.FS.Path(name)
 	}

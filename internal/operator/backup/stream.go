@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/setup"
@@ -29,6 +30,8 @@ type Stream struct {
 	// log follows start, which is the end of the backup's last epoch. These belong to Append.
 	log   *Log
 	start *pb.Checkpoint
+	// scrubbed is when Append last had some pieces read again.
+	scrubbed time.Time
 	// id is that of the backup which those are of. It is noted in fedFile.
 	id uint64
 	// doubted is that of inBucket. Only CopyEpochs changes it.
@@ -50,7 +53,7 @@ func (s *Stream) pinBackup() (_ place, id uint64, release func() error, _ error)
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	id, err = idAt(at)
+	id, err = idFedAt(s.Data, at)
 	if err != nil {
 		return nil, 0, nil, errors.Join(err, release())
 	}
@@ -87,7 +90,7 @@ func (s *Stream) copyEpochsTo(ctx context.Context, at place) error {
 		return err
 	}
 	err = u.run(ctx)
-	if err == nil {
+	if err == nil || errors.Is(err, backups.ErrGap) {
 		s.doubted.Store(0)
 	} else if errors.Is(err, bucket.ErrFailed) && b.copying > 0 {
 		s.doubted.Store(b.copying)
@@ -104,7 +107,7 @@ func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
 	if err := s.checkMayCreate(ctx, at, listed); err != nil {
 		return err
 	}
-	b, err := openOrCreate(at, s.Network, s.Genesis)
+	b, err := openOrCreate(at, s.Network, s.Genesis, mendDamage)
 	if err != nil {
 		return err
 	}
@@ -149,6 +152,10 @@ func (s *Stream) appendTo(ctx context.Context, at place, id uint64, log backups.
 		return nil, err
 	}
 	s.log.store = folderStore{entries}
+	if time.Since(s.scrubbed) >= scrubEvery {
+		s.log.doubtNext()
+		s.scrubbed = time.Now()
+	}
 	word, err := s.log.appendOrConfirm(ctx, s.start, log)
 	if err != nil {
 		return nil, explainForeign(err, s.Data, at.path(""))

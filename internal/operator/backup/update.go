@@ -1,13 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -17,6 +20,11 @@ import (
 
 // ErrIncomplete means that the keeper lacks something that it may yet get. The backup holds all the rest.
 var ErrIncomplete = errors.New("the backup is incomplete")
+
+// IsUsable reports whether an update that ended so has copied all that the keeper has.
+func IsUsable(err error) bool {
+	return err == nil || errors.Is(err, ErrIncomplete) || errors.Is(err, backups.ErrGap)
+}
 
 // A keeper archives an epoch just after it has settled, and gathers its proofs after that.
 const (
@@ -39,7 +47,7 @@ func (b *Backup) Update(ctx context.Context, data string, keepOpenings uint64) e
 	}
 	for giveUp := time.Now().Add(b.patience); ; {
 		err = u.run(ctx)
-		if u.from.doubt == nil && (err == nil || errors.Is(err, ErrIncomplete)) {
+		if u.from.doubt == nil && IsUsable(err) {
 			err = errors.Join(err, u.addLog(ctx))
 		}
 		if !errors.Is(err, ErrIncomplete) || time.Now().After(giveUp) {
@@ -82,7 +90,7 @@ func (u update) run(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(u.from.doubt, u.checkOpenings())
+	return cmp.Or(errors.Join(u.from.doubt, u.checkOpenings()), u.gaps)
 }
 
 // addEpochs also deletes the pieces of the log that the epochs replace. It names the openings and proofs that it skipped.
@@ -92,7 +100,7 @@ func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
 			return nil, u.explain(err)
 		}
 	}
-	end, skipped, err := u.copyEpochs(ctx)
+	end, skipped, err := u.copyAndMend(ctx)
 	if err := errors.Join(u.explain(err), u.commit()); err != nil || u.unlocked {
 		return skipped, err
 	}
@@ -137,23 +145,30 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	first := u.firstLacking(held)
+	maps.DeleteFunc(held, func(f archive.File, _ bool) bool { return u.rotten[f] })
+	first := u.firstLacking(held, 1)
 	end, err = u.checkpointAfter(first - 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	u.copying = first
-	for number := first; number <= u.last; number++ {
+	u.copying, u.gaps = first, nil
+	for number := first; number <= u.last; number = end.GetEpoch() {
 		if number > max(u.from.last, u.Epoch) {
 			return nil, skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
 		}
-		var unusable error
-		end, unusable, err = u.copyEpoch(ctx, end, held)
+		next, unusable, err := u.copyEpoch(ctx, end, held)
 		skipped = errors.Join(skipped, unusable)
+		if u.isLost(err) {
+			u.gaps = errors.Join(u.gaps, fmt.Errorf("%w: %w", backups.ErrGap, err))
+			if end, err = u.passGap(ctx, end, held, err); err == nil {
+				u.copying = end.GetEpoch()
+				continue
+			}
+		}
 		if err != nil {
 			return nil, skipped, err
 		}
-		u.Epoch, u.copying = max(u.Epoch, number), number+1
+		end, u.Epoch, u.copying = next, max(u.Epoch, number), number+1
 	}
 	return end, skipped, nil
 }
@@ -213,16 +228,16 @@ func (u update) wants(f archive.File, held fileSet) bool {
 	return !held[f] && (!f.Part.Prunable() || f.Epoch >= u.firstOpenings && u.from.files[f])
 }
 
-// firstLacking returns the first epoch of which a file is to be copied, or the one after the last.
-func (u update) firstLacking(held fileSet) uint64 {
-	for number := uint64(1); number <= u.Epoch; number++ {
+// firstLacking returns the first epoch from the given one of which a file is to be copied, or which is after the last.
+func (u update) firstLacking(held fileSet, from uint64) uint64 {
+	for number := from; number <= u.Epoch; number++ {
 		for _, f := range archive.FilesOf(number) {
 			if u.wants(f, held) {
 				return number
 			}
 		}
 	}
-	return u.Epoch + 1
+	return max(from, u.Epoch+1)
 }
 
 func (u update) copyEpoch(ctx context.Context, before *pb.Checkpoint, held fileSet) (after *pb.Checkpoint, skipped, _ error) {
@@ -244,9 +259,10 @@ func (u update) copyEpoch(ctx context.Context, before *pb.Checkpoint, held fileS
 		if !u.wants(f, held) {
 			continue
 		}
-		err := u.archive.Copy(ctx, u.from.archive.Source(), f, prunableChecks[f]...)
+		err := u.copyFile(ctx, f, prunableChecks[f]...)
 		switch {
 		case err == nil:
+			held[f] = true
 		case !f.Part.Prunable() || errors.Is(err, archive.ErrCannotStore):
 			return nil, skipped, fmt.Errorf("copy %s: %w", u.from.archive.Path(f), err)
 		case !errors.Is(err, fs.ErrNotExist): // the keeper has just pruned it
@@ -254,6 +270,14 @@ func (u update) copyEpoch(ctx context.Context, before *pb.Checkpoint, held fileS
 		}
 	}
 	return after, skipped, ctx.Err()
+}
+
+func (u update) copyFile(ctx context.Context, f archive.File, checks ...archive.Check) error {
+	err := u.archive.Copy(ctx, u.from.archive.Source(), f, checks...)
+	if err == nil && u.rotten[f] {
+		u.rotten[f] = false
+	}
+	return err
 }
 
 // checkOpenings names the epochs that cannot be exported with their openings, though the keeper has not pruned those.

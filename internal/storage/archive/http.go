@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 // Route is the path under which Handler serves files by name.
@@ -23,7 +26,12 @@ func (a *Archive) Handler() http.Handler {
 			return
 		}
 		in, err := a.Source()(r.Context(), f)
-		if errors.Is(err, fs.ErrNotExist) {
+		content := bufio.NewReader(in)
+		if err == nil {
+			defer in.Close()
+			_, err = content.Peek(1) // only a read shows that a bucket has lost the file
+		}
+		if _, damaged := errors.AsType[*disk.CorruptError](err); damaged || errors.Is(err, fs.ErrNotExist) {
 			http.NotFound(w, r)
 			return
 		}
@@ -31,10 +39,9 @@ func (a *Archive) Handler() http.Handler {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
 		}
-		defer in.Close()
 		w.Header().Set("Content-Type", "application/octet-stream")
 		// A transfer that is cut short fails the receiver's check.
-		_, _ = io.Copy(w, in)
+		_, _ = io.Copy(w, content)
 	})
 	return mux
 }
