@@ -46,7 +46,7 @@ Two guards keep a faulty follower from using pleas.
 The censor leads five keeper processes, with 100 hosts. Two networks ran at once on four cores of a very busy machine, one of them built without pleas.
 The figure is the pay lost by the host that lost most.
 
-    go test -tags external ./internal/lab/testnet/planted -run 'OneFaulty/censor.*short' -faulty
+    go test -tags external ./internal/lab/testnet/planted -run 'OneFaulty/censor.*short'
 
 | work phase | runs each | without pleas | with |
 | --- | --- | --- | --- |

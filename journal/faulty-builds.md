@@ -10,7 +10,7 @@ P11 judges bonds, fakes, honest pay, the bank's books against a sound keeper's s
 One build holds every fault, and the keepers' environment chooses. It also decides the first elections, so the faulty keeper leads or follows as the run needs.
 Each run has five keepers, 100 hosts and 10 fakes, and ends with the deployment page's payout script. It fails unless a log shows that the fault struck.
 
-    go test -tags external ./internal/lab/testnet/planted -run OneFaulty -faulty
+    go test -tags external ./internal/lab/testnet/planted -run OneFaulty
 
 | keeper 1 | as follower | as leader |
 | --- | --- | --- |

@@ -9,6 +9,8 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The leader's files are forged after it has stored them, and a keeper that missed those epochs then takes its snapshot.
@@ -90,4 +92,18 @@ func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {
 		awaitSameFiles(c, c.Disk(3), sound, 2)
 		copyEpochs(c.Disk(1), sound, 1, 1)
 	}
+}
+
+func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	playArchived(t, c, 3, 1, 2, 3)
+	c.Stop(1)
+	get(0, mendtest.Verdicts.Apply(archiveOf(c.Disk(1)), 1))
+	c.Start(1)
+	outcomeAt := func(id uint64) pb.Outcome {
+		return get(c.Client.PatientlyAt(id).GetVerdict(t.Context(), &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"})).GetVerdict().GetOutcome()
+	}
+	said, truth := outcomeAt(1), outcomeAt(2)
+	knownbug.WantByChance(t, said == truth, "the client took %v for %v", said, truth)
 }

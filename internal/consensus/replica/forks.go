@@ -23,6 +23,8 @@ type report struct {
 	snapshot signed
 	// complains is set if it wants that leader deposed.
 	complains bool
+	// tellsExtent is set if its release answers kindAskExtent.
+	tellsExtent bool
 }
 
 // history is how another keeper's committed log compares with this one.
@@ -38,7 +40,7 @@ type history struct {
 func (n *Node) report() report {
 	committed, _ := n.chain.at(n.hard.GetCommit())
 	return report{
-		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(),
+		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(), tellsExtent: true,
 		commit: point{n.hard.GetCommit(), committed.hash}, snapshot: n.snapshots.signed,
 	}
 }

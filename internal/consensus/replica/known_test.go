@@ -4,32 +4,12 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func TestKnownIssueALeaderMakesLookUpsStale(t *testing.T) {
-	c := running(t, 5)
-	c.run(time.Second)
-	victim := c.keepers[5]
-	stale := victim.applied
-	c.divert = func(m Message) bool {
-		if m.To == 5 && m.raft.GetType() == pb.MsgReadIndexResp {
-			m.raft.Index = &stale
-			m.signed = repeatRead(m.raft)
-			c.flying = append(c.flying, flight{m, c.nowMs})
-			return true
-		}
-		return m.To == 5 && m.raft.GetType() == pb.MsgApp
-	}
-	c.propose(1, "x")
-	if !c.keepers[2].journal.has("x") {
-		t.Fatal("nothing was committed")
-	}
-	round := must(victim.Read())
-	c.run(100 * time.Millisecond)
-	knownbug.Want(t, victim.reads.done < round || victim.journal.has("x"), "a sound follower's read lacks an entry that was committed before it")
+	stale := readsStale(t, 5, func(m Message) bool { return m.To == 5 && (m.From == 2 || m.From == 3) })
+	knownbug.Want(t, !stale, "a follower that hears neither of two others reads without an entry that they have committed")
 }
 
 func TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot(t *testing.T) {
@@ -46,4 +26,33 @@ func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }
 	c.insist(3*time.Minute, small, 4, 5)
 	knownbug.Want(t, len(c.keepers[2].deposed()) == 0, "two followers could not reach the leader for three minutes, and deposed it")
+}
+
+func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
+	c := running(t, 5)
+	c.halts = map[uint64]error{}
+	c.backUp(3)
+	c.partition([]uint64{4, 5})
+	if c.propose(1, "x"); !c.keepers[1].journal.has("x") {
+		t.Fatal("nothing was committed")
+	}
+	c.partition([]uint64{1, 2})
+	c.rollBack(3)
+	must(0, c.keepers[3].Vouch())
+	c.commit(4)
+	knownbug.Want(t, c.keepers[4].journal.has("x"), "two sound keepers went on without a committed entry")
+}
+
+func TestKnownIssueALeaderThatFeignsSlownessHoldsPosts(t *testing.T) {
+	c := running(t, 5)
+	c.divert = func(m Message) bool {
+		if m.From == 1 && m.kind == kindProbe {
+			m.echoTick = 0
+			c.flying = append(c.flying, flight{m, c.nowMs})
+			return true
+		}
+		return censor(c.ids...)(m)
+	}
+	took := c.insist(time.Minute, small, 2, 3)
+	knownbug.Want(t, took < time.Minute, "it has held two followers' proposals for %v", took)
 }

@@ -32,6 +32,7 @@ type link struct {
 	ceiling    ceiling
 	report     report
 	history    history
+	inquiry    inquiry
 
 	// On a candidate.
 	granted  bool

@@ -23,6 +23,8 @@ const (
 	kindCopy
 	kindProbe
 	kindPlea
+	kindAskExtent
+	kindExtent
 )
 
 const (
@@ -55,8 +57,9 @@ type Message struct {
 	// payloads has a hash for each entry of an append that has come, or one for a snapshot or a plea.
 	payloads []digest
 
-	copy proposalCopy
-	plea []byte // a proposal
+	copy   proposalCopy
+	plea   []byte // a proposal
+	extent extent // a question has only its round
 	// A probe has the sender's tick, and that of the receiver's latest probe that has come.
 	probeTick, echoTick int64
 	// encoded is set on a copy that is being sent.
@@ -105,7 +108,7 @@ func (b beat) appendTo(data []byte) []byte {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
-		&b.count.ahead, &b.pace.storesVote, &b.report.complains,
+		&b.count.ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
 	}
 }
 
@@ -131,7 +134,8 @@ func decodeBeat(body []byte) beat {
 // are never urgent, however small, because they must stay in order.
 func (m Message) Urgent() bool {
 	t := m.raft.GetType()
-	return (m.kind == kindBeat || m.kind == kindRaft) && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
+	isBulk := m.kind == kindCopy || m.kind == kindProbe || m.kind == kindPlea
+	return !isBulk && t != pb.MsgApp && t != pb.MsgSnap && sizeOf(m.raft.GetEntries()) <= maxUrgentBytes
 }
 
 // Encode returns the bytes to send. Several messages may share them, so they must not be modified.
@@ -145,6 +149,10 @@ func (m Message) Encode() ([]byte, error) {
 		return m.encodeRaft()
 	case m.kind == kindPlea:
 		return append(m.header(0), frame(formatProposal, 0, m.plea)...), nil
+	case m.kind == kindAskExtent:
+		return appendWords(m.header(8), m.extent.round), nil
+	case m.kind == kindExtent:
+		return m.extent.appendTo(m.header(extentSize)), nil
 	case m.kind == kindProbe:
 		return append(appendWords(m.header(probeBytes), uint64(m.probeTick), uint64(m.echoTick)), make([]byte, probeBytes-2*8)...), nil
 	}
@@ -200,6 +208,12 @@ func (m *Message) decodeBody(body []byte) error {
 		return nil
 	case m.kind == kindProbe && len(body) == probeBytes:
 		m.probeTick, m.echoTick = int64(word(body, 0)), int64(word(body, 1))
+		return nil
+	case m.kind == kindAskExtent && len(body) == 8:
+		m.extent.round = word(body, 0)
+		return nil
+	case m.kind == kindExtent && len(body) == extentSize:
+		m.extent = decodeExtent(body)
 		return nil
 	case m.kind == kindPlea && isProposal:
 		m.plea, m.payloads = bytes.Clone(body[prefixSize:]), []digest{payloadHash(body)}

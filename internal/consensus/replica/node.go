@@ -269,6 +269,12 @@ func (n *Node) Step(m Message) {
 			from.path.returnedTick = min(m.echoTick, n.ticks)
 		case kindPlea:
 			n.takePlea(from, m)
+		case kindAskExtent:
+			n.send(from.id, Message{kind: kindExtent, extent: n.extent(m.extent.round)})
+		case kindExtent:
+			n.takeExtent(from, m.extent)
+			n.finishReads()
+			n.inquire()
 		case kindRaft:
 			if n.admit(from, m) {
 				n.route(from, m)

@@ -21,10 +21,32 @@ type reads struct {
 	done, failed            uint64
 	askedTick               int64
 	waitingTick             int64 // since when a round has waited in vain
-	unapplied               []answer
+	leaders                 answers
 }
 
 type answer struct{ round, index uint64 }
+
+// answers are one keeper's, until what they name is applied here.
+type answers struct {
+	unapplied []answer
+	done      uint64
+}
+
+// add takes the answer to a later round. It serves the earlier ones too, so a false index holds up no later read.
+func (all *answers) add(a answer) {
+	for len(all.unapplied) > 0 && all.unapplied[len(all.unapplied)-1].index >= a.index {
+		all.unapplied = all.unapplied[:len(all.unapplied)-1]
+	}
+	all.unapplied = append(all.unapplied, a)
+}
+
+// doneAt returns the last round whose answer is applied.
+func (all *answers) doneAt(applied uint64) uint64 {
+	for len(all.unapplied) > 0 && all.unapplied[0].index <= applied { // guard: read-applied
+		all.done, all.unapplied = all.unapplied[0].round, all.unapplied[1:]
+	}
+	return all.done
+}
 
 // Read starts a quorum read and returns its number. Once Output.ReadsDone
 // reaches it, all that was committed before the call is applied here.
@@ -51,9 +73,12 @@ func (n *Node) askRound() {
 	r.askedTick = n.ticks
 	// The leader answers whichever run of this keeper it knows by then.
 	n.raft.ReadIndex(appendWords(nil, n.self.incarnation, r.asked))
+	n.inquire()
 }
 
 func (n *Node) tickReads() {
+	n.finishReads()
+	n.inquire()
 	r := &n.reads
 	switch {
 	case r.wanted <= max(r.answered, r.failed):
@@ -68,7 +93,10 @@ func (n *Node) tickReads() {
 func (n *Node) restartReads() {
 	r := &n.reads
 	r.asked = max(r.asked, r.wanted)
-	r.failed, r.unapplied = r.asked, nil
+	r.failed, r.leaders = r.asked, answers{}
+	for _, l := range n.links {
+		l.inquiry = inquiry{}
+	}
 }
 
 func (n *Node) confirmRead(state raft.ReadState) {
@@ -78,13 +106,9 @@ func (n *Node) confirmRead(state raft.ReadState) {
 		return
 	}
 	r.answered, r.waitingTick = round, n.ticks
-	// This answer serves the earlier rounds too, so a false index holds up no later read.
-	for len(r.unapplied) > 0 && r.unapplied[len(r.unapplied)-1].index > state.Index {
-		r.unapplied = r.unapplied[:len(r.unapplied)-1]
-	}
-	r.unapplied = append(r.unapplied, answer{round, state.Index})
+	r.leaders.add(answer{round, state.Index})
 	n.finishReads()
-	if len(r.unapplied) > maxUnappliedRounds {
+	if round-max(r.done, r.failed) > maxUnappliedRounds {
 		n.restartReads()
 	} else if r.wanted > r.asked {
 		n.askRound()
@@ -122,7 +146,7 @@ const maxUnappliedRounds = 1 << 16
 
 func (n *Node) finishReads() {
 	r := &n.reads
-	for len(r.unapplied) > 0 && r.unapplied[0].index <= n.applied { // guard: read-applied
-		r.done, r.unapplied = r.unapplied[0].round, r.unapplied[1:]
+	if round := r.leaders.doneAt(n.applied); round > r.done {
+		r.done = max(r.done, min(round, n.confirmedRound())) // guard: read-is-confirmed
 	}
 }

@@ -7,7 +7,7 @@
 //
 // One keeper may also be faulty in any way, so the others check what it sends: its shape (shape.go),
 // its term (terms.go), a leader's election and commits (follow.go), entries (chain.go, appends.go),
-// stamps (ceiling.go) and snapshots (cosign.go). They take up each other's proposals that it
+// stamps (ceiling.go), reads (confirm.go) and snapshots (cosign.go). They take up each other's proposals that it
 // leaves out (pleas.go), depose such a leader (depose.go), and halt if it has had two histories committed (forks.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it

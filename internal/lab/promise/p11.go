@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -28,6 +30,7 @@ func withoutWordOf(keeper uint64, whole *history.History) *history.History {
 	for _, e := range whole.Epochs {
 		epoch := *e
 		epoch.Ballots, epoch.Observers = nil, nil
+		epoch.Claims, epoch.Openings = unconfirmedFakes(keeper, whole, e.Claims), unconfirmedFakes(keeper, whole, e.Openings)
 		for _, b := range e.Ballots {
 			ballot := *b
 			if b.Receipt.GetKeeper() == keeper {
@@ -46,6 +49,18 @@ func withoutWordOf(keeper uint64, whole *history.History) *history.History {
 		h.Epochs = append(h.Epochs, &epoch)
 	}
 	return &h
+}
+
+// unconfirmedFakes returns posts without one keeper's acknowledgements to fakes. Unlike hosts, those ask no second keeper.
+func unconfirmedFakes(keeper uint64, h *history.History, posts []*history.Event) []*history.Event {
+	posts = slices.Clone(posts)
+	for i, e := range posts {
+		if e.GetKeeper() == keeper && isFake(h.Roles[e.GetHost()], e.GetEpoch()) {
+			posts[i] = proto.CloneOf(e)
+			posts[i].Refusal = pb.Reason_REASON_UNAVAILABLE
+		}
+	}
+	return posts
 }
 
 // oneFaultyKeeperHarmsNobody checks P11 in a run that names a faulty keeper. The other checkers leave out what that

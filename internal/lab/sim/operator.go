@@ -122,7 +122,7 @@ func (w *world) operate() {
 		w.finish()
 	} else if w.now > max(o.calmAt, o.readAt)+calmLimit {
 		for _, p := range w.running() {
-			w.note("stuck", p.node.Status(), p.core.Position(), p.proofs.Progress())
+			w.note("stuck", p.node.Status(), p.core.Position(), p.proofs.Progress(), w.rollout)
 		}
 		w.blameLostProofs()
 		w.fail("progress", "epoch %d is not settled on all of keepers %v; the record is in %v", o.goal, o.members, w.auditor.ledger.View().Phase())

@@ -81,7 +81,8 @@ func (w *world) orderRules() {
 		return
 	}
 	order := &pb.Order{Id: fmt.Sprint("rules-", w.serial), Epoch: seen.Number(), SeenIndex: seen.Index(), Upgrade: &pb.Upgrade{Version: protocol.Version, Epoch: 1}}
-	if !w.calm && w.chance(cancelShare) {
+	// A cancelled upgrade takes a further epoch, for which the calm must have time.
+	if !w.calm && w.chance(cancelShare) && seen.Summary().GetParams().GetWorkMs() < calmLimit.Milliseconds() {
 		order.Upgrade.Version = earlierRules
 	}
 	signed, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: protocol.Signer{Network: w.id, Key: w.operator.key}.Order(order)}})

@@ -8,7 +8,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
-	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -30,8 +29,6 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
-
-var everyFault = flag.Bool("faulty", false, "play each faulty keeper as leader and as follower, and not only two")
 
 const underLoad = `
 seed = 1
@@ -67,8 +64,8 @@ type faultyRun struct {
 	leads           bool
 	// shows is in some process's log once the fault has struck.
 	shows string
-	// leavesEvidence is set if the others must name it, and always if it is played without -faulty.
-	leavesEvidence, always bool
+	// leavesEvidence is set if the others must name it.
+	leavesEvidence bool
 }
 
 const (
@@ -78,12 +75,12 @@ const (
 )
 
 var faultyRuns = []faultyRun{
-	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true, always: true},
+	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true},
 	{fault: "forger", scenario: oneEpoch, leads: true, shows: skipped, leavesEvidence: true},
 	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
 	{fault: "censor", scenario: oneEpoch, leads: true, shows: deposed},
 	{fault: "censor", scenario: shortEpoch, leads: true, shows: deposed},
-	{fault: "false acknowledger", scenario: oneEpoch, shows: left, always: true},
+	{fault: "false acknowledger", scenario: oneEpoch, shows: left},
 	{fault: "false acknowledger", scenario: oneEpoch, leads: true, shows: left},
 	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: left},
 	{fault: "false clock", scenario: oneEpoch, shows: left},
@@ -106,14 +103,11 @@ func (f faultyRun) name() string {
 
 // The whole set takes some minutes:
 //
-//	go test -tags external ./internal/lab/testnet/planted -run OneFaulty -faulty
+//	go test -tags external ./internal/lab/testnet/planted -run OneFaulty
 func TestOneFaultyBuildBreaksNoPromiseAndNoPayout(t *testing.T) {
 	binary, err := buildtest.Program(t.TempDir(), faultyBuild...)
 	check(t, err)
 	for _, f := range faultyRuns {
-		if !f.always && !*everyFault {
-			continue
-		}
 		t.Run(f.name(), func(t *testing.T) {
 			t.Parallel()
 			r := f.play(t, binary)

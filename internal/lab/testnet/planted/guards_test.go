@@ -54,6 +54,7 @@ var guardsOfTheLog = map[string]bt.Mutation{
 	"stamps that lag":            bt.Never("stamp-lags"),
 	"a count of time":            bt.Never("count-is-possible"),
 	"a second clock":             bt.Rewrite("second-clock", "$own + 1", "$own"),
+	"a read's second word":       bt.Rewrite("read-is-confirmed", "min($round, $confirmed)", "$round"),
 	"the roster":                 bt.Never("roster-names-members"),
 	"a snapshot's cosigner":      bt.Never("snapshot-is-cosigned"),
 	"who asks for a handover":    bt.Rewrite("only-from-leader", "$term && $leader", "$term"),

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/support/headroom"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -88,9 +89,7 @@ func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) 
 	claim := r.GetClaim()
 	e := c.event(claim.GetEpoch())
 	e.Kind = &history.Event_Claimed{Claimed: history.NewClaimed(claim)}
-	response, err := c.API.PostClaim(ctx, r)
-	c.record.Finish(e, err)
-	return response, err
+	return recordPost(ctx, c, e, c.API.PostClaim, r)
 }
 
 func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
@@ -103,7 +102,16 @@ func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningReque
 	}
 	e := c.event(opening.GetEpoch())
 	e.Kind = &history.Event_Opened{Opened: new(history.Opened)}
-	response, err := c.API.PostOpening(ctx, r)
+	return recordPost(ctx, c, e, c.API.PostOpening, r)
+}
+
+// recordPost makes a call and finishes its event. That names the keeper which answered, if it is known.
+func recordPost[Q, R any](ctx context.Context, c *recordedClient, e *history.Event, call func(context.Context, Q) (R, error), request Q) (R, error) {
+	ctx, heard := speakers.With(ctx)
+	response, err := call(ctx, request)
+	if by := heard.Keepers(); len(by) > 0 {
+		e.Keeper = by[0]
+	}
 	c.record.Finish(e, err)
 	return response, err
 }

@@ -1,0 +1,26 @@
+# A faulty leader made look-ups stale
+
+**Found by** a model that read this journal, at 42241152.
+
+**How it showed.** A leader gave a sound follower a low index for a read. The planted false acknowledger once broke P6 that way, and CI did not play it.
+
+**Cause.** The follower took that index on the leader's word.
+
+**Fix.** It also asks the other followers, and waits until it has applied either what three of the four hold, or what each that answers has committed. An answer counts only as far as the leader has signed, so a lying follower cannot name an entry that never comes. Keepers of an earlier release are not asked.
+
+| option | why not |
+| --- | --- |
+| Ask any majority. | Two majorities may share only the liar. |
+| Go by the commits in beats. | They are up to 200 ms old. |
+| Always wait for three followers. | Reads would stop with two keepers down. |
+
+**Cost.** Up to six more small messages for a round of reads among five keepers. A read takes the round trip to the second nearest other follower, and under load to the farthest, or one commit. Among three keepers, or with one of five down, a follower that falls silent holds reads once for 1 s. None of this was timed on real machines.
+
+**What stays.** A follower that hears none of the sound keepers which hold an entry, for over 1 s, can still be misled (`TestKnownIssueALeaderMakesLookUpsStale`). It sees just what it would if those were down, and then it must serve.
+
+**Tests.** `TestOneFaultyLeaderMakesNoLookUpStale`, `TestOneFaultyFollowerHoldsUpOneReadAtMost`, `TestReadsGoOnBesideFollowersThatAreDownOrOld`. CI now plays all 13 runs of `TestOneFaultyBuildBreaksNoPromiseAndNoPayout`, in seven of which the faulty keeper leads.
+
+**Two rigs were wrong.**
+
+- The run behind relays held the liar's acknowledgements to fakes against P5. Fakes ask no second keeper, so those now count as lost, as its receipts do.
+- The simulated operator could cancel an upgrade just before an epoch of 20 minutes settled, and the rig then wanted the next epoch within one. It now cancels only where epochs are short.

@@ -1,0 +1,16 @@
+# What one faulty keeper can still do
+
+**Found by** a model that read this journal, at 42241152. None of these is fixed.
+
+**It lies about its log, or signs two histories** (`TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit`). Five keepers must commit with two down. So keepers 1, 2 and the liar commit while 4 and 5 are cut off. Then 4, 5 and the liar must commit while 1 and 2 are, and the liar acts as if it had been cut off too. Keepers 4 and 5 get exactly the messages of a run with no liar, so no check or signature helps. A quorum of four would, and would stop the record with two down. Bearing both takes six keepers.
+
+**It gives a false answer to a plain look-up** (`TestKnownIssueOneKeeperFalsifiesAPlainLookUp`). A caller that asks one server and checks nothing cannot be protected by the others. Proofs are there for that. The Go client could ask two keepers for each look-up, at twice the load. That was not tried.
+
+**As leader it feigns slowness** (`TestKnownIssueALeaderThatFeignsSlownessHoldsPosts`). It so holds posts for up to 170 s. It can also hold the others' shares, and know a challenge that much early. Whoever adds the last share always knows it first, so only the time can be cut.
+
+| tried | result |
+| --- | --- |
+| Depose after 5 s of lateness in place of 160 s. | The liar lasted 12 s. But followers accused a sound leader in four of the five kinds of slowness of `TestNoFollowerComplainsOfALeaderThatIsOnlySlow`, and after a cut of 17 s. Any limit trades the one against the other, as followers see the same in both. |
+| Count only uncommitted pleas, so that a leader cannot use up a follower's ration. | A faulty follower had 300 pleas logged in place of at most 24. |
+
+**It leaks outputs.** A keeper needs them to judge votes, and nothing can keep it from telling what it knows.
