@@ -63,7 +63,7 @@ func TestTheLongestWaitOfAPost(t *testing.T) {
 						c.route.hedges.Take(time.Now())
 					}
 					sealIn(c, left, test.hosts)
-					longest := left/2 + time.Second + time.Duration(test.servers)*time.Second/2 + time.Duration(test.hosts)*100*time.Microsecond
+					longest := left*3/4 + time.Second + time.Duration(test.servers)*time.Second/2 + time.Duration(test.hosts)*100*time.Microsecond
 					must[any](t)(nil, claimWithin(t, c, longest))
 				})
 			})
@@ -119,4 +119,22 @@ func clientOfRelays(t *testing.T, relays int) (c *Client, preferred []*mock) {
 		preferred = append(preferred, mocks[e.id-1])
 	}
 	return c, preferred
+}
+
+func TestAPostWithTimeLeftRedialsNoServerOverAFullLink(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, preferred := clientOfRelays(t, 3)
+		must[any](t)(nil, claim(t, c))
+		for i, m := range preferred {
+			c.route.order[i].use()
+			must[any](t)(nil, c.route.order[i].probe(time.Second))
+			m.delay.Store(int64(3 * time.Second))
+		}
+		sealIn(c, 15*time.Second, 60)
+		dials := total(preferred, dialsOf)
+		must[any](t)(nil, claim(t, c))
+		if dials = total(preferred, dialsOf) - dials; dials > 0 {
+			t.Errorf("it made %d dials", dials)
+		}
+	})
 }

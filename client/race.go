@@ -212,7 +212,7 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 	}
 	if first := r.first; s.Hedge && !r.exhausted && !r.doubted && first.running && first.Stage == hedge.Sent {
 		r.exhausted = true
-		go first.lane().test(first.ctx, r.terms.Greeting())
+		go first.lane().test(first.ctx, r.terms.Redial())
 	}
 	return false
 }
@@ -258,7 +258,7 @@ func (r *race) enter(e *endpoint, paid bool) {
 	a.hedged = true
 	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
 	r.open = append(r.open, n)
-	limit := r.terms.Greeting()
+	limit := r.terms.Redial()
 	go func() {
 		n.err = a.refusalFor(r.ctx, n.greet(limit))
 		r.events <- n

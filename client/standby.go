@@ -29,7 +29,7 @@ type paths struct {
 	servers []*endpoint
 }
 
-// renew replaces the standbys that have failed, if there are better ones.
+// renew replaces the standbys that have failed, if there are better ones. Servers in further sites come first.
 func (p *paths) renew(r *route, hosts int) {
 	home := r.current()
 	others := r.others(home)
@@ -38,7 +38,8 @@ func (p *paths) renew(r *route, hosts int) {
 	defer p.mu.Unlock()
 	sound := slices.DeleteFunc(slices.Clone(p.servers), func(e *endpoint) bool { return e.avoided() || !slices.Contains(others, e) })
 	var chosen []*endpoint
-	for _, e := range slices.Concat([]*endpoint{home}, sound, others) {
+	choices := slices.DeleteFunc(slices.Clone(others[:hedge.Choices(hosts, 1+len(others))-1]), (*endpoint).avoided)
+	for _, e := range slices.Concat(oneOfEachSite(slices.Concat([]*endpoint{home}, sound, choices)), sound, others) {
 		if wanted > 1 && len(chosen) < wanted && !slices.Contains(chosen, e) {
 			e.use()
 			chosen = append(chosen, e)

@@ -8,8 +8,13 @@ Model testers showed these on real processes.
 | Connections that a NAT dropped cost 21 to 41%. | A hedge greeted the standbys on connections that had died too. | A late greeting races a new connection, which replaces the old if it wins. | `TestAPostMakesTheSealThoughEveryConnectionHasDied` |
 | After an outage, hosts heard the challenge up to 11 s late. | A call did nothing while a search for relays slept. | It goes on trying. | `TestACallGoesOnTryingItsRelaysWhileItSeeksOthers` |
 | Relays kept dead connections to keepers for 20 s. | A silent probe ended only the calls. | It closes the connections, once in each silence. | `TestARelayClosesADeadConnectionBeforeAPingWould` |
+| A site that froze at the seal cost its hosts 3%. | All of a host's paths could end there. | Paths go to different address blocks or domains, as far as servers have room. | `TestAHostsPathsEndInSeveralSites` |
 
 **What failed.** We first let every silent server go free of tokens and growth. But a starved server is silent too: with five that all took 1.8 s, 20 posts made 83 dials and up to 92 copies, where they had made two. A site is a part of the list, so it is the part that is silent, and not the number, that tells a lost site from a common cause. With up to five servers and no deadline near, as many hedges go as before.
+
+We first raced a new connection as soon as a greeting was late. Behind an uplink of 256 kbit/s, the handshakes then kept 4 to 6 of 60 claims out of a phase of 15 s. Now that waits for a quarter of the time left, and no claim was lost in nine runs. The last came after 9 to 11 s, against 7 to 10 s before.
+
+**Open.** Addresses need not show sites, and nearly full relays leave no choice (`TestKnownIssueAllPathsCanEndInOneSite`). A site in the signed list would mend the first.
 
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
 

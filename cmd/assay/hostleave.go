@@ -34,7 +34,7 @@ func hostLeaveCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "leave",
 		Short: "Make no further claim, and free the bonds",
-		Long: `The host finishes any claim that it has made, says goodbye, and does its duties until
+		Long: `The host finishes any work that it has begun, says goodbye, and does its duties until
 the epoch settles. If it is not running, this command does that work itself.
 
 It says when the funds will be free, and returns once they are. It is safe to

@@ -22,8 +22,8 @@ type claimant struct {
 	*term
 	work    work
 	outputs *outputs
-	// worked is set once this process has worked towards a claim.
-	worked, warnedOfFailures bool
+
+	warnedOfFailures bool
 	// allowed is used only if the plan has a rate.
 	allowed allowance
 	// supervisor is nil without a runner.
@@ -138,6 +138,7 @@ func (c *claimant) goal(v *view) uint64 {
 // advance takes the work phase one step on: it posts, works or waits. Work goes
 // on past the published time, until the seal is seen, as an outage may move it.
 func (c *claimant) advance(ctx context.Context, v *view) {
+	c.resumeClaim(v)
 	c.noteLostClaim(v)
 	c.noteScore(v)
 	claimable := c.claimable()
@@ -171,9 +172,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	}
 	// Another machine with the key may have claimed more than the goal, and may not be there to open it.
 	needed := max(c.scoreFor(v, goal, now+length.Milliseconds()), c.score.Load())
-	if c.outputs.units() < needed && !c.isJobsTurn() {
+	if c.outputs.units() < needed && !c.isJobsTurn() && c.reserveWork() {
 		c.pauseJob(ctx)
-		c.worked = true
 		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
 		if c.plan.Rate > 0 {
 			c.steadyStep(ctx, needed, length)

@@ -30,14 +30,15 @@ const stopPatience = 5 * time.Second
 
 // Host takes part in epochs under one key.
 type Host struct {
-	config   Config
-	signer   protocol.Signer
-	log      *slog.Logger
-	counters Counters
-	outputs  writer
-	limited  writer
-	receipts receipts
-	started  time.Time
+	config    Config
+	signer    protocol.Signer
+	log       *slog.Logger
+	counters  Counters
+	outputs   writer
+	limited   writer
+	challenge writer
+	receipts  receipts
+	started   time.Time
 
 	view atomic.Pointer[view]
 	term atomic.Pointer[term]
@@ -60,6 +61,8 @@ type Host struct {
 	running tasks
 	// launch is the start of the runner that the host holds, and stopped the last that it has ended. Either may be nil.
 	launch, stopped *launch
+	// kept is the epoch whose challenge the folder has: nil for none, and empty while that is unknown.
+	kept *pb.Epoch
 }
 
 // New returns a host that is ready to run.
@@ -73,6 +76,10 @@ func New(config Config) *Host {
 	h.limited = writer{
 		pool: config.Pool, log: h.log, warning: "cannot note whether the funds limit the score",
 		advice: "After a restart, the metric of that would be wrong until the next seal. " + adviceDisk,
+	}
+	h.kept, h.challenge = new(pb.Epoch), writer{
+		pool: config.Pool, log: h.log, warning: "cannot keep the challenge",
+		advice: "After a restart in an outage, the host would wait for the keepers. " + adviceDisk,
 	}
 	h.receipts.dir, h.receipts.network = config.Dir, config.Network
 	h.receipts.writer = writer{
@@ -97,6 +104,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if c.Dir != nil {
 		go h.followLeaving(ctx)
 		go h.recallLimited()
+		go h.recallChallenge(ctx)
 	}
 	for pause := newRetrier(); ctx.Err() == nil; {
 		known := h.view.Load()
@@ -120,6 +128,7 @@ func (h *Host) stop() {
 	h.outputs.flush(ctx)
 	h.receipts.flush(ctx)
 	h.limited.flush(ctx)
+	h.challenge.flush(ctx)
 }
 
 // watch asks the record where the host stands, and acts on the answer.
@@ -148,6 +157,18 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err != nil {
 		return err
 	}
+	if err := h.checkAnswer(response); err != nil {
+		return err
+	}
+	madeAfter := earliestMaking(request, response, askedAt)
+	h.update(func(old *view) *view { return old.next(response, madeAfter, h.config.Class) })
+	h.keepChallenge(response)
+	h.fetchAhead(response.GetNextPuzzle())
+	return ctx.Err()
+}
+
+// checkAnswer refuses an answer that the host must not act on.
+func (h *Host) checkAnswer(response *pb.WatchResponse) error {
 	if err := CheckSigner(h.signer, response.GetStanding().GetAccount()); err != nil {
 		return err
 	}
@@ -157,10 +178,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err := h.config.Seals.checkChallenge(h.config.Network, response); err != nil { // guard: verify-challenge
 		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
 	}
-	madeAfter := earliestMaking(request, response, askedAt)
-	h.update(func(old *view) *view { return old.next(response, madeAfter, h.config.Class) })
-	h.fetchAhead(response.GetNextPuzzle())
-	return ctx.Err()
+	return nil
 }
 
 // earliestMaking returns when a keeper can first have made an answer. One with no news has been held for the whole wait.

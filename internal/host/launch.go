@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/assay/puzzle/trust"
 )
@@ -31,8 +32,9 @@ type launch struct {
 	holders int
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	// session is set before started is closed, if the program has passed its tests.
-	session *session
+	// session and startTook are set before started is closed, if the program has passed its tests.
+	session   *session
+	startTook time.Duration
 	// These are closed in turn: after the tests, after the first trial, and once the program is gone.
 	started, tried, gone chan struct{}
 }
@@ -69,6 +71,17 @@ func (m *machineRunner) release(l *launch) (wasLast bool) {
 
 // serves reports whether a launch, which may be nil, is still of use for a purpose.
 func (l *launch) serves(p purpose) bool { return l != nil && l.purpose == p && l.ctx.Err() == nil }
+
+// restartsSooner reports whether a new start would be quicker than the end of the requests under way, which cannot be called off.
+func (l *launch) restartsSooner() bool {
+	const starts = 3 // the old program must end too, and the new one may get a trial
+	select {
+	case <-l.started:
+		return l.session != nil && l.session.busyFor() > starts*l.startTook
+	default:
+		return false
+	}
+}
 
 // awaitEvent reports whether a channel yielded before ctx ended.
 func awaitEvent(ctx context.Context, event <-chan struct{}) bool {

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -185,5 +187,31 @@ func TestARunnerThatLostItsTrialOnABusyMachineGetsAnother(t *testing.T) {
 		r.release()
 		r.settle()
 		h.log.want(t, "votes come from the runner")
+	})
+}
+
+func TestWorkThatBeginsAgainWaitsForNoOldRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const perUnit, phase = 10 * time.Millisecond, time.Minute
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = phase.Milliseconds() }, testScore)
+		asked := make(chan int, 1<<10)
+		played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
+			units := len(outputs) / puzzle.OutputSize
+			asked <- units
+			return sleep(ctx, time.Duration(units)*perUnit)
+		}}
+		r.start(0, Plan{Target: puzzle.MaxScore}, played.install, oneCore)
+		for units := 0; time.Duration(units)*perUnit < 2*time.Second; {
+			units = <-asked
+		}
+		r.write(func() {
+			params := proto.CloneOf(r.net.View().Summary().GetParams())
+			params.Fee++
+			r.net.Order(&pb.Order{Id: "fee", Params: params, AtOnce: true})
+		})
+		orderedAt := time.Now()
+		if units := <-asked; units != 1 || time.Since(orderedAt) > time.Second/2 {
+			t.Errorf("the next request, of %d units, came after %v", units, time.Since(orderedAt))
+		}
 	})
 }

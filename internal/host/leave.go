@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -22,7 +23,7 @@ const (
 )
 
 // Leave tells the host of a folder to leave, now if it is running and at every
-// later start. It finishes any claim that it has made, makes no other, and says goodbye.
+// later start. It finishes any claim that it has begun to work on, makes no other, and says goodbye.
 // Leave returns once a running host has had time to notice.
 func Leave(ctx context.Context, dir disk.FS) error {
 	if err := disk.WriteFile(dir, leavingFile, []byte(leavingText)); err != nil {
@@ -82,27 +83,32 @@ func (t *term) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.G
 
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
-	return (v.leaving || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
+	return (v.leaving && !t.began.Load() || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.
-func (t *term) reserveClaim() bool {
+func (t *term) reserveClaim() bool { return t.reserve(&t.claiming) }
+
+// reserveWork reports whether the term may work. If so, it finishes the epoch even if it is then told to leave.
+func (t *term) reserveWork() bool { return t.began.Load() || t.reserve(&t.began) }
+
+func (t *term) reserve(stage *atomic.Bool) bool {
 	t.host.mu.Lock()
 	defer t.host.mu.Unlock()
 	if t.staysOut(t.host.view.Load()) {
 		return false
 	}
-	t.claiming.Store(true)
+	stage.Store(true)
 	return true
 }
 
 // leaveIfDue says goodbye, once in a term, if the host is leaving and will raise its claim no more.
 func (t *term) leaveIfDue(v *view) {
-	scoreMayRise := t.hasClaim(v) && v.epoch.GetSeal() == nil
+	scoreMayRise := (t.hasClaim(v) || t.began.Load()) && v.epoch.GetSeal() == nil
 	onRecord := v.standing.GetScore() > 0 || !holdsNothing(v.standing.GetAccount())
 	// A key that moves works to the end in its old class.
 	moves := v.moving && !v.leaving && v.epoch.GetSeal() != nil
-	if !v.leaving && !moves || t.saidGoodbye || v.standing.GetLeaving() || scoreMayRise || !onRecord {
+	if !v.leaving && !moves || t.saidGoodbye || v.standing.GetLeaving() || v.recalled || scoreMayRise || !onRecord {
 		return
 	}
 	t.saidGoodbye = true

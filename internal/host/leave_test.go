@@ -152,3 +152,16 @@ func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := timedRecord(t), memdisk.New()
+		e := r.until(working)
+		r.start(0, steadyPlan(), oneCore, onDisk(dir))
+		r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
+		leave(t, dir)
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); !p.GetLeft() || p.GetPace() < uint64(unitsPerMs*e.GetParams().GetWorkMs())*98/100 {
+			t.Errorf("its payout is %v", p)
+		}
+	})
+}

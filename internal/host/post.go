@@ -31,6 +31,8 @@ type posts struct {
 	sent uint64
 	// inherited is set for a process's first claim, for which posts of earlier processes may still reach the record.
 	inherited bool
+	// sawRecord is set once such a claim has taken up what the record holds.
+	sawRecord bool
 	// shared is set once the record has shown a post by the key that this process did not send.
 	shared bool
 }
@@ -81,7 +83,7 @@ func (c *claimant) noteTime(now int64) {
 // wantsPost reports whether to post a score now. It is final if no more work will raise it.
 func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	blocked := c.posting != nil && (!due || !c.mayOvertake(v) || score <= c.sent)
-	if blocked || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
+	if blocked || v.recalled || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
 		return false
 	}
 	// A refused post is not repeated, except that time lifts a limit.
@@ -96,7 +98,7 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 // ends for a credit, or for an owner's replacement of the key, which drops the claim.
 func (c *claimant) mayHaveMissedNews(v *view) bool {
 	mayLoseClaim := c.score.Load() > 0 && len(v.standing.GetAccount().GetOwner()) > 0
-	return c.posting == nil && (mayLoseClaim || pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED)
+	return c.posting == nil && !v.recalled && (mayLoseClaim || pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED)
 }
 
 // lookAgain takes the place of a planned post.

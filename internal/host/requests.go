@@ -93,6 +93,7 @@ func (w *work) send(first, goal uint64) {
 	units := min(requestSize(&s.timings, s.copies, w.phase, left), goal-first)
 	r := &request{first: first, outputs: make([]byte, units*puzzle.OutputSize), done: make(chan struct{})}
 	w.requests = append(w.requests, r)
+	s.dueAt.Store(new(time.Now().Add(min(s.timings.timeFor(units), longestRequest))))
 	go func() {
 		r.err = s.work(s.ctx, right, job, first, r.outputs)
 		close(r.done)

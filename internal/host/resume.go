@@ -12,6 +12,22 @@ func (c *claimant) resume(v *view) {
 		return
 	}
 	c.inherited = true
+	c.resumeClaim(v)
+	if c.host.config.Dir == nil {
+		return
+	}
+	restoring := make(chan *outputs, 1)
+	c.restoring = restoring
+	go func() { restoring <- c.restore() }()
+	c.awaitRestoring(c.ctx.Done())
+}
+
+// resumeClaim takes up the claim in a process's first answer from the record.
+func (c *claimant) resumeClaim(v *view) {
+	if !c.inherited || c.sawRecord || v.recalled {
+		return
+	}
+	c.sawRecord = true
 	score := v.standing.GetScore()
 	c.sent = score
 	c.score.Store(score)
@@ -20,13 +36,6 @@ func (c *claimant) resume(v *view) {
 		c.postedAt = min(v.clock.now(), postPlan{epoch: v.epoch}.earlyUntil())
 		c.log.Info("resumed a claim", "score", score)
 	}
-	if c.host.config.Dir == nil {
-		return
-	}
-	restoring := make(chan *outputs, 1)
-	c.restoring = restoring
-	go func() { restoring <- c.restore() }()
-	c.awaitRestoring(c.ctx.Done())
 }
 
 // awaitRestoring waits a short while for the saved outputs, if they are being read.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/puzzle"
@@ -35,11 +36,11 @@ func (t *term) purpose() purpose {
 	return p
 }
 
-// prepareRunner stops a runner that a new term has no use for, and starts one while the epoch waits, when time is not paid.
+// prepareRunner stops a runner that a new term has no use for or would wait long for, and starts one while the epoch waits, when time is not paid.
 // That is tried once, and pauses no customer's job. The caller holds the host's lock. See journal/early-runner.md.
 func (t *term) prepareRunner(v *view) {
 	willWork := t.hasRunner() && t.target > 0 && !t.staysOut(v)
-	if !willWork || !t.host.launch.serves(t.purpose()) {
+	if !willWork || !t.host.launch.serves(t.purpose()) || len(t.epoch.GetChallenge()) > 0 && t.host.launch.restartsSooner() {
 		t.host.releaseRunner()
 	}
 	if !willWork || len(t.epoch.GetChallenge()) > 0 {
@@ -94,7 +95,9 @@ func (t *term) runLaunch(l, earlier *launch) {
 	p, err := h.loadPuzzle(l.ctx, t.params())
 	if err == nil {
 		p = t.plan.work(p)
+		start := time.Now()
 		l.session, err = startSession(l.ctx, h.config.startRunner, h.config.Runner, h.config.Pool, p, l.purpose.cost)
+		l.startTook = time.Since(start)
 	}
 	close(l.started)
 	if err != nil {

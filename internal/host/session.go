@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
@@ -36,7 +37,9 @@ type session struct {
 	program program
 	copies  int
 	// busy has an item for each request that is under way.
-	busy    chan struct{}
+	busy chan struct{}
+	// dueAt is when the newest request of the work should be answered.
+	dueAt   *atomic.Pointer[time.Time]
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	timings timings
@@ -55,14 +58,14 @@ func startSession(ctx context.Context, start runnerStarter, config runner.Config
 }
 
 func newSession(ctx context.Context, p program, copies int) *session {
-	s := &session{program: p, copies: copies, busy: make(chan struct{}, copies), tryAgain: make(chan struct{})}
+	s := &session{program: p, copies: copies, busy: make(chan struct{}, copies), dueAt: new(atomic.Pointer[time.Time]), tryAgain: make(chan struct{})}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
 
 // withOwnTimings returns the same run for one claimant, whose requests are sized by its own answers alone.
 func (s *session) withOwnTimings() *session {
-	return &session{program: s.program, copies: s.copies, busy: s.busy, ctx: s.ctx, end: s.end, tryAgain: s.tryAgain}
+	return &session{program: s.program, copies: s.copies, busy: s.busy, dueAt: s.dueAt, ctx: s.ctx, end: s.end, tryAgain: s.tryAgain}
 }
 
 // work has the runner fill outputs, given the puzzle that it stands in for. An error ends the session.
@@ -96,6 +99,14 @@ func (s *session) units(ctx context.Context, units []puzzle.Unit, outputs []puzz
 	}
 	copy(outputs, answers)
 	return took, err
+}
+
+// busyFor returns how long the work's requests should still take.
+func (s *session) busyFor() time.Duration {
+	if dueAt := s.dueAt.Load(); dueAt != nil && len(s.busy) > 0 {
+		return time.Until(*dueAt)
+	}
+	return 0
 }
 
 // takeCopy waits for a free copy, and marks it as busy.

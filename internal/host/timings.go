@@ -55,7 +55,10 @@ func (t *timings) add(answer timing, copies int) {
 	}
 	t.fit.add(answer)
 	for _, one := range [...]timing{answer, t.quickest, t.before} {
-		t.idle = max(t.idle, one.took-t.fastest.timeFor(one.units))
+		// Only a small answer that is mostly idle counts. In others, a change of pace would pass for latency.
+		if work := t.fastest.timeFor(one.units); one.units < t.fastest.units && one.took > 2*work {
+			t.idle = max(t.idle, one.took-work)
+		}
 	}
 	t.before = answer
 }

@@ -35,6 +35,8 @@ type view struct {
 	disputed bool
 	// misled is set if the rest may be false. The next answer then stands, whatever its revision.
 	misled bool
+	// recalled is set if the rest is from the host's folder. It too yields to any answer, and no post rests on it.
+	recalled bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
 	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
@@ -45,7 +47,7 @@ type view struct {
 
 // next returns the view that follows from an answer, or nil if that changes nothing.
 func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *string) *view {
-	stale := !v.misled && r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
+	stale := !v.misled && !v.recalled && r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
 	if stale && v.disputed {
 		return nil
 	}
@@ -55,6 +57,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 		return next
 	}
 	next.epoch, next.standing, next.rulesDiffer, next.misled = r.GetEpoch(), r.GetStanding(), false, false
+	next.recalled = false
 	next.enterClass(wantedClass)
 	next.generation = max(v.generation, r.GetRoster().GetGeneration())
 	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
@@ -74,7 +77,7 @@ func (v *view) successor() *view {
 // noticed only once that has passed, so a poll ends soon after each published time.
 func (v *view) pollMs() int64 {
 	// No post rests on one surprising reading for longer than it takes to ask again.
-	if v.rulesDiffer || v.misled || v.clockJumped && !v.disputed {
+	if v.rulesDiffer || v.misled || v.recalled || v.clockJumped && !v.disputed {
 		return 0
 	}
 	e, now := v.epoch, v.clock.now()

@@ -21,6 +21,8 @@ const (
 	slackTicks       = 5
 	// A keeper that stands still for longer than a hitch, which is at most this, has broken its service.
 	longestHitch = 2 * time.Second
+	// Hosts leave next to no time before the seal, so across it a keeper may stand still only for hitchAtTheSeal.
+	hitchAtTheSeal = 250 * time.Millisecond
 	// Hosts plan by how long their posts take, so a log that is slow all the time still serves them.
 	// A heartbeat may take a hitch more than slowdown times what the last one took.
 	slowdown = 2
@@ -271,9 +273,17 @@ func (p *pulse) noteLandings(now time.Duration, heard int64) {
 	})
 }
 
+// wasPaused reports whether the keeper has stood still since the last look for longer than hosts allow for.
+// Claims that came meanwhile are read only now, and count only if the seal moves.
+func (p *pulse) wasPaused(now Moment, view *ledger.View) bool {
+	still, sealAt := now.Now-p.lookedAt, view.Summary().GetSealAt()
+	acrossSeal := view.Phase() == pb.Phase_PHASE_WORK && p.servedUntil() < sealAt && sealAt < now.Record
+	return still > hitch(view) || acrossSeal && still > hitchAtTheSeal
+}
+
 // noteService takes in one look at the keeper. Its service is also broken if the process was paused since the last, or record time has jumped.
 func (p *pulse) noteService(now Moment, serving bool, view *ledger.View) {
-	paused, jumped := now.Now-p.lookedAt > hitch(view), millis(now.Record-p.servedUntil()).Abs() > slackOf(view)
+	paused, jumped := p.wasPaused(now, view), millis(now.Record-p.servedUntil()).Abs() > slackOf(view)
 	switch {
 	case !serving:
 	case p.serving && !paused && !jumped:

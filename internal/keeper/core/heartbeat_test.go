@@ -252,3 +252,18 @@ func TestAChallengeWaitsForHostsToComeBackFromAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortPauseMovesTheSealOnlyIfItSpansIt(t *testing.T) {
+	const pause = 1200 * time.Millisecond
+	for before, moves := range map[time.Duration]bool{400 * time.Millisecond: true, 2 * time.Second: false} {
+		r := newRig(time.Minute)
+		sealAt := r.View().Summary().GetSealAt()
+		r.work(time.Duration(sealAt-r.now.Record)*time.Millisecond - before)
+		r.now.Now += pause
+		wokeAt := r.now.Now.Milliseconds()
+		r.work(10 * time.Minute)
+		if now := r.View().Summary().GetSealAt(); now <= wokeAt || (now != sealAt) != moves {
+			t.Errorf("a pause from %v before the seal moved that by %d ms", before, now-sealAt)
+		}
+	}
+}

@@ -95,15 +95,21 @@ func NewTerms(pace Pace, crowd Crowd, size int, patience time.Duration) Terms {
 // Wave returns how many silent servers count as one: a quarter of the others. The more servers there are, the more one site has.
 func (t Terms) Wave() int { return max((t.servers+waves-2)/waves, 1) }
 
-// Search returns the time that a request with a deadline has for greetings, and again for the wait for tokens.
+// Search returns the time that a request with a deadline has for each of these: tokens, greetings, and a silent connection.
 func (t Terms) Search() (_ time.Duration, bounded bool) { return t.Left / searchParts, t.Left > 0 }
 
 // Greeting returns the longest that a dial, a handshake or a probe in their place may be silent before it is late.
 // None waits in the log's queue, and a server says so if its own holds one up.
-func (t Terms) Greeting() time.Duration {
+func (t Terms) Greeting() time.Duration { return t.silence(t.servers) }
+
+// Redial returns how long an open connection may leave a probe unanswered before a new one is raced against it.
+// All may be silent because the client's link is full, which that fills further, so it comes later than the next greeting.
+func (t Terms) Redial() time.Duration { return t.silence(1) }
+
+func (t Terms) silence(sharedBy int) time.Duration {
 	share := 2 * LongestQuiet / time.Duration(t.Wave())
 	if search, bounded := t.Search(); bounded {
-		share = min(share, search/time.Duration(t.servers))
+		share = min(share, search/time.Duration(sharedBy))
 	}
 	return min(max(share, 2*(LeastDelay+t.quiet)), 2*LongestQuiet)
 }

@@ -17,8 +17,12 @@ func Paths(hosts, servers int) int {
 	if hosts > mostHostsOnAllPaths {
 		wanted--
 	}
-	room := servers * connectionsAServer / max(hosts, 1)
-	return max(min(wanted, room, servers), 1)
+	return min(wanted, Choices(hosts, servers))
+}
+
+// Choices returns among how many of its first servers a host may choose its paths. Even one that all choose if they can then has room.
+func Choices(hosts, servers int) int {
+	return max(min(servers*connectionsAServer/max(hosts, 1), servers), 1)
 }
 
 // AllDials returns the time over which hosts spread the handshakes that can wait.

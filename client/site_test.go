@@ -1,0 +1,59 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
+)
+
+// choosePaths lets a sample of clients choose among relays, of which each site has some. It returns
+// the part of them that have all their paths in one site, and the largest part that one relay gets.
+func choosePaths(form string, hosts int, relays ...int) (inOneSite, atOneRelay float64) {
+	const sample = 400
+	c, listed, sites := new(cluster), new(members), map[*endpoint]int{}
+	for site, count := range relays {
+		for i := range count {
+			e := c.newEndpoint(target{id: uint64(len(sites) + 1), relay: true, address: fmt.Sprintf(form, site+1, i+1)})
+			listed.endpoints, sites[e] = append(listed.endpoints, e), site
+		}
+	}
+	c.members.Store(listed)
+	load := map[*endpoint]float64{}
+	for i := range sample {
+		r, used := &route{cluster: c, spread: fmt.Append(nil, i)}, map[int]bool{}
+		r.paths.renew(r, hosts)
+		for _, e := range append(r.paths.standbys(r), r.home) {
+			used[sites[e]] = true
+			load[e] += 1.0 / sample
+			atOneRelay = max(atOneRelay, load[e])
+		}
+		if len(used) == 1 {
+			inOneSite += 1.0 / sample
+		}
+	}
+	return inOneSite, atOneRelay
+}
+
+func TestAHostsPathsEndInSeveralSites(t *testing.T) {
+	for _, form := range []string{"10.0.%d.%d:7400", "[2001:db8:%d::%d]:7400", "relay-%[2]d.site-%[1]d.invalid:7400"} {
+		for hosts, each := range map[int]int{25: 3, 12_000: 2, 100_000: 30} {
+			if inOneSite, _ := choosePaths(form, hosts, each, each, each); inOneSite > float64(hosts)/1e7 {
+				t.Errorf("with %d hosts and relays at %s, %.3f have all their paths in one site", hosts, form, inOneSite)
+			}
+		}
+	}
+}
+
+func TestTheLoneRelayOfASiteIsNotOverrun(t *testing.T) {
+	const hosts = 50_000
+	if _, atOneRelay := choosePaths("10.0.%d.%d:7400", hosts, 29, 1); atOneRelay*hosts > 10_000 {
+		t.Errorf("one relay gets %.0f connections", atOneRelay*hosts)
+	}
+}
+
+func TestKnownIssueAllPathsCanEndInOneSite(t *testing.T) {
+	unnamed, _ := choosePaths("relay-%d-%d.invalid:7400", 12_000, 2, 2, 2)
+	full, _ := choosePaths("10.0.%d.%d:7400", 100_000, 10, 10, 10)
+	knownbug.Want(t, unnamed+full == 0, "%.2f of the hosts have one site if the addresses show none, and %.2f if relays are nearly full", unnamed, full)
+}

@@ -1,0 +1,65 @@
+package host
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+)
+
+func TestAHostThatRestartsInAnOutageWorksOn(t *testing.T) {
+	for _, beginsAfter := range []time.Duration{10 * time.Second, 44 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := timedRecord(t), memdisk.New()
+			e := r.until(working)
+			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			r.sleepUntil(e.GetWorkAt() + beginsAfter.Milliseconds())
+			go r.outage(55 * time.Second)
+			time.Sleep(time.Second)
+			h.stop()
+			r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
+			if full := uint64(unitsPerMs * e.GetParams().GetWorkMs()); pace < full*98/100 {
+				t.Errorf("after an outage from %v on, its pace is %d of %d", beginsAfter, pace, full)
+			}
+			if _, _, err := loadChallenge(dir); err == nil {
+				t.Error("the challenge is still saved after the settlement")
+			}
+		})
+	}
+}
+
+func TestAStaleOrDamagedChallengeCostsNothing(t *testing.T) {
+	for _, damage := range []byte{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := newRecord(t, equalWeights(3)...), memdisk.New()
+			r.startFrom(1, honest)
+			h := r.start(0, honest, onDisk(dir))
+			r.until(claimed)
+			synctest.Wait()
+			h.stop()
+			saved, err := disk.ReadFile(dir, challengeFile)
+			if err != nil {
+				t.Fatal(err)
+			}
+			saved[len(saved)/2] ^= damage
+			if err := disk.WriteFile(dir, challengeFile, saved); err != nil {
+				t.Fatal(err)
+			}
+			r.settle()
+			go r.outage(2 * time.Second)
+			synctest.Wait()
+			h = r.start(0, honest, onDisk(dir))
+			time.Sleep(time.Second)
+			if recalled := h.view.Load().recalled; recalled != (damage == 0) {
+				t.Errorf("with a damage of %d, recalled is %v", damage, recalled)
+			}
+			r.wantPaid(r.settle(), 0, testScore)
+			if refusals := h.counters.Refusals.Load(); refusals > 0 {
+				t.Errorf("it was refused %d times", refusals)
+			}
+		})
+	}
+}
