@@ -624,3 +624,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 94 | [What rotted in a backup stayed so](bug-94d-rot-in-a-backup-stayed.md) |
 | 98 | [Keepers without their mount confirmed too much, or too little](bug-98b-keepers-without-their-mount.md) |
 | 103 | [Running hosts lost pay at the seal, in an outage and on leaving](bug-103-running-hosts-lost-pay.md) |
+| 109 | [A removed pool still barred old hosts](bug-109h-a-removed-pool-barred-old-hosts.md) |

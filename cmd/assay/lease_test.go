@@ -28,6 +28,10 @@ func TestThePoolAndSurpriseAreSettings(t *testing.T) {
 	expectOn(t, c, paramsCommand(), exitBadInput, "would pay more than they earn", "--reward-pool", "10")
 	expectOn(t, c, paramsCommand(), 0, "9000000", "--reward-pool", "9000000")
 	expectOn(t, c, paramsCommand(), 0, `"pool_resets": "1"`, "--reset-pool", "--json")
+	expectOn(t, c, paramsCommand(), 0, "", "--reward-pool", "0", "--force", "--at-once")
+	if resets := c.Epoch().GetParams().GetPoolResets(); resets != 0 {
+		t.Errorf("with no pool, %d resets still bar hosts of version 4", resets)
+	}
 	expectOn(t, c, paramsCommand(), exitBadInput, "three quarters of the period", "--surprise")
 	expectOn(t, c, paramsCommand(), 0, "true", "--surprise", "--period", "0", "--force")
 }

@@ -109,6 +109,9 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 	if err != nil {
 		return nil, err
 	}
+	if p.GetRewardPool() == 0 {
+		p.PoolResets = 0 // hosts of version 4 cannot follow settings that count any
+	}
 	if f.resetPool && p.GetRewardPool() == 0 {
 		return nil, errors.New("--reset-pool: there is no reward pool")
 	}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -180,4 +181,19 @@ func TestASecondKeeperShowsUpAFalsePeakOrLease(t *testing.T) {
 	if !falseEpoch(lie.GetEpoch(), truth.GetEpoch()) || !poorer(lie, truth) {
 		t.Error("a lie that keeps the host from claiming passes")
 	}
+}
+
+// The keepers serve too briefly between the outages for the host to post.
+func TestKnownIssueOutagesInARowCostAHostWithAJobPay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, testScore)
+		r.start(0, tireless, new(busyJob).install)
+		time.Sleep(40 * time.Second)
+		for range 3 {
+			r.outage(48 * time.Second)
+			time.Sleep(time.Millisecond)
+		}
+		pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
+		knownbug.Want(t, pace >= tirelessScore*99/100, "its pace is %d of %d", pace, tirelessScore)
+	})
 }
