@@ -76,6 +76,9 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 		return callHome(ctx, c, request, wait, send)
 	}
 	outcomes := make(chan outcome, 1+len(standbys))
+	// A standby that has failed is avoided once the home has answered, and before the next poll chooses its paths.
+	// In an outage the home fails too, and another standby would do no better.
+	failed := make(chan *endpoint, len(standbys))
 	atHome, homeDone := context.WithCancel(context.Background())
 	aside, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
@@ -85,6 +88,9 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 		answer, err := callHome(ctx, c, request, wait, send)
 		if err != nil {
 			abandon()
+		}
+		for err == nil && len(failed) > 0 {
+			(<-failed).avoid()
 		}
 		outcomes <- outcome{answer, err, heard.Keepers()}
 	}()
@@ -100,10 +106,12 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 			if err == nil && isNews(request, answer) {
 				outcomes <- outcome{answer, nil, heard.Keepers()}
 			}
-			// In an outage the home fails too, and another standby would do no better.
-			<-atHome.Done()
-			if pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE && aside.Err() == nil {
-				e.avoid()
+			if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
+				return
+			}
+			failed <- e
+			if <-atHome.Done(); aside.Err() == nil {
+				e.avoid() // it may have failed after the home's answer
 			}
 		}()
 	}

@@ -14,6 +14,8 @@ Model testers showed these on real processes.
 
 We first raced a new connection as soon as a greeting was late. Behind an uplink of 256 kbit/s, the handshakes then kept 4 to 6 of 60 claims out of a phase of 15 s. Now that waits for a quarter of the time left, and no claim was lost in nine runs. The last came after 9 to 11 s, against 7 to 10 s before.
 
+`TestAStandbyThatFailsIsReplaced` failed once under the race detector. By reading, the next poll could choose its paths before a failed standby was marked. It is now marked first.
+
 **Open.** Addresses need not show sites, and nearly full relays leave no choice (`TestKnownIssueAllPathsCanEndInOneSite`). A site in the signed list would mend the first.
 
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
