@@ -8,8 +8,10 @@
 
 **Fix.** While it hears no quorum of those, it also counts by a later roster that the operator has signed.
 
-**That fix let a liar fork a keeper,** as a model that read it suspected. A signature does not show that a roster came into force. A liar that held back an order for three of five keepers could commit with one of them that was cut off from the rest. So a later roster's majority now counts only if it also holds half of the known voters: the rest then cannot have gone on.
+**That fix let a liar fork a keeper,** as a model that read it suspected. A signature does not show that a roster came into force. A faulty successor among three keepers could commit with one that was cut off from the rest. So only keepers that it knows as voters count towards a later roster's majority. A change drops at most one keeper, so they are half of the roster before it too, and the rest cannot have gone on. Where a sound newcomer is needed, it or the known keeper seconds the leader.
 
-**Cost.** A keeper that missed two removals, and hears only its leader, cannot tell that from the fork. It waits for a third keeper, or for the new network file and a vouch.
+**A wrong turn.** We first asked for half of the voters that the keeper knows. A model tester showed that this stops a sound majority after two missed removals. It guarded against an order that drops two keepers at once, which no command signs.
 
-**Tests.** `TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects`, `TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged`, `TestOneFaultyKeeperForksNoKeeperThatIsCutOffWithIt`, `TestAKeeperThatMissedTwoRemovalsCountsByTheNewNetworkFile`.
+**Not tried.** A liar might keep a removal that was never logged, while the others make a different change that its victim misses too.
+
+**Tests.** `TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects`, `TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged`, `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt`, `TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects`.

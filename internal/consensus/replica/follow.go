@@ -40,11 +40,11 @@ func (n *Node) isQuorum(has func(id uint64) bool) bool {
 		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(has)
 }
 
-// isLaterQuorum counts by a change of keepers that this one has missed. The operator's signature does not show that the
-// change was logged, so it counts only if the other known voters are too few to have gone on without it.
+// isLaterQuorum counts by changes of keepers that this one has missed. The operator's signature does not show that the last of
+// them came into force. But it drops at most one keeper, so a majority that needs no newcomer is half of the roster before it too.
 func (n *Node) isLaterQuorum(has func(id uint64) bool) bool {
-	lacks := func(id uint64) bool { return !has(id) }
-	return n.cfg.LaterVoters != nil && !n.quorumLive() && !most(n.voters(), lacks) && most(n.cfg.LaterVoters(), has)
+	isKnown := func(id uint64) bool { return has(id) && n.isVoter(id) }
+	return n.cfg.LaterVoters != nil && !n.quorumLive() && most(n.cfg.LaterVoters(), isKnown)
 }
 
 // possibleSources counts the configured keepers that may have a record. There is only one when a lone keeper is joined by others.

@@ -77,32 +77,36 @@ func TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged(t *testing.T) {
 	}
 }
 
-func TestOneFaultyKeeperForksNoKeeperThatIsCutOffWithIt(t *testing.T) {
-	c, neverLogged := running(t, 5), []uint64{3, 4, 5}
-	victim, liar := c.keepers[4], c.keepers[5]
-	victim.cfg.LaterVoters = func() []uint64 { return neverLogged }
-	c.partition([]uint64{4, 5})
-	for _, id := range idsUpTo(2) {
-		liar.addMembership(liar.applied, liar.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, id)))
-	}
+func TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt(t *testing.T) {
+	c, ordered := running(t, 3), []uint64{2, 3, 4}
+	c.ids, c.keepers[4] = idsUpTo(4), &member{}
+	c.wipe(4)
+	joining := c.roster.order(Members{Voters: idsUpTo(3), Joining: []uint64{4}})
+	c.until("keeper 4 to join", func() bool { return must(c.keepers[1].ChangeMembers(joining)) })
+	c.settle()
+	victim, liar := c.keepers[3], c.keepers[4]
+	victim.cfg.LaterVoters = func() []uint64 { return ordered }
+	c.partition([]uint64{3, 4})
+	liar.raft.ApplyConfChange(memberChange(pb.ConfChangeAddNode, 4))
+	liar.addMembership(liar.applied, liar.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, 1)))
 	c.propose(1, "x")
-	c.until("the liar to lead", func() bool { return c.leads(5) })
-	c.expectStuck(4)
-	c.stop(5)
+	c.until("the liar to lead", func() bool { return c.leads(4) })
+	c.expectStuck(3)
+	c.stop(4)
 	c.expectSurvival()
 }
 
-// It cannot tell that from the test before, so the operator must.
-func TestAKeeperThatMissedTwoRemovalsCountsByTheNewNetworkFile(t *testing.T) {
-	c := running(t, 5)
-	c.stop(3)
-	c.changeTo(idsUpTo(3))
-	c.propose(1, "x")
-	c.stop(1, 4, 5)
-	c.ids = idsUpTo(3)
-	c.start(3)
-	must(0, c.keepers[3].Vouch())
-	c.expectSurvival()
+func TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects(t *testing.T) {
+	for count := 5; count <= 7; count++ {
+		c := running(t, count)
+		c.partition([]uint64{3})
+		c.changeTo(idsUpTo(3))
+		c.propose(1, "x")
+		c.stop(append([]uint64{1}, c.ids[3:]...)...)
+		c.run(2 * time.Second)
+		c.keepers[3].cfg.LaterVoters = func() []uint64 { return idsUpTo(3) }
+		c.expectSurvival()
+	}
 }
 
 // An earlier release logs what this one drops.
