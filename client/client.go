@@ -38,6 +38,8 @@ type Options struct {
 	Observe func(Attempt)
 	// Dial opens TCP connections, for example through a proxy.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// NoProxy ignores the proxy that HTTPS_PROXY names.
+	NoProxy bool
 	// Direct calls the keepers even if the network has relays, which saves a hop and lets each keeper be told apart.
 	// It is off because keepers' ports may be private, and keepers cannot hold all hosts' connections.
 	// Turn it on in the operator's tools. journal/relays.md has the reasons.

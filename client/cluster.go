@@ -20,6 +20,7 @@ type cluster struct {
 	network   *pb.Network
 	networkID []byte
 	dial      dialFunc
+	noProxy   bool
 	// direct is set if the keepers are called even where there are relays.
 	direct bool
 	seeker seeker
@@ -60,7 +61,7 @@ type members struct {
 }
 
 func newCluster(network *pb.Network, options Options) *cluster {
-	c := &cluster{network: network, networkID: protocol.NetworkID(network), dial: options.Dial, direct: options.Direct}
+	c := &cluster{network: network, networkID: protocol.NetworkID(network), dial: options.Dial, noProxy: options.NoProxy, direct: options.Direct}
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}

@@ -286,12 +286,15 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 		return takenOver{}
 	}
 	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: dialMetered, TLSClientConfig: l.secure(l.cluster.networkID),
+		DialContext: dialMetered, TLSClientConfig: l.secure(l.cluster.networkID),
 		Protocols: new(http.Protocols), IdleConnTimeout: idleLimit,
 		TLSNextProto: map[string]func(string, *tls.Conn) http.RoundTripper{frames.Protocol: takeOver},
 		// Answers are mostly hashes, which do not compress.
 		DisableCompression: true,
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter, MaxReadFrameSize: maxFrame},
+	}
+	if !l.cluster.noProxy {
+		transport.Proxy = http.ProxyFromEnvironment
 	}
 	transport.Protocols.SetHTTP1(true)
 	transport.Protocols.SetHTTP2(true)

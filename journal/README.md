@@ -602,6 +602,10 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 85 | [A withdrawal was served twice, or never](bug-85-withdrawal-served-twice.md) |
 | 92 | [Exit codes hid what had happened](bug-92-exit-codes-and-repeats.md) |
 | 93 | [A split price, a subtotal and a mistyped pool passed](bug-93-misread-figures.md) |
+| 105 | [One reader took a relay out of service](bug-105a-one-reader-stopped-a-relay.md) |
+| 105 | [A hung bucket held up all look-ups at a relay](bug-105b-a-hung-bucket-held-a-relay.md) |
+| 105 | [A relay with a proxy variable served no module](bug-105c-a-relay-took-two-ways-to-keepers.md) |
+| 109 | [A relay let caches keep another host's verdict](bug-109r-a-relay-let-caches-keep-a-name.md) |
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |
 | 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](bug-80a-writes-under-a-mount-point.md) |
 | 80 | [A backup's ID came from its URL](bug-80b-a-backups-id-came-from-its-url.md) |

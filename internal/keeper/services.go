@@ -67,7 +67,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		OwnBackupLacks: k.feeder.Lacks,
 	})
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
-	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health}
+	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}
 	operator := operatorService{reads: reader, Service: &admin.Service{
 		Renewer: serve.Renewer{
 			Network: k.config.Network, Identity: k.identity.Identity, Save: k.config.Keys.SaveCertificate, Logger: k.log,

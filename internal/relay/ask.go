@@ -59,8 +59,8 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 	}
 	expired, err := r.hold(ctx, q, knownRelays)
 	if err != nil {
-		if kind == envelope.LookUp && ctx.Err() == nil {
-			if reply := r.askWithoutQuorum(ctx, q); reply != nil {
+		if kind.IsLookUp() && ctx.Err() == nil {
+			if reply := r.askWithoutQuorum(ctx, kind, q); reply != nil {
 				return reply, nil
 			}
 		}
@@ -80,7 +80,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 			}
 			batchers = u.batchers
 		}
-		result := batchers.of(ctx, kind).pass(ctx, q, calm)
+		result := batchers.pass(ctx, kind, q, calm)
 		if len(result.knownKey) == len(admit.Key{}) {
 			serve.Recognize(ctx, admit.Key(result.knownKey))
 		}
@@ -100,7 +100,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 
 // askWithoutQuorum passes a look-up on once while no keeper serves the relay, since one keeper
 // can answer for what is settled. It returns nil if none does, so that the client tries another relay.
-func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskResponse {
+func (r *Relay) askWithoutQuorum(ctx context.Context, kind envelope.Kind, q *pb.Question) *pb.AskResponse {
 	u := r.leastBusy()
 	if q.GetKeeper() != 0 {
 		u = r.uplinkTo(q.GetKeeper())
@@ -111,7 +111,7 @@ func (r *Relay) askWithoutQuorum(ctx context.Context, q *pb.Question) *pb.AskRes
 		}
 		return nil
 	}
-	reply := u.batchers.of(ctx, envelope.LookUp).pass(ctx, q, false).reply
+	reply := u.batchers.pass(ctx, kind, q, false).reply
 	if reply != nil && q.GetProcedure() == api.RecordServiceStreamFactsProcedure {
 		// The relay cannot wait for the next fact, so its client would ask again without a pause.
 		facts := new(pb.StreamFactsResponse)

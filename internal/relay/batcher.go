@@ -46,6 +46,8 @@ var batcherLimits = [...]struct {
 	envelope.Order:       {window: 1},
 	envelope.Instruction: {window: 512, gap: 10 * time.Millisecond},
 	envelope.LookUp:      {window: 64, gap: time.Millisecond},
+	envelope.Page:        {window: 16, gap: time.Millisecond},
+	envelope.Fetch:       {window: 64, gap: time.Millisecond},
 }
 
 // batchers has two batchers for each kind. Known hosts' connections have their own, so that no flood can fill their window.
@@ -63,6 +65,16 @@ func (r *Relay) newBatchers(choose func() *uplink) *batchers {
 		all[kind].known, all[kind].strangers = newBatcher(true), newBatcher(false)
 	}
 	return all
+}
+
+// pass sends a question to a keeper. A look-up that turns out to need the bucket goes again
+// in another window, so that a hung bucket holds no place that the others need.
+func (b *batchers) pass(ctx context.Context, kind envelope.Kind, question *pb.Question, calm bool) outcome {
+	result := b.of(ctx, kind).pass(ctx, question, calm)
+	if kind.IsLookUp() && serve.NeededBucket(result.err) {
+		return b.of(ctx, envelope.Fetch).pass(ctx, question, calm)
+	}
+	return result
 }
 
 // of returns the batcher for a call.
@@ -221,12 +233,17 @@ func (b *batcher) forward(u *uplink, request *pb.ForwardRequest, finish func(uin
 
 func (b *batcher) exchange(ctx context.Context, u *uplink, request *pb.ForwardRequest, finish func(uint32, outcome)) error {
 	service := u.quick
-	if b.kind == envelope.Opening || b.kind == envelope.Order {
+	switch b.kind {
+	case envelope.Opening, envelope.Order:
 		service = u.bulk
+	case envelope.Page, envelope.Fetch:
+		service = u.pages
+	}
+	ctx, call := connect.NewClientContext(ctx)
+	if b.kind == envelope.LookUp || b.kind == envelope.Page {
+		call.RequestHeader().Set(serve.NoBucketHeader, "1")
 	}
 	if !b.known {
-		var call connect.CallInfo
-		ctx, call = connect.NewClientContext(ctx)
 		call.RequestHeader().Set(serve.StrangersHeader, "1")
 	}
 	stream, err := service.Forward(ctx, request)
@@ -238,7 +255,6 @@ func (b *batcher) exchange(ctx context.Context, u *uplink, request *pb.ForwardRe
 		return int(item.GetQuestion()) >= len(request.GetQuestions())
 	}
 	for stream.Receive() {
-		u.heard.Add(1)
 		items := stream.Msg().GetItems()
 		if len(items) == 0 || slices.ContainsFunc(items, stray) {
 			return errStrayItem

@@ -73,8 +73,14 @@ func (n *network) removeRelay(id uint64) { n.changeRelays(operator.RelayChange{R
 
 func (n *network) addRelayAt(listener net.Listener, config relay.Config) uint64 {
 	n.changeRelays(operator.RelayChange{Add: []string{listener.Addr().String()}})
+	config.Network = n.file()
+	return n.startRelay(listener, config)
+}
+
+// startRelay runs the relay that was listed last.
+func (n *network) startRelay(listener net.Listener, config relay.Config) uint64 {
 	id := n.list.GetGeneration()
-	config.Network, config.Keys, config.Memory = n.file(), n.Layout.Relay(id), serve.MinMemory
+	config.Keys, config.Memory = n.Layout.Relay(id), serve.MinMemory
 	config.Logger = slog.New(slog.NewTextHandler(n.t.Output(), nil))
 	r := get(relay.Open(config))
 	ctx, cancel := context.WithCancel(context.Background())

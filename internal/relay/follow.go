@@ -121,7 +121,6 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	defer stream.Close()
 	defer cancel(nil) // first, or Close would wait for the keeper to finish
 	for marked := false; stream.Receive(); marked = stream.Msg().GetMarks() != nil {
-		u.heard.Add(1)
 		fed.Send()
 		next, err := r.state.Load().after(stream.Msg(), marked)
 		if err != nil {

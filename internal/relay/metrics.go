@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
@@ -48,7 +49,7 @@ func newMetrics(r *Relay) *metrics {
 	byKind := func(name, help string) *prometheus.CounterVec {
 		counters := with.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"kind"})
 		// A counter that first appears above zero has no rate.
-		for kind := range envelope.LookUp + 1 {
+		for kind := range envelope.Fetch + 1 {
 			counters.WithLabelValues(kind.String())
 		}
 		return counters
@@ -74,7 +75,7 @@ func (r *Relay) sumOverKeepers(read func(*uplink) float64) func() float64 {
 func (m *metrics) noteBatch(kind envelope.Kind, questions int, err error) {
 	m.questions.WithLabelValues(kind.String()).Add(float64(questions))
 	m.batches.WithLabelValues(kind.String()).Inc()
-	if err != nil {
+	if err != nil && !serve.NeededBucket(err) {
 		m.failedBatches.WithLabelValues(kind.String()).Inc()
 	}
 }

@@ -43,6 +43,9 @@ func (p plainService) GetModule(ctx context.Context, request *pb.GetModuleReques
 		defer cancel()
 		module, err := p.relay.exporter.Module(ctx, kind)
 		if err != nil {
+			if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_NOT_FOUND && reason != pb.Reason_REASON_MALFORMED {
+				p.relay.log.Warn("cannot fetch a module from the keepers", "reason", err)
+			}
 			return nil, err
 		}
 		m.kept[m.fetched.Add(1)%keptModules].Store(&namedModule{kind, module})

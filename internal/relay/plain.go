@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/support/version"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,6 +24,12 @@ func (r *Relay) callPlainly(ctx context.Context, procedure string, request, resp
 	question, err := envelope.NewQuestion(procedure, request)
 	if err != nil {
 		return err
+	}
+	// Only a keeper knows whether the host had the name in that epoch, or got it later and may lose it.
+	if about, ok := request.(interface{ GetHost() string }); ok {
+		if _, isKey := protocol.ParseKey(protocol.CanonicalHost(about.GetHost())); !isKey {
+			serve.KeepOutOfCaches(ctx)
+		}
 	}
 	reply, err := r.ask(ctx, question, everyList)
 	if err != nil {

@@ -88,7 +88,7 @@ func Open(config Config) (*Relay, error) {
 	}
 	r := &Relay{config: config, identity: identity, serving: make(chan struct{}), toReport: make(wake.Nudge, 1)}
 	r.log = cmp.Or(config.Logger, slog.Default()).With("relay", identity.ID())
-	if r.exporter, err = client.New(config.Network, client.Options{Direct: true, Dial: config.Dial}); err != nil {
+	if r.exporter, err = client.New(config.Network, client.Options{Direct: true, NoProxy: true, Dial: config.Dial}); err != nil {
 		return nil, err
 	}
 	r.keepers.Store(new([]*uplink))

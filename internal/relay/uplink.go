@@ -48,14 +48,14 @@ var errSilent = errors.New("it does not answer")
 // uplink is the way to one keeper.
 type uplink struct {
 	id uint64
-	// Openings and orders have a connection of their own, so that nothing small waits behind them.
-	quick, bulk api.UplinkServiceClient
-	record      api.RecordServiceClient
+	// Openings and orders have a connection of their own, and so have pages, so that nothing small waits behind them.
+	quick, bulk, pages api.UplinkServiceClient
+	record             api.RecordServiceClient
 	// batchers take the questions that name this keeper.
 	batchers *batchers
 	close    context.CancelFunc
 	// dialled has the newest connection of quick and of bulk. They were last closed after the probe hungUpAfter, which only the probes use.
-	dialled     [2]atomic.Pointer[net.Conn]
+	dialled     [3]atomic.Pointer[net.Conn]
 	hungUpAfter *timing
 
 	known atomic.Int32
@@ -75,7 +75,7 @@ type uplink struct {
 	leads atomic.Bool
 	// roster is the one in its last status.
 	roster atomic.Pointer[pb.Roster]
-	// heard counts its messages.
+	// heard counts the bytes of its answers and its feed. On a thin link, one message can take seconds.
 	heard atomic.Int64
 	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent or slow.
 	calls atomic.Pointer[calls]
@@ -111,10 +111,12 @@ const maxKeepersMessage = 256 << 20
 
 func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	u := &uplink{id: keeper.GetId()}
-	quick, bulk := r.newHTTPClient(keeper, &u.dialled[0]), r.newHTTPClient(keeper, &u.dialled[1])
+	quick, bulk, pages := r.newHTTPClient(keeper, &u.dialled[0]), r.newHTTPClient(keeper, &u.dialled[1]), r.newHTTPClient(keeper, &u.dialled[2])
 	url, plain := "https://"+keeper.GetAddress(), envelope.ClientOptions(maxKeepersMessage)
-	u.record = api.NewRecordServiceClient(quick, url, plain)
-	u.quick, u.bulk = api.NewUplinkServiceClient(quick, url, plain), api.NewUplinkServiceClient(bulk, url, plain)
+	over := func(c connect.HTTPClient) api.UplinkServiceClient {
+		return api.NewUplinkServiceClient(countingClient{c, &u.heard}, url, plain)
+	}
+	u.record, u.quick, u.bulk, u.pages = api.NewRecordServiceClient(quick, url, plain), over(quick), over(bulk), over(pages)
 	u.note(unreachable)
 	u.batchers = r.newBatchers(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)
@@ -123,6 +125,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 	r.running.Go(func() {
 		defer quick.CloseIdleConnections()
 		defer bulk.CloseIdleConnections()
+		defer pages.CloseIdleConnections()
 		for ctx.Err() == nil {
 			r.compareProbe(ctx, u)
 			wake.Tick(ctx, probeEvery, nil)

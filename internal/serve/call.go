@@ -27,6 +27,8 @@ type call struct {
 	answerSize int64
 	// cacheHeader is the answer's header if caches may keep the answer, should it prove immutable.
 	cacheHeader http.Header
+	// noBucket is set by NoBucketHeader.
+	noBucket bool
 }
 
 type callKey struct{}
@@ -46,6 +48,7 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request) {
 	c.response = http.NewResponseController(w)
 	defer c.releaseOnceSent(w, r)
 	w.Header().Set(cacheControl, changeable)
+	c.noBucket = r.Header.Get(NoBucketHeader) != ""
 	if r.Header.Get(StrangersHeader) != "" {
 		c.hold.ForStrangers()
 	}

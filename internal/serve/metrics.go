@@ -70,7 +70,7 @@ func (m *metrics) observe(procedure string, err error, took time.Duration) {
 		result = pb.Word(reason)
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result = "left"
-	} else if err != nil {
+	} else if err != nil && !NeededBucket(err) {
 		result = "error"
 	}
 	method := path.Base(procedure)

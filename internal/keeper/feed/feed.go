@@ -132,6 +132,9 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 	}
 	turn := f.loading
 	if f.record.Store().Moved(number) {
+		if err := serve.ReachBucket(ctx); err != nil {
+			return nil, err
+		}
 		turn = f.fetching
 	}
 	if err := turn.Enter(ctx, serve.SourceOf(ctx)); err != nil {

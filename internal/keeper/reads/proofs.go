@@ -2,9 +2,12 @@ package reads
 
 import (
 	"context"
+	"slices"
 
+	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/prover"
+	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -30,14 +33,36 @@ func (r Facts) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 type Proofs struct {
 	Prover *prover.Prover
 	Health *health.Monitor
+	Core   *core.Core
+}
+
+// reach comes before the prover's turn, for which a call may wait long while the bucket hangs.
+func (s Proofs) reach(ctx context.Context, epoch uint64) error {
+	if !s.Core.Store().Moved(epoch) {
+		return nil
+	}
+	return serve.ReachBucket(ctx)
 }
 
 func (s Proofs) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetProofResponse, error) {
-	return health.UnlessLagging(s.Health, func() (*pb.GetProofResponse, error) { return s.Prover.GetProof(ctx, r) })
+	return health.UnlessLagging(s.Health, func() (*pb.GetProofResponse, error) {
+		if len(r.GetFacts()) > 0 {
+			oldest, _ := s.Core.EpochOfFact(slices.Min(r.GetFacts())) // the prover reports a failure
+			if err := s.reach(ctx, oldest); err != nil {
+				return nil, err
+			}
+		}
+		return s.Prover.GetProof(ctx, r)
+	})
 }
 
 func (s Proofs) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.ProveLinesResponse, error) {
-	return health.UnlessLagging(s.Health, func() (*pb.ProveLinesResponse, error) { return s.Prover.ProveLines(ctx, r) })
+	return health.UnlessLagging(s.Health, func() (*pb.ProveLinesResponse, error) {
+		if err := s.reach(ctx, r.GetEpoch()); err != nil {
+			return nil, err
+		}
+		return s.Prover.ProveLines(ctx, r)
+	})
 }
 
 func (s Proofs) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {

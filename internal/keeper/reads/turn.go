@@ -31,7 +31,12 @@ func readInTurn[T any](ctx context.Context, s *Service, read func(reach) (T, err
 	if err := enter(s.Readers); err != nil {
 		return none, err
 	}
-	changeTurns := sync.OnceValue(func() error { return enter(s.BucketReaders) })
+	changeTurns := sync.OnceValue(func() error {
+		if err := serve.ReachBucket(ctx); err != nil {
+			return err
+		}
+		return enter(s.BucketReaders)
+	})
 	return health.UnlessLagging(s.Health, func() (T, error) {
 		defer func() { leave() }()
 		answer, err := read(func(epoch uint64) error {

@@ -55,7 +55,7 @@ func (s *Service) Forward(ctx context.Context, r *pb.ForwardRequest, stream *con
 
 func needsService(q *pb.Question) bool {
 	kind, err := envelope.KindOf(q)
-	return err != nil || kind != envelope.LookUp
+	return err != nil || !kind.IsLookUp()
 }
 
 // answerOutOfService answers look-ups as it would a client's own, each of which says for itself whether it needs a quorum.
@@ -153,7 +153,7 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 		switch {
 		case err != nil:
 			atOnce.add(i, nil, err, nil)
-		case kind != envelope.Poll && kind != envelope.LookUp:
+		case kind != envelope.Poll && !kind.IsLookUp():
 			command, err := b.commandOf(ctx, q)
 			if err != nil {
 				atOnce.add(i, nil, err, nil)
@@ -161,7 +161,7 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 			}
 			signer, class := s.Posts.Classify(view, command)
 			posts[class] = append(posts[class], relayedPost{i, command, signer})
-		case kind == envelope.LookUp || !b.poll(i, &atOnce):
+		case kind.IsLookUp() || !b.poll(i, &atOnce):
 			start(func() error { return b.lookUp(ctx, i) })
 		}
 	}

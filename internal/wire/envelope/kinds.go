@@ -43,10 +43,17 @@ const (
 	Instruction
 	// LookUp may wait for a quorum or a disk.
 	LookUp
+	// Page is a look-up whose answer may be large.
+	Page
+	// Fetch is a look-up that may wait for a bucket. Any look-up becomes one once a keeper has said so.
+	Fetch
 )
 
+// IsLookUp reports whether questions of the kind read the record, each by itself.
+func (k Kind) IsLookUp() bool { return k >= LookUp }
+
 func (k Kind) String() string {
-	return [...]string{"polls", "posts", "openings", "claims", "orders", "instructions", "look-ups"}[k]
+	return [...]string{"polls", "posts", "openings", "claims", "orders", "instructions", "look-ups", "pages", "fetches"}[k]
 }
 
 // rule is a procedure's kind, and its largest request.
@@ -55,7 +62,7 @@ type rule struct {
 	largest int
 }
 
-var lookUp = rule{LookUp, 4 * kib}
+var lookUp, page = rule{LookUp, 4 * kib}, rule{Page, 4 * kib}
 
 var rules = map[string]rule{
 	api.NodeServiceWatchProcedure:            {Poll, kib},
@@ -75,19 +82,19 @@ var rules = map[string]rule{
 	api.RecordServiceGetVerdictProcedure:     lookUp,
 	api.RecordServiceGetCommitteeProcedure:   lookUp,
 	api.RecordServiceGetHostProcedure:        lookUp,
-	api.RecordServiceListHostsProcedure:      lookUp,
-	api.RecordServiceListStatementProcedure:  lookUp,
-	api.RecordServiceListHistoryProcedure:    lookUp,
-	api.RecordServiceListFiguresProcedure:    lookUp,
-	api.RecordServiceListOrdersProcedure:     lookUp,
-	api.RecordServiceStreamFactsProcedure:    lookUp,
+	api.RecordServiceListHostsProcedure:      page,
+	api.RecordServiceListStatementProcedure:  page,
+	api.RecordServiceListHistoryProcedure:    page,
+	api.RecordServiceListFiguresProcedure:    page,
+	api.RecordServiceListOrdersProcedure:     page,
+	api.RecordServiceStreamFactsProcedure:    page,
 	api.ProofServiceGetProofProcedure:        lookUp,
 	api.ProofServiceGetHeadProcedure:         lookUp,
 	api.ProofServiceProveLinesProcedure:      lookUp,
-	api.ProofServiceGetFeedProcedure:         lookUp,
+	api.ProofServiceGetFeedProcedure:         page,
 	api.ProofServiceGetPrefixProcedure:       lookUp,
 	api.OperatorServiceGetSettingsProcedure:  lookUp,
-	api.OperatorServiceListAccountsProcedure: lookUp,
+	api.OperatorServiceListAccountsProcedure: page,
 }
 
 // KindOf returns a question's kind, or refuses one that no keeper answers.
