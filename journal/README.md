@@ -606,6 +606,9 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 105 | [A hung bucket held up all look-ups at a relay](bug-105b-a-hung-bucket-held-a-relay.md) |
 | 105 | [A relay with a proxy variable served no module](bug-105c-a-relay-took-two-ways-to-keepers.md) |
 | 109 | [A relay let caches keep another host's verdict](bug-109r-a-relay-let-caches-keep-a-name.md) |
+| 99 | [Small calls for a statement took a keeper past its memory](bug-99a-small-calls-held-large-reads.md) |
+| 99 | [Idle classes took every keeper past its memory](bug-99b-idle-classes-ran-at-once.md) |
+| 99 | [One item of the feed took all keepers past their memory](bug-99c-the-feed-loaded-whole-epochs.md) |
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |
 | 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](bug-80a-writes-under-a-mount-point.md) |
 | 80 | [A backup's ID came from its URL](bug-80b-a-backups-id-came-from-its-url.md) |

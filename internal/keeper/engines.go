@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
 )
@@ -65,8 +64,11 @@ func (k *Keeper) awaitOtherEpoch(ctx context.Context, than *pb.Epoch) {
 // runEngines holds the trials for a class's module, and then keeps any runner going until ctx ends.
 func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, class string, missed trust.Store) {
 	params := protocol.ClassParams(view.Summary(), class)
-	p, _ := load.Puzzle(ctx, params, load.From(view.Module(params.GetPuzzle()))) // watchModule reports a failure
-	module, isModule := p.(trust.Module)
+	compiled, _ := k.compile(ctx, view, params.GetPuzzle()) // watchModule reports a failure
+	if compiled == nil {
+		return
+	}
+	module, isModule := compiled.Puzzle(params.GetCost()).(trust.Module)
 	if !isModule {
 		return
 	}
@@ -77,7 +79,7 @@ func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, class string
 			k.log.Warn("cannot keep the units that an engine got wrong", "reason", err)
 		}
 	})
-	if err := trust.Try(ctx, module); err != nil && ctx.Err() == nil {
+	if err := trust.TryInTurns(ctx, module, k.trials.inTurn); err != nil && ctx.Err() == nil {
 		k.log.Warn("the fastest engine is not trusted alone, so samples take several times as long without a --runner", "reason", err)
 	}
 	config := k.config.Runner

@@ -117,6 +117,7 @@ type Keeper struct {
 	bursts   headroom.Bursts
 	metrics  *metrics.Metrics
 	runner   trust.Runner
+	trials   trials
 
 	wal     *wal.Log
 	archive *archive.Archive
@@ -171,6 +172,7 @@ func Open(config Config) (*Keeper, error) {
 		startID: []byte(rand.Text()), metrics: metrics.New(),
 		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1), skipWarnings: rate.Sometimes{Interval: time.Second},
 	}
+	k.trials = newTrials(checkWorkers(), k.memory())
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
 	}

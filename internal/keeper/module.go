@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
 // watchModule tries each epoch's modules as soon as the epoch opens, and reports one that fails.
@@ -38,12 +39,8 @@ func (k *Keeper) reportModules(ctx context.Context, view *ledger.View) {
 // tryModule runs as many units as a claim has samples, picked from those of a host of average weight.
 func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string) error {
 	params := protocol.ClassParams(view.Summary(), class)
-	kind := params.GetPuzzle()
-	if !puzzle.IsModule(kind) {
-		return nil
-	}
-	module, err := load.Module(ctx, kind, load.From(view.Module(kind)))
-	if err != nil {
+	module, err := k.compile(ctx, view, params.GetPuzzle())
+	if module == nil {
 		return err
 	}
 	if why := module.Uncompiled(); why != nil {
@@ -53,9 +50,24 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string)
 	_, rows, weight := view.Table().Class(class)
 	score := min(max(weight/uint64(max(rows, 1)), params.GetMinScore()), puzzle.MaxScore)
 	for _, unit := range puzzle.Pick(job[:], k.signer.Public(), score) {
-		if _, err := module.TryConfirmed(ctx, job, unit, params.GetCost()); err != nil {
+		err := k.trials.inTurn(ctx, func() error {
+			_, err := module.TryConfirmed(ctx, job, unit, params.GetCost())
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// compile returns no module for a built-in puzzle.
+func (k *Keeper) compile(ctx context.Context, view *ledger.View, kind string) (module *wasm.Module, err error) {
+	if puzzle.IsModule(kind) {
+		err = k.trials.inTurn(ctx, func() (err error) {
+			module, err = load.Module(ctx, kind, load.From(view.Module(kind)))
+			return err
+		})
+	}
+	return module, err
 }

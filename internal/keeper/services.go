@@ -105,6 +105,10 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	if err != nil {
 		return err
 	}
+	feed, err := reader.NewFeed(protocol.NetworkID(k.config.Network), k.config.Data)
+	if err != nil {
+		return err
+	}
 	k.mender.Register(mux)
 	k.feeder.Register(mux)
 	k.peers = peer.New(peer.Config{
@@ -121,7 +125,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
-		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Feed: reader.NewFeed(protocol.NetworkID(k.config.Network)).Read,
+		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Feed: feed.Read,
 		Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
 	})
 	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)

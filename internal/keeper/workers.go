@@ -2,10 +2,12 @@ package keeper
 
 import (
 	"cmp"
+	"context"
 	"sync"
 
 	"kestrelgrid.example/assay/internal/support/headroom"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
 )
 
@@ -25,4 +27,22 @@ var defaultMemory = sync.OnceValue(headroom.DefaultLimit)
 func workersWithin(threads int, memory int64, params *pb.Params) int {
 	fitting := memory / sampleMemoryParts / max(load.UnitMemory(params), 1)
 	return int(min(max(fitting, 1), int64(threads)))
+}
+
+// trials bounds the compilations and trial units that all classes run at once.
+type trials chan struct{}
+
+// newTrials gives them half the memory of samples, and at least two places, so that a slow module hides no broken one.
+func newTrials(threads int, memory int64) trials {
+	return make(trials, workersWithin(max(threads, 2), memory/2, &pb.Params{Puzzle: puzzle.ModuleKind(nil)}))
+}
+
+func (t trials) inTurn(ctx context.Context, work func() error) error {
+	select {
+	case t <- struct{}{}:
+		defer func() { <-t }()
+		return work()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

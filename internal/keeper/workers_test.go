@@ -1,9 +1,15 @@
 package keeper
 
 import (
+	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -27,4 +33,21 @@ func TestSamplesThatRunAtOnceFitAQuarterOfTheMemory(t *testing.T) {
 			t.Errorf("%+v gives %d", c, got)
 		}
 	}
+}
+
+func TestTheTrialsOfAllClassesFitAnEighthOfTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := &Keeper{trials: newTrials(31, 1<<30)}
+		ctx, end := context.WithCancel(t.Context())
+		defer end()
+		var running atomic.Int32
+		for range protocol.MaxClasses {
+			go func() { _ = k.trials.inTurn(ctx, func() error { running.Add(1); <-ctx.Done(); return nil }) }()
+		}
+		waiting, stop := context.WithTimeout(ctx, time.Hour)
+		defer stop()
+		if _, err := k.compile(waiting, nil, puzzle.ModuleKind(nil)); running.Load() != 2 || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%d units run at once, and a compilation beside them gives %v", running.Load(), err)
+		}
+	})
 }

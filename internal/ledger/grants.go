@@ -58,7 +58,7 @@ func checkGrantList(grants []*pb.Grant) error {
 		before := protocol.OperatorsRight
 		for _, right := range g.GetRights() {
 			if right <= before || pb.Right_name[int32(right)] == "" {
-				return malformed("a grant has known rights in ascending order, not %v", g.GetRights())
+				return malformed("a grant has known rights in ascending order, not %v after %v", right, before)
 			}
 			before = right
 		}

@@ -89,7 +89,13 @@ func (v *View) Booked() iter.Seq[[]*pb.Line] {
 }
 
 // Lines returns an account's lines of this epoch so far, oldest first. Later calls return more, never others.
-func (v *View) Lines(key protocol.Key) []*pb.Line {
+func (v *View) Lines(key protocol.Key) (lines []*pb.Line) {
+	v.EachLine(key, func(line *pb.Line) { lines = append(lines, line) })
+	return lines
+}
+
+// EachLine passes on those of Lines one at a time.
+func (v *View) EachLine(key protocol.Key, take func(*pb.Line)) {
 	v.bank.transferring.RLock()
 	a := v.bank.of(key[:])
 	booked := a.read().lines
@@ -98,22 +104,53 @@ func (v *View) Lines(key protocol.Key) []*pb.Line {
 	if a != nil && v.payouts != nil && a.position != absent {
 		settled = &pb.HostRecord{Epoch: v.number(), Key: a.key[:], Name: v.Name(a.key[:]), Payout: v.payouts[a.position]}
 	}
-	return JoinLines(slices.Concat(booked, v.settlementLines[key]), settled, v.summary)
+	joiner := LineJoiner{Take: take}
+	joiner.addCopies(booked)
+	joiner.addCopies(v.settlementLines[key])
+	joiner.End(settled, v.summary)
 }
 
 // JoinLines returns all of an account's lines in an epoch, with their indexes, given those that were booked and its record, if it has one.
-func JoinLines(booked []*pb.Line, host *pb.HostRecord, epoch *pb.Epoch) []*pb.Line {
-	payoutAt := slices.IndexFunc(booked, (*pb.Line).GetAtSettlement)
-	if payoutAt < 0 {
-		payoutAt = len(booked)
-	}
-	lines := make([]*pb.Line, len(booked))
-	for i, line := range booked {
-		lines[i] = proto.CloneOf(line)
-	}
-	lines = slices.Insert(lines, payoutAt, protocol.PayoutLines(host, epoch.GetSettledAt())...)
-	for i, line := range lines {
-		line.Index = uint32(i) // guard: line-index
-	}
+func JoinLines(booked []*pb.Line, host *pb.HostRecord, epoch *pb.Epoch) (lines []*pb.Line) {
+	joiner := LineJoiner{Take: func(line *pb.Line) { lines = append(lines, line) }}
+	joiner.addCopies(booked)
+	joiner.End(host, epoch)
 	return lines
+}
+
+// LineJoiner is JoinLines for more lines than should be held at once.
+type LineJoiner struct {
+	Take func(*pb.Line)
+
+	taken uint32
+	// afterPayout has the lines of the settlement.
+	afterPayout []*pb.Line
+}
+
+// Add takes over the next booked line.
+func (j *LineJoiner) Add(line *pb.Line) {
+	if line.GetAtSettlement() || len(j.afterPayout) > 0 {
+		j.afterPayout = append(j.afterPayout, line)
+	} else {
+		j.pass(line)
+	}
+}
+
+func (j *LineJoiner) addCopies(lines []*pb.Line) {
+	for _, line := range lines {
+		j.Add(proto.CloneOf(line))
+	}
+}
+
+// End passes on the rest, given the account's record, if it has one.
+func (j *LineJoiner) End(host *pb.HostRecord, epoch *pb.Epoch) {
+	for _, line := range slices.Concat(protocol.PayoutLines(host, epoch.GetSettledAt()), j.afterPayout) {
+		j.pass(line)
+	}
+}
+
+func (j *LineJoiner) pass(line *pb.Line) {
+	line.Index = j.taken // guard: line-index
+	j.taken++
+	j.Take(line)
 }

@@ -40,7 +40,8 @@ func TestARelayLetsCachesKeepNoAnswerAboutAName(t *testing.T) {
 			"network": {fmt.Sprintf("%x", protocol.NetworkID(n.Network))}, "encoding": {"json"}, "message": {fmt.Sprintf(`{"epoch":1,"host":%q}`, host)},
 		}
 		target := "https://" + n.address(1) + api.RecordServiceGetVerdictProcedure + "?" + query.Encode()
-		response := get(n.browser().Do(get(http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil))))
+		response, err := n.browser().Do(get(http.NewRequestWithContext(t.Context(), http.MethodGet, target, nil)))
+		get(0, err)
 		get(0, response.Body.Close())
 		if got := response.Header.Get("Cache-Control"); response.StatusCode != http.StatusOK || !strings.Contains(got, want) {
 			t.Errorf("the verdict of %s has status %d and %q", host, response.StatusCode, got)

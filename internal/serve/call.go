@@ -166,7 +166,14 @@ func Recognize(ctx context.Context, key admit.Key) {
 	}
 }
 
-// Spend charges a call's client for work that its request and answer do not show, and waits until it is within its share.
+// Charge charges a call's client for work that its request and answer do not show.
+func Charge(ctx context.Context, work time.Duration) {
+	if c := callOf(ctx); c != nil {
+		c.connection.client.Charge(work)
+	}
+}
+
+// Spend is Charge, and then waits until the client is within its share. The call must have room for all that it holds meanwhile.
 func Spend(ctx context.Context, work time.Duration) error {
 	c := callOf(ctx)
 	if c == nil {
@@ -174,4 +181,31 @@ func Spend(ctx context.Context, work time.Duration) error {
 	}
 	c.connection.client.Charge(work)
 	return c.connection.client.Wait(ctx)
+}
+
+// EnterWithinShare enters a gate at a moment when the call's client is within its share. So its calls wait before their work, and hold nothing.
+func EnterWithinShare(ctx context.Context, gate *admit.Gate) error {
+	for c := callOf(ctx); ; {
+		if err := gate.Enter(ctx, SourceOf(ctx)); err != nil || c == nil || !c.connection.client.InDebt() {
+			return err
+		}
+		gate.Leave()
+		if err := c.connection.client.Wait(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// HoldWhile takes room until ctx ends, for what a call has read and not yet answered.
+func HoldWhile(ctx context.Context, bytes int64) error {
+	c := callOf(ctx)
+	if c == nil || bytes <= smallAnswer {
+		return nil
+	}
+	hold := c.connection.client.NewHold()
+	if !hold.Grow(bytes) {
+		return errNoRoom
+	}
+	context.AfterFunc(ctx, hold.Release)
+	return nil
 }

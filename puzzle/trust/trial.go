@@ -51,6 +51,11 @@ type Trial struct {
 // Try runs what is left of the trial of a module's fastest engine. It returns nil once that may run samples alone,
 // and at once for a built-in puzzle. After an error other than [ErrOutvoted], another call goes on from there.
 func Try(ctx context.Context, p puzzle.Puzzle) error {
+	return TryInTurns(ctx, p, func(_ context.Context, unit func() error) error { return unit() })
+}
+
+// TryInTurns is [Try] for a caller that decides when each unit runs.
+func TryInTurns(ctx context.Context, p puzzle.Puzzle, inTurn func(ctx context.Context, unit func() error) error) error {
 	m, isModule := p.(Module)
 	if !isModule {
 		return nil
@@ -59,7 +64,7 @@ func Try(ctx context.Context, p puzzle.Puzzle) error {
 		if m.Trial().complete.Load() {
 			return nil
 		}
-		if err := m.Trial().extend(ctx, m); err != nil {
+		if err := inTurn(ctx, func() error { return m.Trial().extend(ctx, m) }); err != nil {
 			return err
 		}
 	}

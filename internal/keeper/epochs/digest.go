@@ -3,7 +3,6 @@ package epochs
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -43,7 +42,7 @@ func (s *Store) Figures(number uint64) (*pb.Figures, error) { return s.Digests()
 // Digests reads digests for one goroutine.
 type Digests struct {
 	store *Store
-	// Decoded counts the accounts and commands that were read for epochs with no digest.
+	// Decoded counts the orders that were read, and the accounts and commands of epochs with no digest.
 	Decoded int
 }
 
@@ -68,18 +67,39 @@ func (d *Digests) Figures(number uint64) (*pb.Figures, error) {
 	return figures, nil
 }
 
-// Orders returns the orders of a stored epoch, as they were carried out.
-func (d *Digests) Orders(number uint64) ([]*pb.OrderSummary, error) {
+// Orders returns up to limit orders of a stored epoch, as they were carried out, from a place on.
+func (d *Digests) Orders(number uint64, from, limit int) (listed []*pb.OrderSummary, _ error) {
 	e, _, err := d.store.storedFigures(number)
 	if err == nil {
-		listed, err := page[pb.OrderSummary](e, numberKey(sectionDigest, 1), math.MaxInt)
-		// Version 5 stored the orders from before an upgrade with no time, and some with no parts or sums.
-		if err != nil || !slices.ContainsFunc(listed, func(o *pb.OrderSummary) bool { return o.GetStamp() == 0 }) {
-			return listed, err
-		}
-	} else if !errors.Is(err, errNoDigest) {
-		return nil, err
+		listed, err = d.storedOrders(e, from, limit)
 	}
+	if !errors.Is(err, errNoDigest) {
+		return listed, err
+	}
+	listed, err = d.recalledOrders(e)
+	return slices.Clone(listed[min(from, len(listed)):min(from+limit, len(listed))]), err
+}
+
+func (d *Digests) storedOrders(e stored, from, limit int) (listed []*pb.OrderSummary, _ error) {
+	place := 0
+	for r, err := range scan[pb.OrderSummary](e, numberKey(sectionDigest, 1)) {
+		switch {
+		case err != nil:
+			return nil, err
+		case r.value.GetStamp() == 0:
+			// Version 5 stored the orders from before an upgrade with no time, and some with no parts or sums.
+			return nil, errNoDigest
+		case place >= from && len(listed) < limit:
+			listed = append(listed, r.value)
+		}
+		place++
+		d.Decoded++
+	}
+	return listed, nil
+}
+
+func (d *Digests) recalledOrders(e stored) ([]*pb.OrderSummary, error) {
+	number := e.number
 	before, after, err := d.checkpoints(number)
 	if err != nil {
 		return nil, err

@@ -46,20 +46,23 @@ func (s *Store) ReadBooks(number uint64, openOld func() (*archive.Table, error),
 	})
 }
 
-// Lines returns a key's lines in the epoch, oldest first.
-func (b Books) Lines(key protocol.Key) ([]*pb.Line, error) {
-	var booked []*pb.Line
+// EachLine passes on a key's lines in the epoch, oldest first.
+func (b Books) EachLine(key protocol.Key, take func(*pb.Line)) error {
+	joiner := ledger.LineJoiner{Take: take}
 	for r, err := range withPrefix(b.booked, textKey(sectionLines, key[:])) {
 		line := new(pb.Line)
 		if err := b.decode(archive.Index, r.Value, err, line); err != nil {
-			return nil, err
+			return err
 		}
 		line.Epoch, line.Host = b.number, key[:]
-		booked = append(booked, line)
+		joiner.Add(line)
 	}
 	host := new(pb.HostRecord)
-	err := b.get(textKey(sectionHosts, key[:]), host, nil)
-	return ledger.JoinLines(booked, host, b.summary), err
+	if err := b.get(textKey(sectionHosts, key[:]), host, nil); err != nil {
+		return err
+	}
+	joiner.End(host, b.summary)
+	return nil
 }
 
 // KeyOf returns the key that had a name, or nil if no host or line of the epoch has it.

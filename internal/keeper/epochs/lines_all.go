@@ -11,8 +11,22 @@ import (
 
 // AllLines returns every line of an epoch, each account's oldest first.
 func (s *Store) AllLines(number uint64) (lines []*pb.Line, _ error) {
+	if err := s.EachLine(number, func(line *pb.Line) { lines = append(lines, line) }); err != nil {
+		return nil, err
+	}
+	return lines, nil
+}
+
+// EachLine passes on those of AllLines one at a time.
+func (s *Store) EachLine(number uint64, take func(*pb.Line)) error {
 	e := stored{store: s, number: number, summary: new(pb.Epoch)}
-	booked := map[protocol.Key][]*pb.Line{}
+	joiners := map[protocol.Key]*ledger.LineJoiner{}
+	joinerOf := func(key protocol.Key) *ledger.LineJoiner {
+		if joiners[key] == nil {
+			joiners[key] = &ledger.LineJoiner{Take: take}
+		}
+		return joiners[key]
+	}
 	err := e.read(func(i index) error {
 		layout, err := i.readSummary()
 		if err != nil {
@@ -29,25 +43,25 @@ func (s *Store) AllLines(number uint64) (lines []*pb.Line, _ error) {
 			}
 			key := protocol.Key(r.Key[1 : len(r.Key)-linePlaceSize])
 			line.Epoch, line.Host = number, key[:]
-			booked[key] = append(booked[key], line)
+			joinerOf(key).Add(line)
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for host, err := range scan[pb.HostRecord](e, []byte{sectionHosts}) {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		key := protocol.Key(host.key)
-		lines = append(lines, ledger.JoinLines(booked[key], host.value, e.summary)...)
-		delete(booked, key)
+		joinerOf(key).End(host.value, e.summary)
+		delete(joiners, key)
 	}
-	for _, rest := range booked {
-		lines = append(lines, ledger.JoinLines(rest, nil, e.summary)...)
+	for _, rest := range joiners {
+		rest.End(nil, e.summary)
 	}
-	return lines, nil
+	return nil
 }
 
 // oldLineRows yields those of OldLines that are lines.

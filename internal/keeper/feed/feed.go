@@ -1,5 +1,5 @@
 // Package feed puts all facts and lines into one order, which is the same on every keeper, and while an epoch is open
-// as once it is stored. It stores nothing. journal/feed.md has the other designs.
+// as once it is stored. Its files are only a cache. journal/feed.md has the other designs.
 package feed
 
 import (
@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -21,9 +22,14 @@ import (
 const (
 	keptEpochs = 256
 	keptBytes  = 128 << 20
+	// keptInFiles counts the items of large epochs.
+	keptInFiles = 4 << 20
 	// leastKept are kept however large, or a page across two epochs would load both at each try, and never be signed in time.
 	leastKept = 2
 )
+
+// Folder is where in a keeper's data folder large epochs are kept in the feed's order. It is emptied at each start.
+const Folder = "feed"
 
 // Record is a keeper's own copy of the record.
 type Record interface {
@@ -40,17 +46,32 @@ type Feed struct {
 	network []byte
 	record  Record
 	open    openEpoch
-	settled *lru.Cache[uint64, *sequence]
+	settled *lru.Cache[uint64, epochItems]
+	files   *files
+	// runLines is how many lines are sorted in memory. An epoch with more is large.
+	runLines int
 	// loading lets one epoch be read from the store at a time, which bounds the cores and memory that all clients can take.
 	// Epochs in a bucket have their own turn, so that a slow one holds up no reader of the others.
 	loading, fetching *admit.Gate
 }
 
-// New returns the feed of the network with the given ID.
-func New(network []byte, record Record) *Feed {
-	settled, _ := lru.New[uint64, *sequence](keptEpochs) // it refuses only a size below 1
+// epochItems are those of one epoch, in memory or in a file.
+type epochItems interface {
+	len() uint64
+	// copyTo adds the items from one index, and before another, to a page.
+	copyTo(page *Page, from, to uint64) error
+}
+
+// New returns the feed of the network with the given ID. It takes over its Folder in a data folder.
+func New(network []byte, record Record, data disk.FS) (*Feed, error) {
+	const runLines = 1 << 15
+	settled, _ := lru.New[uint64, epochItems](keptEpochs + 1) // it refuses only a size below 1
 	served, _ := lru.New[uint64, prefix](keptEpochs)
-	return &Feed{network: network, record: record, open: openEpoch{served: served}, settled: settled, loading: admit.NewGate(1), fetching: admit.NewGate(1)}
+	files, err := openFiles(data)
+	return &Feed{
+		network: network, record: record, open: openEpoch{served: served}, settled: settled, files: files, runLines: runLines,
+		loading: admit.NewGate(1), fetching: admit.NewGate(1),
+	}, err
 }
 
 // Page is a run of items.
@@ -85,7 +106,11 @@ type Query struct {
 	OnLoad func(epoch uint64)
 }
 
+// heldItemBytes is the room that a page takes for an encoded item and its hash.
+const heldItemBytes = 200
+
 // Read returns up to Size items from a place on. A place past the end of this keeper's feed is refused with REASON_NOT_FOUND.
+// The page has room among its client's calls until ctx ends.
 func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 	from, size := q.From, q.Size
 	page, index := &Page{onLoad: q.OnLoad}, from.GetIndex()
@@ -97,7 +122,14 @@ func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 		if index > items.len() || index == items.len() && !open {
 			return page, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has %d items in the feed, so none has index %d", number, items.len(), index)
 		}
-		items.copyTo(page, index, min(index+size-page.Len(), items.len()))
+		count := min(size-page.Len(), items.len()-index)
+		if err := serve.HoldWhile(ctx, int64(count)*heldItemBytes); err != nil {
+			return page, err
+		}
+		if err := items.copyTo(page, index, index+count); err != nil {
+			f.drop(number)
+			return page, err
+		}
 		if open {
 			break
 		}
@@ -106,7 +138,7 @@ func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 	return page, nil
 }
 
-func (f *Feed) epoch(ctx context.Context, number uint64, page *Page) (_ *sequence, open bool, _ error) {
+func (f *Feed) epoch(ctx context.Context, number uint64, page *Page) (_ epochItems, open bool, _ error) {
 	view := f.record.View()
 	if number > view.Number() {
 		return nil, false, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", number, view.Number())
@@ -120,7 +152,7 @@ func (f *Feed) epoch(ctx context.Context, number uint64, page *Page) (_ *sequenc
 	return items, false, err
 }
 
-func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*sequence, error) {
+func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (epochItems, error) {
 	if items, kept := f.settled.Get(number); kept {
 		return items, nil
 	}
@@ -137,7 +169,7 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 		}
 		turn = f.fetching
 	}
-	if err := turn.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+	if err := serve.EnterWithinShare(ctx, turn); err != nil {
 		return nil, err
 	}
 	defer turn.Leave()
@@ -152,21 +184,34 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (*se
 		return nil, err
 	}
 	page.Loaded += items.len()
-	if err := f.open.checkSettled(number, items); err != nil {
-		return nil, err
-	}
 	f.settled.Add(number, items)
 	f.evict()
 	return items, nil
 }
 
 func (f *Feed) evict() {
-	held := 0
-	for _, items := range f.settled.Values() {
-		held += items.bytes()
+	for f.settled.Len() > leastKept && f.keepsTooMuch() {
+		oldest, _, _ := f.settled.GetOldest()
+		f.drop(oldest)
 	}
-	for held > keptBytes && f.settled.Len() > leastKept {
-		_, oldest, _ := f.settled.RemoveOldest()
-		held -= oldest.bytes()
+}
+
+func (f *Feed) keepsTooMuch() bool {
+	bytes, inFiles := 0, uint64(0)
+	for _, items := range f.settled.Values() {
+		if inMemory, ok := items.(*sequence); ok {
+			bytes += inMemory.bytes()
+		} else {
+			inFiles += items.len()
+		}
+	}
+	return f.settled.Len() > keptEpochs || bytes > keptBytes || inFiles > keptInFiles
+}
+
+// drop has an epoch loaded again by its next reader.
+func (f *Feed) drop(number uint64) {
+	items, _ := f.settled.Peek(number)
+	if large, inFile := items.(*file); f.settled.Remove(number) && inFile {
+		large.remove()
 	}
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -65,7 +67,7 @@ type reader struct {
 }
 
 func (r record) newReader() *reader {
-	return &reader{Feed: New(protocol.NetworkID(r.Network), r), next: &pb.FeedPlace{Epoch: 1}}
+	return &reader{Feed: get(New(protocol.NetworkID(r.Network), r, memdisk.New())), next: &pb.FeedPlace{Epoch: 1}}
 }
 
 func (r *reader) catchUp(t *testing.T, size uint64) {
@@ -222,7 +224,7 @@ func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
 }
 
 func TestTwoEpochsAreKeptHoweverLarge(t *testing.T) {
-	f := New(nil, nil)
+	f := get(New(nil, nil, memdisk.New()))
 	large := &sequence{encoded: make([]byte, 0, keptBytes+1)}
 	f.settled.Add(1, new(sequence))
 	f.settled.Add(2, large)
@@ -230,5 +232,40 @@ func TestTwoEpochsAreKeptHoweverLarge(t *testing.T) {
 	f.evict()
 	if kept := f.settled.Keys(); !slices.Equal(kept, []uint64{2, 3}) {
 		t.Errorf("epochs %v are kept", kept)
+	}
+}
+
+func TestLargeEpochsAreSortedInFilesAndLoadedOnce(t *testing.T) {
+	r, random, data := newRecord(t, 5), rand.New(rand.NewPCG(1, 2)), memdisk.New()
+	for range 3 {
+		playBusyEpoch(r, random)
+		r.archive()
+	}
+	small, large := r.newReader(), r.newReader()
+	large.Feed = get(New(small.network, r, data))
+	large.runLines = 7
+	small.catchUp(t, proof.MaxFeedItems)
+	large.catchUp(t, 5)
+	folder := get(data.Sub(Folder))
+	files := get(archive.List(folder))
+	if !equalItems(small.items, large.items) || len(files) != 3 {
+		t.Fatalf("it gives %d items from %d files, and %d others from memory", len(large.items), len(files), len(small.items))
+	}
+	first := Query{From: &pb.FeedPlace{Epoch: 1}, Size: proof.MaxFeedItems}
+	if page := get(large.Read(t.Context(), first)); page.Loaded > 0 {
+		t.Errorf("%d items were loaded again", page.Loaded)
+	}
+
+	get(0, disk.WriteFile(folder, files[0].Name(), []byte("rot")))
+	_, err := large.Read(t.Context(), first)
+	if _, halts := errors.AsType[*disk.CorruptError](err); halts || err == nil {
+		t.Errorf("a damaged file gives %v", err)
+	}
+	if page := get(large.Read(t.Context(), first)); !equalItems(get(page.Decode()).GetItems(), small.items) {
+		t.Error("the damaged file was not made again")
+	}
+	get(New(small.network, r, data))
+	if left := get(archive.List(folder)); len(left) > 0 {
+		t.Errorf("a start leaves %v", left)
 	}
 }

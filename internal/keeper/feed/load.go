@@ -2,36 +2,43 @@ package feed
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// usualItemBytes is a little more than most encoded items take, so that few sequences are copied as they grow.
-const usualItemBytes = 100
-
-// contents is what a settled epoch has for the feed.
+// contents is what a settled epoch has for the feed, beside its lines.
 type contents struct {
 	facts []*pb.Fact
-	lines []*pb.Line
 	books *pb.Books
 }
 
-// load makes a settled epoch's sequence. A large one takes a while to be archived, and is not waited for.
-func (f *Feed) load(number uint64) (*sequence, error) {
-	if view, inMemory := f.record.InMemory(number).(*ledger.View); inMemory {
-		return contentsOf(view).sequence(f.network)
-	}
-	stored, err := f.readStored(number)
+// load puts a settled epoch in order: in memory, or in a file if it is large.
+func (f *Feed) load(number uint64) (epochItems, error) {
+	lines := &sorter{files: f.files, runLines: f.runLines}
+	defer lines.close()
+	c, err := f.read(number, lines.add)
 	if err != nil {
 		return nil, err
 	}
-	return stored.sequence(f.network)
+	all := beginningWith(f.open.servedOf(number), number, encode(f.network, interleave(c.facts, lines.sorted, c.books)))
+	if len(lines.written) > 0 {
+		return f.files.write(all)
+	}
+	small := new(sequence)
+	return small, small.extend(all)
 }
 
-func contentsOf(settled *ledger.View) contents {
+// read does not wait for an epoch to be archived, since a large one takes a while.
+func (f *Feed) read(number uint64, take func(*pb.Line)) (contents, error) {
+	settled, inMemory := f.record.InMemory(number).(*ledger.View)
+	if !inMemory {
+		return f.readStored(number, take)
+	}
 	keys := make(map[protocol.Key]bool, settled.Hosts())
 	for position := range settled.Hosts() {
 		keys[protocol.Key(settled.Key(position))] = true
@@ -39,14 +46,13 @@ func contentsOf(settled *ledger.View) contents {
 	for booked := range settled.Booked() {
 		keys[protocol.Key(booked[0].GetHost())] = true
 	}
-	c := contents{facts: settled.Facts(), books: settled.Figures().GetBooks()}
 	for key := range keys {
-		c.lines = append(c.lines, settled.Lines(key)...)
+		settled.EachLine(key, take)
 	}
-	return c
+	return contents{settled.Facts(), settled.Figures().GetBooks()}, nil
 }
 
-func (f *Feed) readStored(number uint64) (contents, error) {
+func (f *Feed) readStored(number uint64, take func(*pb.Line)) (contents, error) {
 	store := f.record.Store()
 	epoch, err := store.Epoch(number)
 	if err != nil {
@@ -56,19 +62,28 @@ func (f *Feed) readStored(number uint64) (contents, error) {
 	if err != nil {
 		return contents{}, err
 	}
-	lines, err := store.AllLines(number)
-	if err != nil {
+	if err := store.EachLine(number, take); err != nil {
 		return contents{}, err
 	}
 	figures, err := store.Figures(number)
-	return contents{facts, lines, figures.GetBooks()}, err
+	return contents{facts, figures.GetBooks()}, err
 }
 
-func (c contents) sequence(network []byte) (*sequence, error) {
-	count := len(c.facts) + len(c.lines) + 1
-	items := &sequence{encoded: make([]byte, 0, count*usualItemBytes), ends: make([]int, 0, count), hashes: make([]byte, 0, count*sha256.Size)}
-	if err := items.extend(network, c.facts, c.lines); err != nil {
-		return nil, err
+// beginningWith ends a settled epoch's items with an error unless they begin with all that it gave while it was open.
+func beginningWith(served prefix, number uint64, all rows) rows {
+	return func(yield func(archive.Row, error) bool) {
+		seen, hash := uint64(0), sha256.New()
+		for row, err := range all {
+			if !yield(row, err) || err != nil {
+				return
+			}
+			if seen < served.items {
+				seen++
+				hash.Write(row.Value[:sha256.Size])
+			}
+		}
+		if served.items > 0 && served != (prefix{seen, [sha256.Size]byte(hash.Sum(nil))}) {
+			yield(archive.Row{}, fmt.Errorf("epoch %d has settled with other items than the %d that this keeper gave of it", number, served.items))
+		}
 	}
-	return items, items.add(network, &pb.FeedItem{Kind: &pb.FeedItem_Books{Books: c.books}})
 }

@@ -1,7 +1,8 @@
 package feed
 
 import (
-	"fmt"
+	"iter"
+	"slices"
 	"sort"
 	"sync"
 
@@ -45,33 +46,44 @@ func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bo
 		return o.sequence, true, nil // such a view has no lines
 	}
 	facts, booked := stampedBefore(view.Facts(), o.facts, view.Now()), stampedBefore(view.BookedSoFar(), o.lines, view.Now())
-	lines := make([]*pb.Line, len(booked))
-	for i, line := range booked {
-		key := protocol.Key(line.GetHost())
-		lines[i] = proto.CloneOf(line)
-		lines[i].Index = o.linesOf[key]
-		o.linesOf[key]++
-	}
-	o.facts, o.lines = o.facts+len(facts), o.lines+len(lines)
-	err := o.sequence.extend(network, facts, lines)
+	o.facts, o.lines = o.facts+len(facts), o.lines+len(booked)
+	err := o.sequence.extend(encode(network, interleave(facts, o.numbered(booked), nil)))
 	if err != nil {
 		o.progress = progress{}
 	}
 	return o.sequence, true, err
 }
 
-// checkSettled refuses a settled epoch's items unless they begin with all that it gave while it was open.
-func (o *openEpoch) checkSettled(number uint64, items *sequence) error {
+// numbered yields the next booked lines with their indexes, in the feed's order. It copies those of one stamp at a time.
+func (o *openEpoch) numbered(booked []*pb.Line) iter.Seq2[*pb.Line, error] {
+	return func(yield func(*pb.Line, error) bool) {
+		for len(booked) > 0 {
+			lines := slices.Clone(stampedBefore(booked, 0, booked[0].GetStamp()+1))
+			for i, line := range lines {
+				key := protocol.Key(line.GetHost())
+				lines[i] = proto.CloneOf(line)
+				lines[i].Index = o.linesOf[key]
+				o.linesOf[key]++
+			}
+			for line := range inOrder(lines) {
+				if !yield(line, nil) {
+					return
+				}
+			}
+			booked = booked[len(lines):]
+		}
+	}
+}
+
+// servedOf returns what a settled epoch gave while it was open.
+func (o *openEpoch) servedOf(number uint64) prefix {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	served, wasOpen := o.served.Get(number)
 	if number == o.number {
-		served, wasOpen = o.sequence.prefix(o.sequence.len()), true
+		return o.sequence.prefix(o.sequence.len())
 	}
-	if wasOpen && served != items.prefix(min(served.items, items.len())) {
-		return fmt.Errorf("epoch %d has settled with other items than the %d that this keeper gave of it", number, served.items)
-	}
-	return nil
+	served, _ := o.served.Get(number)
+	return served
 }
 
 // stampedBefore returns the items from an index on that are older than a stamp. The list is in order of time.

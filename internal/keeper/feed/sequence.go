@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -42,37 +44,61 @@ func (s *sequence) prefix(items uint64) prefix {
 	return prefix{items, sha256.Sum256(s.hashes[:items*sha256.Size])}
 }
 
-// copyTo adds the items from one index, and before another, to a page.
-func (s *sequence) copyTo(page *Page, from, to uint64) {
-	page.encoded = append(page.encoded, s.encoded[s.start(from):s.start(to)])
+func (s *sequence) copyTo(page *Page, from, to uint64) error {
+	// A part of the whole would keep all of it alive.
+	page.encoded = append(page.encoded, slices.Clone(s.encoded[s.start(from):s.start(to)]))
 	page.Hashes = append(page.Hashes, s.hashes[from*sha256.Size:to*sha256.Size]...)
+	return nil
 }
 
-// extend adds facts and lines in the feed's order, which docs/statements.md states. It must be given all of one stamp together.
-func (s *sequence) extend(network []byte, facts []*pb.Fact, lines []*pb.Line) error {
-	slices.SortFunc(lines, compareLines)
-	for len(facts)+len(lines) > 0 {
-		item := new(pb.FeedItem)
-		if len(facts) == 0 || len(lines) > 0 && precedes(lines[0], facts[0]) {
-			item.Kind, lines = &pb.FeedItem_Line{Line: lines[0]}, lines[1:]
-		} else {
-			item.Kind, facts = &pb.FeedItem_Fact{Fact: facts[0]}, facts[1:]
-		}
-		if err := s.add(network, item); err != nil {
+func (s *sequence) extend(items rows) error {
+	for row, err := range items {
+		if err != nil {
 			return err
 		}
+		s.hashes, s.encoded = append(s.hashes, row.Value[:sha256.Size]...), append(s.encoded, row.Value[sha256.Size:]...)
+		s.ends = append(s.ends, len(s.encoded))
 	}
 	return nil
 }
 
-func (s *sequence) add(network []byte, item *pb.FeedItem) error {
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(s.encoded, &pb.GetFeedResponse{Items: []*pb.FeedItem{item}})
-	if err != nil {
-		return err
+// interleave yields facts and sorted lines in the feed's order, which docs/statements.md states, and then any books.
+// It must be given all of one stamp together.
+func interleave(facts []*pb.Fact, lines iter.Seq2[*pb.Line, error], books *pb.Books) iter.Seq2[*pb.FeedItem, error] {
+	return func(yield func(*pb.FeedItem, error) bool) {
+		factsBefore := func(line *pb.Line) bool {
+			for ; len(facts) > 0 && (line == nil || !precedes(line, facts[0])); facts = facts[1:] {
+				if !yield(&pb.FeedItem{Kind: &pb.FeedItem_Fact{Fact: facts[0]}}, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for line, err := range lines {
+			if !factsBefore(line) || !yield(&pb.FeedItem{Kind: &pb.FeedItem_Line{Line: line}}, err) {
+				return
+			}
+		}
+		if factsBefore(nil) && books != nil {
+			yield(&pb.FeedItem{Kind: &pb.FeedItem_Books{Books: books}}, nil)
+		}
 	}
-	s.encoded, s.ends = encoded, append(s.ends, len(encoded))
-	s.hashes = append(s.hashes, proof.FeedItemHash(network, item)...)
-	return nil
+}
+
+// encode makes each item a row: its hash, and then a GetFeedResponse that has it alone.
+func encode(network []byte, items iter.Seq2[*pb.FeedItem, error]) rows {
+	return func(yield func(archive.Row, error) bool) {
+		var index uint64
+		for item, err := range items {
+			row := archive.Row{Key: archive.PositionKey(index)}
+			if err == nil {
+				row.Value, err = proto.MarshalOptions{}.MarshalAppend(proof.FeedItemHash(network, item), &pb.GetFeedResponse{Items: []*pb.FeedItem{item}})
+			}
+			if index++; !yield(row, err) {
+				return
+			}
+		}
+	}
 }
 
 func compareLines(a, b *pb.Line) int {

@@ -102,5 +102,6 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		at.from = protocol.Key(next)
 		answer.NextPageToken = at.String()
 	}
-	return answer, serve.Spend(ctx, time.Duration(searched)*accountWork)
+	serve.Charge(ctx, time.Duration(searched)*accountWork)
+	return answer, nil
 }

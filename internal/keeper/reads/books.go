@@ -19,7 +19,7 @@ const (
 	longestSearch = 200 * time.Millisecond
 	// ordersPageBytes ends a page of orders early.
 	ordersPageBytes = 512 << 10
-	// decodedWork is what a client is charged for each account or command of such an older epoch.
+	// decodedWork is what a client is charged for each order, and for each account or command of such an older epoch.
 	decodedWork = 3 * time.Microsecond
 )
 
@@ -91,7 +91,8 @@ func (s *Service) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*p
 			break
 		}
 	}
-	return answer, serve.Spend(ctx, read.work())
+	serve.Charge(ctx, read.work())
+	return answer, nil
 }
 
 // ListOrders uses the next order's epoch, and its place in that, as the page token.
@@ -107,7 +108,16 @@ func (s *Service) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	read := newDigests(s, (*ledger.View).Orders, (*epochs.Digests).Orders)
+	// One more than fits shows that an epoch goes on.
+	wanted := pageSize(r.GetPageSize()) + 1
+	read := newDigests(s,
+		func(v *ledger.View) []*pb.OrderSummary {
+			all := v.Orders()
+			return all[min(int(at.Index), len(all)):]
+		},
+		func(d *epochs.Digests, number uint64) ([]*pb.OrderSummary, error) {
+			return d.Orders(number, int(at.Index), wanted)
+		})
 	answer, bytes := new(pb.ListOrdersResponse), 0
 	hasRoom := func() bool { return len(answer.Orders) < pageSize(r.GetPageSize()) && bytes < ordersPageBytes }
 	for at.Epoch <= last && hasRoom() && read.took <= longestSearch {
@@ -115,16 +125,17 @@ func (s *Service) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.
 		if err != nil {
 			return nil, err
 		}
-		for ; int(at.Index) < len(orders) && hasRoom(); at.Index++ {
-			answer.Orders = append(answer.Orders, orders[at.Index])
-			bytes += proto.Size(orders[at.Index])
+		for ; len(orders) > 0 && hasRoom(); orders, at.Index = orders[1:], at.Index+1 {
+			answer.Orders = append(answer.Orders, orders[0])
+			bytes += proto.Size(orders[0])
 		}
-		if int(at.Index) >= len(orders) {
+		if len(orders) == 0 {
 			at.Epoch, at.Index = at.Epoch+1, 0
 		}
 	}
 	if at.Epoch <= last {
 		answer.NextPageToken = fmt.Sprintf(placeToken, at.Epoch, at.Index)
 	}
-	return answer, serve.Spend(ctx, read.work())
+	serve.Charge(ctx, read.work())
+	return answer, nil
 }

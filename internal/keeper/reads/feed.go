@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/feed"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -25,8 +26,9 @@ type Feed struct {
 }
 
 // NewFeed returns the feed of the network with the given ID.
-func (s *Service) NewFeed(network []byte) Feed {
-	return Feed{s, feed.New(network, feedRecord{s.Core, s})}
+func (s *Service) NewFeed(network []byte, data disk.FS) (Feed, error) {
+	items, err := feed.New(network, feedRecord{s.Core, s}, data)
+	return Feed{s, items}, err
 }
 
 type feedRecord struct {

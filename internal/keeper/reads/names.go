@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -73,7 +72,8 @@ func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) 
 	found, err := readInTurn(ctx, s, func(reach reach) (statements.Found[[]byte], error) {
 		return s.Statements.KeyOf(host, view.Number(), reach)
 	})
-	switch err = cmp.Or(err, spendOnFiles(ctx, found.Reads)); {
+	chargeForFiles(ctx, found.Reads)
+	switch {
 	case err != nil:
 		return protocol.Key{}, err
 	case len(found.Items) > 0:

@@ -100,7 +100,8 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 	if found.Next > 0 {
 		answer.NextPageToken = strconv.FormatUint(found.Next, 10)
 	}
-	return answer, spendOnFiles(ctx, found.Reads)
+	chargeForFiles(ctx, found.Reads)
+	return answer, nil
 }
 
 // recordOf returns a host's record in an epoch, or none if it has no part in it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/statements"
@@ -37,7 +38,9 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 	}
 	page, err := readInTurn(ctx, s, func(reach reach) (statements.Page, error) {
 		query.Reach = reach
-		return s.Statements.List(query)
+		page, err := s.Statements.List(query)
+		serve.Charge(ctx, time.Duration(page.Reads)*fileWork+time.Duration(page.LinesRead)*lineWork)
+		return page, err
 	})
 	if err != nil {
 		return nil, err
@@ -46,7 +49,7 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 	if page.Next.Epoch > 0 {
 		answer.NextPageToken = fmt.Sprintf(placeToken, page.Next.Epoch, page.Next.Index)
 	}
-	return answer, serve.Spend(ctx, time.Duration(page.Reads)*fileWork+time.Duration(page.LinesRead)*lineWork)
+	return answer, nil
 }
 
 func parsePlace(token string) (place statements.Place, _ error) {
@@ -78,9 +81,7 @@ const (
 	lineWork = 600 * time.Nanosecond
 )
 
-func spendOnFiles(ctx context.Context, files int) error {
-	return serve.Spend(ctx, time.Duration(files)*fileWork)
-}
+func chargeForFiles(ctx context.Context, files int) { serve.Charge(ctx, time.Duration(files)*fileWork) }
 
 // Lines returns the lines that a request names, and halts the keeper if they are damaged. A quorum confirms that one is absent.
 func (s *Service) Lines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.Line, error) {
@@ -94,22 +95,25 @@ func (s *Service) Lines(ctx context.Context, r *pb.ProveLinesRequest) ([]*pb.Lin
 	return s.ownLines(r)
 }
 
-func (s *Service) ownLines(r *pb.ProveLinesRequest) (picked []*pb.Line, _ error) {
+func (s *Service) ownLines(r *pb.ProveLinesRequest) ([]*pb.Line, error) {
 	if open := s.Core.View().Number(); r.GetEpoch() > open {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", r.GetEpoch(), open)
 	}
-	all, err := s.Statements.Lines(r.GetEpoch(), protocol.Key(r.GetHost()))
+	picked, count := make([]*pb.Line, len(r.GetLines())), 0
+	err := s.Statements.EachLine(r.GetEpoch(), protocol.Key(r.GetHost()), func(line *pb.Line) {
+		count++
+		if place := slices.Index(r.GetLines(), line.GetIndex()); place >= 0 {
+			picked[place] = line
+		}
+	})
 	if err := s.Health.HaltIfCorrupt(err); err != nil {
 		return nil, err
 	}
 	if s.Core.Broken() {
 		return nil, s.Health.Unavailable()
 	}
-	for _, index := range r.GetLines() {
-		if uint64(index) >= uint64(len(all)) {
-			return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has %d lines in epoch %d, so none has index %d", r.GetHost(), len(all), r.GetEpoch(), index)
-		}
-		picked = append(picked, all[index])
+	if place := slices.Index(picked, nil); place >= 0 {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has %d lines in epoch %d, so none has index %d", r.GetHost(), count, r.GetEpoch(), r.GetLines()[place])
 	}
 	return picked, nil
 }

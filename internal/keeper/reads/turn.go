@@ -22,7 +22,7 @@ func readInTurn[T any](ctx context.Context, s *Service, read func(reach) (T, err
 	enter := func(gate *admit.Gate) error {
 		leave()
 		leave = func() {}
-		if gate.Enter(bounded, serve.SourceOf(ctx)) != nil {
+		if serve.EnterWithinShare(bounded, gate) != nil {
 			return cmp.Or(ctx.Err(), s.Health.Unavailable())
 		}
 		leave = gate.Leave

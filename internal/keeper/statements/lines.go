@@ -31,11 +31,20 @@ func readEpoch[T any](x *Index, number uint64, inMemory func(ledger.Details) T, 
 	return answer, err
 }
 
-// Lines returns a key's lines, oldest first, in an epoch that has begun.
-func (x *Index) Lines(number uint64, key protocol.Key) ([]*pb.Line, error) {
-	return readEpoch(x, number,
-		func(v ledger.Details) []*pb.Line { return v.Lines(key) },
-		func(b epochs.Books) ([]*pb.Line, error) { return b.Lines(key) })
+// EachLine passes on a key's lines, oldest first, in an epoch that has begun.
+func (x *Index) EachLine(number uint64, key protocol.Key, take func(*pb.Line)) error {
+	inMemory := func(epoch ledger.Details) (none any) {
+		if view, isView := epoch.(*ledger.View); isView {
+			view.EachLine(key, take)
+			return none
+		}
+		for _, line := range epoch.Lines(key) {
+			take(line)
+		}
+		return none
+	}
+	_, err := readEpoch(x, number, inMemory, func(b epochs.Books) (none any, _ error) { return none, b.EachLine(key, take) })
+	return err
 }
 
 // KeyOf finds the key that last had a name, in epochs up to the one given.
@@ -90,15 +99,21 @@ func (x *Index) List(q Query) (Page, error) {
 	}
 	var linesRead atomic.Int64
 	found, err := Find(x, search, func(number uint64) ([]*pb.Line, error) {
-		lines, err := x.Lines(number, q.Key)
-		linesRead.Add(int64(len(lines)))
-		return q.arrange(lines), err
+		var lines []*pb.Line
+		err := x.EachLine(number, q.Key, func(line *pb.Line) {
+			linesRead.Add(1)
+			lines = q.keep(lines, line)
+		})
+		if !q.OldestFirst {
+			slices.Reverse(lines)
+		}
+		return lines, err
 	})
 	page := Page{Lines: found.Items, Reads: found.Reads, LinesRead: int(linesRead.Load())}
 	switch {
 	case len(found.Items) > q.Size:
 		next := found.Items[q.Size]
-		page.Lines, page.Next = found.Items[:q.Size], Place{next.GetEpoch(), next.GetIndex()}
+		page.Lines, page.Next = slices.Clone(found.Items[:q.Size]), Place{next.GetEpoch(), next.GetIndex()}
 	case found.Next > 0 && q.OldestFirst:
 		page.Next = Place{found.Next, 0}
 	case found.Next > 0:
@@ -107,16 +122,16 @@ func (x *Index) List(q Query) (Page, error) {
 	return page, err
 }
 
-// arrange puts one epoch's lines into the query's order, without those of earlier pages.
-func (q Query) arrange(lines []*pb.Line) []*pb.Line {
-	lines = slices.DeleteFunc(lines, func(l *pb.Line) bool {
-		if q.OldestFirst {
-			return l.GetEpoch() == q.From.Epoch && l.GetIndex() < q.From.Index
-		}
-		return l.GetEpoch() == q.From.Epoch && l.GetIndex() > q.From.Index
-	})
-	if !q.OldestFirst {
-		slices.Reverse(lines)
+// keep adds an epoch's next line to those that may be on the page, or just after it.
+func (q Query) keep(lines []*pb.Line, line *pb.Line) []*pb.Line {
+	full, inFirstEpoch := len(lines) > q.Size, line.GetEpoch() == q.From.Epoch
+	switch {
+	case q.OldestFirst && (full || inFirstEpoch && line.GetIndex() < q.From.Index):
+		return lines
+	case !q.OldestFirst && inFirstEpoch && line.GetIndex() > q.From.Index:
+		return lines
+	case full:
+		lines = lines[1:]
 	}
-	return lines
+	return append(lines, line)
 }

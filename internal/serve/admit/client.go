@@ -129,11 +129,16 @@ func (c *Client) Charge(work time.Duration) {
 }
 
 // Wait returns once the client is within its share of the cores.
-func (c *Client) Wait(ctx context.Context) error {
+func (c *Client) Wait(ctx context.Context) error { return c.pacer().wait(ctx, c.Charge) }
+
+// InDebt reports whether Wait would wait.
+func (c *Client) InDebt() bool { return c.pacer().debt() > 0 }
+
+func (c *Client) pacer() *throttle {
 	if c.Known() {
-		return c.throttle.wait(ctx, c.Charge)
+		return c.throttle
 	}
-	return c.address.throttle.wait(ctx, c.Charge)
+	return c.address.throttle
 }
 
 func coresOfOneAddress() float64 { return coreShare * float64(runtime.GOMAXPROCS(0)) }
