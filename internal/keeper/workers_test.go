@@ -44,6 +44,7 @@ func TestTheTrialsOfAllClassesFitAnEighthOfTheMemory(t *testing.T) {
 		for range protocol.MaxClasses {
 			go func() { _ = k.trials.inTurn(ctx, func() error { running.Add(1); <-ctx.Done(); return nil }) }()
 		}
+		synctest.Wait()
 		waiting, stop := context.WithTimeout(ctx, time.Hour)
 		defer stop()
 		if _, err := k.compile(waiting, nil, puzzle.ModuleKind(nil)); running.Load() != 2 || !errors.Is(err, context.DeadlineExceeded) {

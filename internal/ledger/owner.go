@@ -16,6 +16,10 @@ const (
 	spareOrders    = 16
 	ordersAMachine = 4
 	spareRefusals  = 16
+	// Its orders may make spareChanges, and ordersAMachine for each machine, since every keeper holds their lines in memory.
+	spareChanges = 256
+	// An order with over mostStrayChanges more than its owner has machines stays out of the log, where it would cost nothing.
+	mostStrayChanges = 16
 )
 
 var errTooManyMachines = pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
@@ -91,10 +95,14 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return nil, whyRefused(dead, refusal)
 	case len(t.owner) > 0:
 		return nil, wrongKey("key %x is a machine's, and so never an owner's", o.GetOwner())
+	case s.hasRules6() && len(o.GetChanges()) > len(t.machines)+mostStrayChanges:
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "this owner has %d machines, so an order about %d may count only later", len(t.machines), len(o.GetChanges()))
 	case o.GetNonce() > t.nonce+1:
 		refusal = pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
 	case t.ordersGiven >= spareOrders+ordersAMachine*len(t.machines):
 		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
+	case s.hasRules6() && t.changesMade+len(o.GetChanges()) > spareChanges+ordersAMachine*len(t.machines):
+		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has made %d changes in epoch %d, so it cannot make %d more", t.changesMade, s.number(), len(o.GetChanges()))
 	}
 	if refusal != nil {
 		return func(l *Ledger) { l.cutOffOwner(owner) }, refusal
@@ -238,6 +246,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	l.remember(owner)
 	owner.changeTies(func(t *ties) {
 		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
+		t.changesMade += len(o.GetChanges())
 		t.lastOrders = append(t.lastOrders, hash)
 	})
 	switch {

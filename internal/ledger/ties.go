@@ -19,6 +19,8 @@ type ties struct {
 	nonce       uint64
 	machines    []*account
 	ordersGiven int
+	// changesMade counts the changes in those orders.
+	changesMade int
 	recovery    *pb.Recovery
 	// lastOrders are the hashes of the last order of earlier epochs, if any, and of each since. They are only added to.
 	lastOrders [][]byte

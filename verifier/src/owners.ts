@@ -22,6 +22,9 @@ const ORDERS_PER_MACHINE = 4n;
 
 /** One fee pays for this many changes. */
 const CHANGES_PER_FEE = 128;
+const SPARE_CHANGES = 256;
+const CHANGES_PER_MACHINE = 4;
+const MAX_STRAY_CHANGES = 16;
 const MAX_TOKENS = 16;
 
 /** What an order or an enrolment does to one machine. */
@@ -96,6 +99,7 @@ export class Owners {
   /** How many of each owner's orders have set its cutoff in this epoch, by subject. */
   private readonly refusals = new Map<string, number>();
   /** By owner in hex. */
+  private readonly changesMade = new Map<string, number>();
   private readonly refusedEnrolments = new Map<string, number>();
 
   constructor(
@@ -120,6 +124,7 @@ export class Owners {
     if (!same(order.signer, owner.signer) || isFrozen(books, owner, order.recovery)) return;
     const subjects = order.nonce === 1n ? [subject, openedSubject(order.owner)] : [subject];
     if (owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, subjects)) return;
+    if (books.rules >= 6 && order.changes.length > this.machinesOf(owner.key) + MAX_STRAY_CHANGES) return;
     if (this.enter(order, owner, inWorkPhase) || books.rules < 4) return;
     const refusals = (this.refusals.get(subject) ?? 0) + 1;
     this.refusals.set(subject, refusals);
@@ -165,6 +170,10 @@ export class Owners {
       : this.maySet(order, owner);
     if (!this.isInTurn(order, owner) || !allowed || !this.canPay(owner, fee, changes)) return false;
 
+    const made = (this.changesMade.get(hex(owner.key)) ?? 0) + order.changes.length;
+    if (books.rules >= 6 && made > SPARE_CHANGES + CHANGES_PER_MACHINE * this.machinesOf(owner.key)) return false;
+
+    this.changesMade.set(hex(owner.key), made);
     owner.nonce = order.nonce;
     owner.lastOrder = ownerOrderHash(books.networkId, order);
     if (machine) machine.name ||= order.name;

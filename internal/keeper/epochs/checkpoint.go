@@ -109,6 +109,12 @@ func (e stored) readEnds() (*pb.Checkpoint, *Ending, error) {
 	return e.endsOf(table)
 }
 
+// StartsWhole reports whether an epoch's checkpoints can be read with no earlier record.
+func (s *Store) StartsWhole(number uint64) (bool, error) {
+	whole, _, err := stored{store: s, number: number}.readEnds()
+	return whole != nil, err
+}
+
 // endsOf is readEnds for a record that is open.
 func (e stored) endsOf(table *archive.Table) (*pb.Checkpoint, *Ending, error) {
 	read := func(position uint64, into proto.Message) error {

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -149,7 +150,7 @@ func (e stored) decode(part archive.Part, value []byte, err error, into proto.Me
 		return err
 	}
 	if err == nil {
-		err = proto.Unmarshal(value, into)
+		err = bounded.OfRow(value).Unmarshal(value, into)
 	}
 	if err != nil {
 		return e.damaged(part, err)

@@ -65,7 +65,8 @@ func (o *openEpoch) numbered(booked []*pb.Line) iter.Seq2[*pb.Line, error] {
 				lines[i].Index = o.linesOf[key]
 				o.linesOf[key]++
 			}
-			for line := range inOrder(lines) {
+			slices.SortFunc(lines, compareLines)
+			for _, line := range lines {
 				if !yield(line, nil) {
 					return
 				}

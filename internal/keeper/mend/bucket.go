@@ -1,12 +1,12 @@
 package mend
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/storage/bucket"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -32,20 +32,28 @@ func (m *Mender) FirstKept(end *pb.Checkpoint) uint64 {
 	return min(last+1-min(last, max(m.KeepEpochs, leastKept)), m.Core.FirstOpenings(last))
 }
 
-// MoveIfSound moves an archived epoch to the bucket, once it has read every byte and found that it leads to the next.
-func (m *Mender) MoveIfSound(number uint64) error {
+// MoveIfSound moves files of an archived epoch to the bucket, once it has read every byte and found that it leads to the next.
+func (m *Mender) MoveIfSound(number uint64, files ...archive.File) error {
 	isOnDisk := func(f archive.File) bool { return m.Shelf.Fingerprint(f) == nil }
-	if !slices.ContainsFunc(archive.KeptFilesOf(number), isOnDisk) {
+	if !slices.ContainsFunc(files, isOnDisk) {
 		return nil
 	}
 	if err := m.findFault(number); err != nil {
 		return err
 	}
-	return m.move(number)
+	return m.move(number, files)
 }
 
-func (m *Mender) move(number uint64) error {
-	for _, f := range archive.KeptFilesOf(number) {
+// KeepOnDisk brings a file back if it has been moved.
+func (m *Mender) KeepOnDisk(ctx context.Context, f archive.File) error {
+	if m.Shelf.Fingerprint(f) == nil {
+		return nil
+	}
+	return m.Archive.Copy(ctx, m.Archive.Source(), f)
+}
+
+func (m *Mender) move(number uint64, files []archive.File) error {
+	for _, f := range files {
 		if err := m.Shelf.Move(f, m.Core.Store()); err != nil {
 			return err
 		}
@@ -54,16 +62,6 @@ func (m *Mender) move(number uint64) error {
 	defer m.mu.Unlock()
 	delete(m.returned, number)
 	return nil
-}
-
-// moveFilled keeps a refill from needing room for the whole archive. What it fails to move stays for later.
-func (m *Mender) moveFilled(from *donors, number uint64) {
-	if number >= from.firstKept || from.hasFailed(ownBucket) {
-		return
-	}
-	if from.claim() != nil || errors.Is(m.move(number), bucket.ErrFailed) {
-		from.demote(ownBucket)
-	}
 }
 
 // donorsOf adds the keeper's bucket: first for an old epoch, and otherwise last.

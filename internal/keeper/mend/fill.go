@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +24,7 @@ const fillStreams = 8
 func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoint) error {
 	_, live := m.Others()
 	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
-	from := &donors{ids: slices.Concat([]uint64{sender}, others), firstKept: m.FirstKept(snapshot), claim: sync.OnceValue(m.Claim)}
+	from := &donors{ids: slices.Concat([]uint64{sender}, others), firstKept: m.FirstKept(snapshot), toMove: newBacklog()}
 	served, last := m.Core.LastArchived().GetEpoch()-1, snapshot.GetEpoch()-1
 	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
 		return err
@@ -120,6 +119,5 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 			return err
 		}
 	}
-	m.moveFilled(from, number)
-	return nil
+	return m.moveFilled(ctx, from, number)
 }

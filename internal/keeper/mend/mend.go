@@ -115,8 +115,7 @@ type donors struct {
 	end *pb.Checkpoint
 	// The epochs before firstKept belong in the bucket.
 	firstKept uint64
-	// claim must succeed before a refill writes to the bucket.
-	claim func() error
+	toMove    *backlog
 
 	mu  sync.Mutex
 	ids []uint64

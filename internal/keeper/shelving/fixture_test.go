@@ -68,8 +68,14 @@ func (s *shelver) NewLedger(from *pb.Checkpoint) (*ledger.Ledger, error) {
 
 func withArchives(t *testing.T, test func(*testing.T, *archives)) {
 	t.Helper()
+	withHistory(t, settled, 0, test)
+}
+
+// withHistory is withArchives for any number of epochs and idle accounts.
+func withHistory(t *testing.T, count, idle int, test func(*testing.T, *archives)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		a := playEpochs(t)
+		a := playEpochs(t, count, idle)
 		for i := range a.keepers {
 			a.keepers[i] = a.newKeeper(uint64(i+1), a.sound.Clone(), new(buckettest.Server))
 		}
@@ -77,14 +83,14 @@ func withArchives(t *testing.T, test func(*testing.T, *archives)) {
 	})
 }
 
-func playEpochs(t *testing.T) *archives {
+func playEpochs(t *testing.T, count, idle int) *archives {
 	const score = 256
-	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
+	n := ledgertest.New(t, ledgertest.Config{Weights: append([]uint64{score, score}, make([]uint64, idle)...)})
 	a := &archives{t: t, network: n.Network, sound: memdisk.New()}
 	store := epochs.NewStore(archive.View(a.sound), protocol.NetworkID(n.Network))
 	var entries []*pb.Entry
 	n.OnEntry = func(entry *pb.Entry) { entries = append(entries, proto.CloneOf(entry)) }
-	for range settled {
+	for range count {
 		get(0, n.Hosts[0].Claim(score, score).Err)
 		n.Seal()
 		get(0, n.Hosts[0].Open().Err)

@@ -47,6 +47,8 @@ type Mover struct {
 	onDisk []uint64
 	seen   uint64
 	probes uint64
+	// base is the first record that the checkpoints of epoch baseOf are made from.
+	base, baseOf uint64
 
 	failure atomic.Pointer[error]
 	// copiedUpTo is the last epoch that the bucket has with all before it.
@@ -153,9 +155,12 @@ func (m *Mover) forget(number uint64) {
 // storeAll goes on past an epoch that fails, unless the bucket is the cause.
 func (m *Mover) storeAll(ctx context.Context) (failure error) {
 	firstKept := m.Mender.FirstKept(m.Core.LastArchived())
+	if err := m.keepBase(ctx, firstKept); err != nil {
+		return err
+	}
 	var left []uint64
 	for i, number := range m.onDisk {
-		err := m.store(number, number < firstKept)
+		err := m.store(number, firstKept)
 		if errors.Is(err, bucket.ErrFailed) || ctx.Err() != nil {
 			m.onDisk = slices.Concat(left, m.onDisk[i:])
 			return err
@@ -165,7 +170,7 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 		if failure == nil {
 			m.copiedUpTo.Store(max(number, m.copiedUpTo.Load()))
 		}
-		if err != nil || number >= firstKept {
+		if err != nil || number >= m.base {
 			left = append(left, number)
 		}
 	}
@@ -173,11 +178,36 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 	return failure
 }
 
-func (m *Mover) store(number uint64, isOld bool) error {
-	if isOld {
-		return m.Mender.MoveIfSound(number)
+// keepBase keeps on the disk, or brings back, the earlier records that exports of the kept epochs need.
+func (m *Mover) keepBase(ctx context.Context, firstKept uint64) error {
+	for number := firstKept; firstKept > 1 && number > m.baseOf; number-- {
+		err := m.Mender.KeepOnDisk(ctx, archive.File{Epoch: number, Part: archive.Record})
+		if errors.Is(err, bucket.ErrFailed) {
+			return err
+		}
+		whole, damage := m.Core.Store().StartsWhole(number)
+		m.Mender.Report(damage)
+		if whole || cmp.Or(err, damage) != nil {
+			m.base = number
+			break
+		}
 	}
-	for _, f := range archive.KeptFilesOf(number) {
+	m.baseOf = firstKept
+	return nil
+}
+
+func (m *Mover) store(number, firstKept uint64) error {
+	files := archive.KeptFilesOf(number)
+	if number < m.base {
+		return m.Mender.MoveIfSound(number, files...)
+	}
+	if number < firstKept {
+		if err := m.Mender.MoveIfSound(number, archive.File{Epoch: number, Part: archive.Index}); err != nil {
+			return err
+		}
+		files = []archive.File{{Epoch: number, Part: archive.Record}}
+	}
+	for _, f := range files {
 		if m.copied[f] {
 			continue
 		}

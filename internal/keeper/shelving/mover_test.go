@@ -228,3 +228,61 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 		})
 	}
 }
+
+func TestKeptEpochsNeedNoBucketThoughManyAccountsAreIdle(t *testing.T) {
+	withHistory(t, settled, 1000, func(t *testing.T, a *archives) {
+		refilled := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		refilled.end = &pb.Checkpoint{Epoch: 1}
+		get(0, refilled.Mender.Fill(t.Context(), 2, a.end))
+		refilled.end = a.end
+		for _, k := range []*shelver{a.keepers[0], refilled} {
+			a.runAWhile(k)
+			a.wantWhole(k, old)
+			k = a.newKeeper(1, k.disk, k.server)
+			k.server.Fail(buckettest.Down)
+			for number := uint64(old + 1); number <= settled; number++ {
+				if _, _, err := k.store.Checkpoints(number); err != nil {
+					t.Errorf("epoch %d: %v", number, err)
+				}
+			}
+		}
+	})
+}
+
+func TestRecordsLeaveTheDiskOnceNoKeptEpochNeedsThem(t *testing.T) {
+	withHistory(t, 10, 300, func(t *testing.T, a *archives) {
+		k := a.keepers[0]
+		for _, kept := range []uint64{9, 2} {
+			k.Mender.KeepEpochs = kept
+			a.runAWhile(k)
+			if moved := k.Shelf.Fingerprint(archive.File{Epoch: 1, Part: archive.Record}) != nil; moved != (kept == 2) {
+				t.Errorf("with %d epochs kept, the first record has moved: %t", kept, moved)
+			}
+		}
+	})
+}
+
+func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T) {
+	const count, room = 90, 75
+	withHistory(t, count, 0, func(t *testing.T, a *archives) {
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		k.end = &pb.Checkpoint{Epoch: 1}
+		onDisk := func() (epochs int) {
+			for _, f := range get(archive.List(k.disk)) {
+				if f.Part == archive.Index && !k.Shelf.Moved(f.Epoch) {
+					epochs++
+				}
+			}
+			return epochs
+		}
+		k.server.Fail(buckettest.Down)
+		filled := make(chan error)
+		go func() { filled <- k.Mender.Fill(t.Context(), 2, a.end) }()
+		time.Sleep(10 * time.Minute)
+		during := onDisk()
+		k.server.Fail(buckettest.None)
+		if err := <-filled; err != nil || during > room || onDisk() > count-during {
+			t.Errorf("the disk had %d epochs in the outage, and has %d after the refill, which gives %v", during, onDisk(), err)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/storage/columns"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -85,7 +86,7 @@ func Parse(keys columns.Keys, encoded []byte) (*Basis, error) {
 	b := &Basis{keys: keys, claimOf: make([]*Claim, keys.Len()), places: make([]atomic.Pointer[[]uint32], keys.Len())}
 	in := &reader{rest: encoded}
 	b.Network, b.Summary = in.bytes(), new(pb.Epoch)
-	in.require(proto.Unmarshal(in.bytes(), b.Summary) == nil && protocol.RulesOf(b.Summary) >= protocol.Version5)
+	in.require(bounded.Answer.Unmarshal(in.bytes(), b.Summary) == nil && protocol.RulesOf(b.Summary) >= protocol.Version5)
 	b.readSeats(in)
 	b.readClaims(in)
 	// The draw panics at sizes that no seal has.

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/storage/columns"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/panics"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
@@ -70,7 +71,7 @@ func (e *Editor) Restore(rows []columns.Row) ([]columns.Row, error) {
 func edit(rows []columns.Row, change func([]*pb.Batch) error) (edited []columns.Row, err error) {
 	items, batches := make([]pb.ExportResponse, len(rows)), make([]*pb.Batch, len(rows))
 	for i, row := range rows {
-		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(row.Value, &items[i]) != nil {
+		if bounded.OfRow(row.Value).UnmarshalKnown(row.Value, &items[i]) != nil {
 			return nil, ErrMalformed
 		}
 		batches[i] = items[i].GetEntry().GetBatch()

@@ -29,6 +29,12 @@ const (
 	Checkpoint Room = 512 << 20
 )
 
+// OfRow returns the room for a row of an archive or an export. A checkpoint may have any size, so its room grows with its bytes.
+func OfRow(row []byte) Room {
+	const perByte = 16
+	return Answer + perByte*Room(len(row))
+}
+
 // maxDepth is far past the nesting of any message. It bounds the stack.
 const maxDepth = 32
 
