@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -120,4 +121,29 @@ func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
 	if a := g.AccountOf(g.owner.Public()); !proto.Equal(a.GetPayee(), &pb.Payee{LastCredit: ledgertest.Funds}) || len(a.GetTokens()) > 0 {
 		t.Errorf("the account is %v", a)
 	}
+}
+
+func TestAnOwnersChangesAreBoundedByItsMachines(t *testing.T) {
+	const count, fitting = 128, 6
+	n, o := ownerWithToken(t, count)
+	machines := enrolTogether(n, o, count)
+	changeAll := func(keys [][]byte) ledger.Result {
+		order := new(pb.OwnerOrder)
+		for _, key := range slices.SortedFunc(slices.Values(keys), bytes.Compare) {
+			order.Changes = append(order.Changes, &pb.MachineChange{Machine: key, Allowance: new(uint64(fleetAllowance))})
+		}
+		return o.Give(order)
+	}
+	for range fitting {
+		accept(t, changeAll(machines))
+	}
+	wantRefusal(t, changeAll(machines[:1]), pb.Reason_REASON_LIMIT)
+	n.Settle()
+	accept(t, changeAll(machines))
+	for i := range 17 {
+		machines = append(machines, n.NewHost(fmt.Sprint("stranger ", i)).Public())
+	}
+	stray := changeAll(machines)
+	wantRefusal(t, stray, pb.Reason_REASON_TOO_EARLY)
+	equal(t, "whether an order about strangers is logged", stray.NeedsEntry(), false)
 }

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -108,4 +109,24 @@ func TestAQuotaHoldsThroughRacesReplaysAndChanges(t *testing.T) {
 	for _, result := range n.Log(racing[1], racing[2], unlogged) {
 		wantRefusal(t, result, pb.Reason_REASON_CONFLICT)
 	}
+}
+
+func TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs(t *testing.T) {
+	t.Parallel()
+	const tries = 200
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	clerk := inOperatorsName(n, "clerk")
+	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_NAME)
+	deposit := orderBy(n, clerk, depositOf(n, 1))
+	accept(t, n.Post(deposit))
+	payout := datedNow(n, debitsOf(n.Hosts[0].Public(), 1))
+	payout.Id = deposit.GetOrder().GetId()
+	err := n.Post(orderCommand(n.Operator.Order(payout))).Err
+	stored := 0
+	for range tries {
+		if n.Post(orderBy(n, clerk, depositOf(n, 0))).Changes {
+			stored++
+		}
+	}
+	knownbug.Want(t, err == nil && stored <= tries/2, "a key with a limit of 1 stored %d orders, and a payout under its ID gives %v", stored, err)
 }

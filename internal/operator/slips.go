@@ -127,7 +127,8 @@ func (o Operator) findLine(ctx context.Context, host []byte, kind pb.LineKind, a
 	first := open.GetNumber() - min(open.GetNumber(), undoEpochs)
 	for line, err := range o.Client.Statement(ctx, hex.EncodeToString(host), first, 0) {
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
+				"and so does --earnings or --deposit on a debit: %w", host, err)
 		}
 		if line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
 			return line, nil

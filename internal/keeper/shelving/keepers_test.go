@@ -28,6 +28,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -185,4 +186,31 @@ func TestANetworkInBuckets(t *testing.T) {
 	server.CloseClientConnections()
 
 	n.refillAndFoundAgain()
+}
+
+func TestKnownIssueAPlainDebitNeedsTheBucket(t *testing.T) {
+	t.Parallel()
+	store := new(buckettest.Server)
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
+		config.KeepOpenings, config.Bucket = 1, keeper.BucketConfig{Bucket: store.Open(t, "epochs"), Claim: backup.Claim}
+	}})
+	for range 3 {
+		c.Play()
+	}
+	folder := get(c.Disk(1).Sub(setup.ArchiveFolder))
+	c.Until("epoch 1 has left the disk", func() bool {
+		return shelf.New(folder, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+	})
+	store.Fail(buckettest.Down)
+	c.Stop(1) // so that it forgets what it has fetched
+	c.Start(1)
+	c.Leader()
+	o := c.AsOperator()
+	o.Cautious, o.Client = true, get(client.New(c.Network, client.Options{}))
+	defer o.Client.Close()
+	_, err := o.Transfer(t.Context(), "plain", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit)
+	if err != nil && !strings.Contains(err.Error(), "--earnings or --deposit") {
+		t.Errorf("the error names no way on: %v", err)
+	}
+	knownbug.Want(t, err == nil, "the debit gives %v", err)
 }
