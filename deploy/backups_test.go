@@ -161,7 +161,7 @@ func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
 	disks := map[uint64]*backupDisk{1: newBackupDisk(t), 2: newBackupDisk(t)}
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if d := disks[id]; d != nil {
-			get(0, get(backup.OpenOrCreate(d.folder, config.Network, config.Genesis)).Close())
+			get(0, get(backup.OpenOrCreate(d.folder, "", config.Network, config.Genesis)).Close())
 			d.feedFrom(config)
 		}
 	}})
@@ -333,4 +333,17 @@ func TestKeepersThatNeverReachedTheirBackupTakeNoOneKeepersWord(t *testing.T) {
 	t.Parallel()
 	c, _ := withLostMounts(t, 3, 1)
 	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "payout"))
+}
+
+func TestAPauseAndItsRepeatWaitForTheBackup(t *testing.T) {
+	t.Parallel()
+	c, volume := withLostMounts(t, 1, 1)
+	volume.fail()
+	pause := &pb.PostGoodbyeRequest{Goodbye: c.Hosts[0].Goodbye(&pb.Goodbye{Epoch: 1, PauseUntil: 2})}
+	for range 2 {
+		_, err := impatient(t, c, c.Network).Client.PostGoodbye(t.Context(), pause)
+		wantWithheld(t, "a pause", err)
+	}
+	volume.down.Store(false)
+	get(c.Client.PostGoodbye(t.Context(), pause))
 }

@@ -14,6 +14,6 @@ a link to its folder, and root's own link to the service's link.
 **Fix.** `disk.Target` reads each link of the path once. As root it refuses one that another user owns, or whose folder another user owns, unless it ends within that folder.
 The mode is set on the open file. A rename never follows the last name, so a link that is put there after the check is only replaced.
 
-**Left.** If root names a *subfolder* of a service's folder, the service can swap that for a link between the check and the write.
+**Left,** until [bug 97](bug-97k-root-wrote-through-a-swapped-folder.md): a subfolder that is swapped for a link between the check and the write.
 
 **Tests.** `TestRootFollowsNoLinkOutOfAServicesFolder`, and its control `TestRootFollowsItsOwnLinksAndThoseWithinAServicesFolder`. Both need root.

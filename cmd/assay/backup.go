@@ -63,7 +63,7 @@ answers. What could be copied is kept.` + placeHelp,
 		if err := backup.CheckInPlace(args[0], *data, furthestOf(survey).GetBackups(), *verify); err != nil {
 			return badIfDamaged(err)
 		}
-		b, err := backup.OpenOrCreate(args[0], network, genesis)
+		b, err := backup.OpenOrCreate(args[0], scratchFolder(*data), network, genesis)
 		if err != nil {
 			return badIfDamaged(err)
 		}
@@ -94,6 +94,16 @@ answers. What could be copied is kept.` + placeHelp,
 		return err
 	}
 	return cmd
+}
+
+// scratchFolder returns the data folder, which in a container is all that can be written. If that is read-only, it returns the system's.
+func scratchFolder(data string) string {
+	file, err := disk.Scratch(data)
+	if err != nil {
+		return ""
+	}
+	_ = file.Close() // nothing was written
+	return data
 }
 
 func verifyBackup(ctx context.Context, b *backup.Backup, data string) error {

@@ -131,17 +131,16 @@ func classRetireCommand(f *operating) *cobra.Command {
 			return err
 		}
 		retired := protocol.FindClass(now.GetNextClasses(), o.Class) == nil
-		if retired && protocol.ClassParams(now.GetEpoch(), o.Class) == nil {
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "There is no class %s. It is retired already, or never was one: see `assay class list`.\n", o.Class)
-			return err
-		}
 		if hosts := protocol.Validators(now.GetEpoch(), o.Class); hosts > 0 && !retired && !*force {
 			return fmt.Errorf("the %d hosts of class %s would lose their weight; add --force if you mean it", hosts, o.Class)
 		}
-		if !retired {
-			if err := o.RetireClass(cmd.Context()); err != nil {
-				return err
-			}
+		// A repeat is sent too, since only its refusal shows that the backup has the first.
+		if err := o.RetireClass(cmd.Context()); err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+			return err
+		}
+		if retired && protocol.ClassParams(now.GetEpoch(), o.Class) == nil {
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "There is no class %s. It is retired already, or never was one: see `assay class list`.\n", o.Class)
+			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Class %s ends with the open epoch, whose settlement frees its bonds.\n", o.Class)
 		return err

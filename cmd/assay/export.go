@@ -60,7 +60,7 @@ func exportCommand() *cobra.Command {
 		switch result.File {
 		case "-":
 			out := bufio.NewWriter(cmd.OutOrStdout())
-			return errors.Join(result.write(out, items), out.Flush())
+			return badIfDamaged(errors.Join(result.write(out, items), out.Flush()))
 		case "":
 			result.File = fmt.Sprintf("epoch-%d", result.Epoch)
 		}
@@ -70,7 +70,7 @@ func exportCommand() *cobra.Command {
 			err = result.save(items)
 		}
 		if err != nil {
-			return err
+			return badIfDamaged(err)
 		}
 		if *asJSON {
 			return printJSON(cmd, result)

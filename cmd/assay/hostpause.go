@@ -41,7 +41,7 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 	return cmd
 }
 
-// pause posts a pause, unless one is under way, and says which is then in force.
+// pause says which pause is then in force. It posts a repeat too, whose answer waits for the backup.
 func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
 	const format = "The host is %spaused up to epoch %d. Its next pause can begin in epoch %d."
 	now, err := m.watch(ctx, 0)
@@ -50,13 +50,13 @@ func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
 	}
 	open, absence := now.GetEpoch().GetNumber(), now.GetStanding().GetAccount().GetAbsence()
 	// A repeat may come in a later epoch than the pause that it asked for.
-	if until := absence.GetPausedUntil(); until >= open && protocol.NextPause(until+1-epochs, until) == absence.GetNextPause() {
-		return fmt.Sprintf(format, "already ", until, absence.GetNextPause()), nil
+	until, already := open+epochs-1, ""
+	if was := absence.GetPausedUntil(); was >= open && protocol.NextPause(was+1-epochs, was) == absence.GetNextPause() {
+		until, already = was, "already "
 	}
-	until := open + epochs - 1
 	_, err = m.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: m.signer.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: until})})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
 		return m.pause(ctx, epochs)
 	}
-	return fmt.Sprintf(format, "", until, protocol.NextPause(open, until)), err
+	return fmt.Sprintf(format, already, until, protocol.NextPause(until+1-epochs, until)), err
 }

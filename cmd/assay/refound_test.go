@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -42,16 +43,7 @@ func TestKnownIssueARefoundingCarriesOutADoubtfulOrder(t *testing.T) {
 // snapshotBeforeADebit returns a copy of a listed backup that lacks the network's last order, and the record's time when it was taken.
 func snapshotBeforeADebit(t *testing.T) (snapshot string, taken time.Time) {
 	t.Helper()
-	folder := filepath.Join(t.TempDir(), "backup")
-	stream := &backup.Stream{Folder: folder}
-	c, _ := withDataOnDisk(t, 1, func(config *keeper.Config) {
-		stream.Data, stream.Network, stream.Genesis = config.Data.Path(""), config.Network, config.Genesis
-		config.Backup = stream
-	})
-	c.Until("the backup is listed", func() bool {
-		listed := c.Leader().GetBackups()
-		return len(listed) == 1 && listed[0].GetId() > 0
-	})
+	c, folder := withListedBackup(t)
 	expectOn(t, c, debitCommand(), 0, "debited now", "--id", "first-debit", "--deposit", "host-0", "7")
 	taken, snapshot = time.UnixMilli(c.Leader().GetNow()), t.TempDir()
 	c.Stop(1)
@@ -91,4 +83,31 @@ func TestNoTokenOutlivesItsNetwork(t *testing.T) {
 	if ended := endTokens(&pb.Checkpoint{Accounts: []*pb.Account{{}, a}}); ended != 1 || len(a.GetTokens()) > 0 {
 		t.Errorf("%d tokens ended, and the owner is {%v}", ended, a)
 	}
+}
+
+func withListedBackup(t *testing.T) (*keepertest.Cluster, string) {
+	t.Helper()
+	folder := filepath.Join(t.TempDir(), "backup")
+	stream := &backup.Stream{Folder: folder}
+	c, _ := withDataOnDisk(t, 1, func(config *keeper.Config) {
+		stream.Data, stream.Network, stream.Genesis = config.Data.Path(""), config.Network, config.Genesis
+		config.Backup = stream
+	})
+	c.Until("the backup is listed", func() bool {
+		listed := c.Leader().GetBackups()
+		return len(listed) == 1 && listed[0].GetId() > 0
+	})
+	return c, folder
+}
+
+func TestARepeatedRetirementWaitsForTheBackup(t *testing.T) {
+	t.Parallel()
+	c, folder := withListedBackup(t)
+	expectOn(t, c, classCommand(), 0, "", "add", "old")
+	noError(t, os.Rename(folder, folder+"-away"))
+	for range 2 {
+		expectOn(t, c, classCommand(), exitUnavailable, "a backup lacks it", "retire", "old")
+	}
+	noError(t, os.Rename(folder+"-away", folder))
+	expectOn(t, c, classCommand(), 0, "", "retire", "old")
 }

@@ -43,7 +43,7 @@ func (v *View) WantsBackup(word *pb.Backup) bool { return !v.Upgrading() && v.is
 
 // noteIfOrder is called for each command that has changed the ledger, as a final refusal does too.
 func (l *Ledger) noteIfOrder(cmd *pb.Command) {
-	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil || cmd.GetInstruction() != nil || cmd.GetEnrolment() != nil {
+	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil || cmd.GetInstruction() != nil || cmd.GetEnrolment() != nil || cmd.GetGoodbye().GetPauseUntil() > 0 {
 		l.orderIndex = l.index
 	}
 }

@@ -28,7 +28,8 @@ func (p *post) needsBackup() bool {
 		return false
 	}
 	c := p.command
-	return passesOn(c.GetOrder()) || c.GetOwnerOrder() != nil || c.GetInstruction() != nil || c.GetEnrolment() != nil
+	paused := c.GetGoodbye().GetPauseUntil() > 0 && p.result.Err == nil
+	return paused || passesOn(c.GetOrder()) || c.GetOwnerOrder() != nil || c.GetInstruction() != nil || c.GetEnrolment() != nil
 }
 
 // passesOn reports whether an order changes what a new network takes over from a backup, or the rights that its founder is told to give again.

@@ -100,7 +100,7 @@ func TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised(t *
 		if format == protocol.Version1 {
 			want = protocol.DefaultFee(b.Genesis.GetParams())
 		}
-		cheap := get(backup.OpenOrCreate(t.TempDir(), b.Network, b.Genesis))
+		cheap := get(backup.OpenOrCreate(t.TempDir(), "", b.Network, b.Genesis))
 		defer cheap.Close()
 		if fee := get(cheap.Books(t.Context())).GetParams().GetFee(); fee != want {
 			t.Errorf("the fee is %d, want %d", fee, want)

@@ -79,7 +79,10 @@ func (b *Backup) Verify(ctx context.Context) error {
 		damage = append(damage, err)
 	}
 	for _, f := range files {
-		damage = append(damage, b.archive.Verify(f))
+		// A bucket has no lock, so keepers prune it meanwhile.
+		if err := b.archive.Verify(f); !f.Part.Prunable() || !errors.Is(err, fs.ErrNotExist) {
+			damage = append(damage, err)
+		}
 	}
 	if err := errors.Join(damage...); err != nil {
 		return err
@@ -87,9 +90,18 @@ func (b *Backup) Verify(ctx context.Context) error {
 	if err := b.checkHistory(b.archive); err != nil {
 		return err
 	}
+	return b.checkLog(ctx)
+}
+
+// checkLog checks the log after the last epoch or, if keepers have meanwhile replaced that by the next epoch, that one.
+func (b *Backup) checkLog(ctx context.Context) error {
 	last, err := b.Checkpoint()
-	if err == nil {
-		_, err = b.log.reach(ctx, markAt(last))
+	if err != nil {
+		return err
+	}
+	_, err = b.log.reach(ctx, markAt(last))
+	if err != nil && errors.Is(b.checkNotOvertaken(), errOvertaken) {
+		_, err = b.storeOf(b.archive).Follow(last, checkIn(b.archive))
 	}
 	return err
 }

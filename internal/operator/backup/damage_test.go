@@ -106,7 +106,7 @@ func TestOfTwoNetworksOneGetsANewVolume(t *testing.T) {
 		var openers sync.WaitGroup
 		for i, n := range nets {
 			openers.Go(func() {
-				b, err := OpenOrCreate(dir, n.Network, n.Genesis)
+				b, err := OpenOrCreate(dir, "", n.Network, n.Genesis)
 				if err == nil {
 					err = b.Close()
 				}
@@ -131,10 +131,10 @@ func TestAnyOneDeletedFileIsWrittenAgainByItsOwnNetworkOnly(t *testing.T) {
 		for _, dir := range []string{releasedBackup(t), currentBackup(t)} {
 			want, old := get(lastState(dir)), get(Open(dir))
 			get(0, errors.Join(old.Close(), os.Remove(filepath.Join(dir, name))))
-			if _, err := OpenOrCreate(dir, other.Network, other.Genesis); err == nil {
+			if _, err := OpenOrCreate(dir, "", other.Network, other.Genesis); err == nil {
 				t.Fatalf("without %s, another network takes the folder", name)
 			}
-			b := get(OpenOrCreate(dir, old.Network, old.Genesis))
+			b := get(OpenOrCreate(dir, "", old.Network, old.Genesis))
 			get(0, errors.Join(b.Update(t.Context(), data, 1), b.Verify(t.Context()), b.Close()))
 			if got, err := lastState(dir); err != nil || !proto.Equal(got, want) {
 				t.Errorf("after %s was deleted: %v", name, err)

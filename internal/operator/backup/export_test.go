@@ -24,7 +24,7 @@ func TestAnEpochThatIsOnlyInTheLogHasTheSameExport(t *testing.T) {
 			logged.entries = append(logged.entries, replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))})
 		}
 	}
-	b := get(OpenOrCreate(t.TempDir(), m.Network, m.Genesis))
+	b := get(OpenOrCreate(t.TempDir(), "", m.Network, m.Genesis))
 	defer b.Close()
 	get(0, b.log.store.Put(t.Context(), logged.span().name(), logged.encode(b.log.network)))
 	if open := get(b.Books(t.Context())).GetEpoch(); open != 2 {

@@ -103,7 +103,7 @@ func errNoBackupIn(at place) error {
 // CheckInPlace fails if a listed backup that a keeper has fed is missing from its place.
 // In a network that streams to a backup, it also fails for any place that is to be verified and holds none.
 func CheckInPlace(location, data string, listed []*pb.Backup, toVerify bool) error {
-	at, err := placeAt(location)
+	at, err := placeAt(location, data)
 	if err != nil {
 		return err
 	}

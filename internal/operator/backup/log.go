@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
@@ -91,6 +92,9 @@ func (l *Log) spansAfter(ctx context.Context, index uint64) (spans []span, _ err
 
 func (l *Log) read(ctx context.Context, s span) (piece, error) {
 	data, err := l.store.Get(ctx, s.name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return piece{}, errOvertaken // it was listed
+	}
 	if err != nil {
 		return piece{}, err
 	}

@@ -184,7 +184,7 @@ func TestOfTwoSurvivorsTailsTheOneOfTheLaterTermIsReplayed(t *testing.T) {
 		survivors []string
 		orders    int
 	}{{[]string{m.data}, 1}, {[]string{m.data, later}, 0}, {[]string{later, m.data}, 0}} {
-		b := get(OpenOrCreate(t.TempDir(), m.Network, m.Genesis))
+		b := get(OpenOrCreate(t.TempDir(), "", m.Network, m.Genesis))
 		for _, data := range c.survivors {
 			get(0, b.Salvage(t.Context(), data, 1))
 		}

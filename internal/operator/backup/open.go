@@ -22,7 +22,7 @@ var networkFile, genesisFile = setup.Layout("").Network(), setup.Layout("").Gene
 
 // Open reads the backup in a folder, or at a bucket's URL.
 func Open(location string) (*Backup, error) {
-	at, err := placeAt(location)
+	at, err := placeAt(location, "")
 	if err != nil {
 		return nil, err
 	}
@@ -36,8 +36,9 @@ func Open(location string) (*Backup, error) {
 
 // OpenOrCreate opens a network's backup, and starts one if the place is empty or
 // missing. It writes the manifest, network file and genesis again, so a damaged one may be deleted.
-func OpenOrCreate(location string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
-	at, err := placeAt(location)
+// Files on their way to a bucket lie in the local folder scratch.
+func OpenOrCreate(location, scratch string, network *pb.Network, genesis *pb.Checkpoint) (*Backup, error) {
+	at, err := placeAt(location, scratch)
 	if err != nil {
 		return nil, err
 	}

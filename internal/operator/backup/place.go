@@ -34,12 +34,12 @@ type place interface {
 }
 
 // placeAt takes a folder or a bucket's URL.
-func placeAt(location string) (place, error) {
+func placeAt(location, scratch string) (place, error) {
 	if !bucket.IsURL(location) {
 		return inFolder(location), nil
 	}
 	b, err := bucket.Open(context.Background(), location, nil)
-	return inBucket{Bucket: b}, err
+	return inBucket{Bucket: b, scratch: scratch}, err
 }
 
 type inFolder string

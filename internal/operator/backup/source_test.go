@@ -67,7 +67,7 @@ func (m *market) putBack(data string) {
 
 // backUp runs one backup that does not wait, and returns how many epochs the folder then holds.
 func (m *market) backUp(dir, data string) (uint64, error) {
-	b := get(OpenOrCreate(dir, m.Network, m.Genesis))
+	b := get(OpenOrCreate(dir, "", m.Network, m.Genesis))
 	defer b.Close()
 	b.patience = 0
 	err := b.Update(m.t.Context(), data, keeper.DefaultKeepOpenings)
@@ -179,7 +179,7 @@ func TestABackupOfAKeeperThatLacksEpochsOrProofsIsIncomplete(t *testing.T) {
 			get(0, archive.View(get(setup.ReadArchive(data, m.Network, nil))).Prune(3))
 		},
 	} {
-		data, b := copyOf(t, sound), get(OpenOrCreate(t.TempDir(), m.Network, m.Genesis))
+		data, b := copyOf(t, sound), get(OpenOrCreate(t.TempDir(), "", m.Network, m.Genesis))
 		b.patience = 0
 		spoil(data, b)
 		if err := b.Update(t.Context(), data, 1); !errors.Is(err, ErrIncomplete) || b.Epoch != 2 {

@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -329,4 +330,38 @@ func TestPiecesAreReadSideBySideAndOnlyOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABucketVerifiesWhileKeepersPruneIt(t *testing.T) {
+	t.Parallel()
+	m, url := newMarket(t), bucketServedBy(t, new(buckettest.Server).ServeHTTP)
+	feed := func(epoch uint64, order string) {
+		m.settle(epoch)
+		s := m.streamTo(url, m.debit(order))
+		get(0, s.CopyEpochs(t.Context(), listing()))
+		get(s.Append(t.Context(), m.logOf(s.Data)))
+	}
+	feed(1, "first")
+	b := get(Open(url))
+	defer b.Close()
+	b.archive = archive.Share(listedAs{b.folder, get(b.folder.List())})
+	feed(2, "second")
+	get(0, b.Verify(t.Context()))
+}
+
+// listedAs is a folder whose listing is out of date.
+type listedAs struct {
+	disk.FS
+	names []string
+}
+
+func (l listedAs) List() ([]string, error) { return l.names, nil }
+
+func TestACopyToABucketNeedsNoTemporaryFolder(t *testing.T) {
+	m, url := newMarket(t), bucketServedBy(t, new(buckettest.Server).ServeHTTP)
+	data := m.settle(1)
+	t.Setenv("TMPDIR", filepath.Join(data, "missing"))
+	b := get(OpenOrCreate(url, data, m.Network, m.Genesis))
+	defer b.Close()
+	get(0, b.Update(t.Context(), data, 1))
 }

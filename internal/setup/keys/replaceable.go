@@ -71,14 +71,7 @@ func (r Replaceable) Next() (ed25519.PrivateKey, error) {
 
 // Promote gives the next key the present one's name. The caller holds LockReplacing, and has seen that key in force.
 func (r Replaceable) Promote() error {
-	if err := os.Rename(r.NextPath(), string(r)); err != nil {
-		return err
-	}
-	dir, err := disk.OS(filepath.Dir(string(r)))
-	if err != nil {
-		return err
-	}
-	return dir.Sync()
+	return disk.RenameBeside(r.NextPath(), filepath.Base(string(r)))
 }
 
 // HoldsSigningSecret reports whether a file holds an Ed25519 key or a seed share.

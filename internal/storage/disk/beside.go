@@ -19,59 +19,85 @@ var draftEnding = regexp.MustCompile(`^\.[A-Z2-7]{26,}` + regexp.QuoteMeta(draft
 // A draft of root's belongs to the owner of the file that it will replace, or else of the private folder that it is in.
 func NewDraftBeside(path string) (*Draft, error) { return newDraftBeside(path, heirOf) }
 
-// newDraftBeside gives a draft of root's to the user that heir names for the path.
-func newDraftBeside(path string, heir func(path string) user) (*Draft, error) {
-	folder, err := OS(filepath.Dir(path))
+// newDraftBeside gives a draft of root's to the user that heir names for the file.
+func newDraftBeside(path string, heir func(folder Pinned, name string) user) (*Draft, error) {
+	folder, err := pinFolderOf(path, true)
 	if err != nil {
 		return nil, err
 	}
-	name := "." + filepath.Base(path) + "." + rand.Text() + draftSuffix
-	file, err := os.OpenFile(folder.Path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	name, file, err := createHeld(folder, filepath.Base(path))
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(folder.named(err), folder.Close())
+	}
+	if owner := heir(folder, filepath.Base(path)); owner.isOtherThanRoot() {
+		owner.give(file)
+	}
+	draft := draftIn(folder, name, osFile{file})
+	draft.held = folder.root
+	return draft, nil
+}
+
+// createHeld makes the file of a draft for a name.
+func createHeld(folder Pinned, of string) (name string, _ *os.File, _ error) {
+	name = "." + of + "." + rand.Text() + draftSuffix
+	file, err := folder.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", nil, err
 	}
 	// The lock tells RemoveDraftsBeside that the writer lives. Where files cannot be locked, that removes nothing.
 	locking := hold(file)
-	if _, err := os.Lstat(file.Name()); errors.Is(locking, syscall.EWOULDBLOCK) || errors.Is(err, fs.ErrNotExist) {
+	if _, err := folder.root.Lstat(name); errors.Is(locking, syscall.EWOULDBLOCK) || errors.Is(err, fs.ErrNotExist) {
 		_ = file.Close() // it was taken for abandoned before it had its lock
-		return newDraftBeside(path, heir)
+		return createHeld(folder, of)
 	}
-	if owner := heir(path); owner.isOtherThanRoot() {
-		owner.give(file)
-	}
-	return draftIn(folder, name, osFile{file}), nil
+	return name, file, nil
 }
 
-func heirOf(path string) user {
-	if old, err := os.Lstat(path); err == nil {
+func heirOf(folder Pinned, name string) user {
+	if old, err := folder.root.Lstat(name); err == nil {
 		return ownerOf(old)
 	}
-	folder := openIfHosted(filepath.Dir(path))
-	if folder == nil {
+	if folder.hosted == nil {
 		return user{}
 	}
-	defer folder.Close()
-	return folder.owner
+	return folder.hosted.owner
 }
 
 // RemoveDraftsBeside deletes the drafts of a path whose writers have died, as one may be a copy or a second name of a secret.
 // It does what it can, since the folder may be read-only or hold other users' drafts.
 func RemoveDraftsBeside(path string) {
-	folder := osFolder(filepath.Dir(path))
+	folder, err := pinFolderOf(path, false)
+	if err != nil {
+		return
+	}
+	defer folder.Close()
 	prefix := "." + filepath.Base(path)
 	names, _ := folder.List()
 	for _, name := range names {
-		if rest, isOfPath := strings.CutPrefix(name, prefix); isOfPath && draftEnding.MatchString(rest) && removeIfAbandoned(folder.Path(name)) {
+		if rest, isOfPath := strings.CutPrefix(name, prefix); isOfPath && draftEnding.MatchString(rest) && removeIfAbandoned(folder, name) {
 			_ = folder.Sync()
 		}
 	}
 }
 
-func removeIfAbandoned(draft string) bool {
-	file, err := os.OpenFile(draft, os.O_RDWR, 0)
+func removeIfAbandoned(folder Pinned, draft string) bool {
+	file, err := folder.root.OpenFile(draft, os.O_RDWR, 0)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	return hold(file) == nil && os.Remove(draft) == nil
+	return hold(file) == nil && folder.Remove(draft) == nil
+}
+
+// RenameBeside durably gives a file another name in its folder.
+func RenameBeside(path, name string) error {
+	folder, err := pinFolderOf(path, false)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := folder.Rename(filepath.Base(path), name); err != nil {
+		return err
+	}
+	return folder.Sync()
 }

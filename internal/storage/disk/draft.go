@@ -3,6 +3,7 @@ package disk
 import (
 	"bufio"
 	"errors"
+	"os"
 	"strings"
 )
 
@@ -35,6 +36,8 @@ type Draft struct {
 	file   File
 	out    *bufio.Writer
 	closed bool
+	// held is the folder, if the draft keeps it open until Discard.
+	held *os.Root
 }
 
 // NewDraft starts a file, under a label that no other open draft of the folder
@@ -90,6 +93,9 @@ func (d *Draft) Discard() {
 		d.closed = true
 		_ = d.file.Close()
 		_ = d.dir.Remove(d.temp)
+	}
+	if d.held != nil {
+		_ = d.held.Close()
 	}
 }
 

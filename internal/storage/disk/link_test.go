@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 const serviceUser = 4711
@@ -63,7 +62,7 @@ func TestRootFollowsItsOwnLinksAndThoseWithinAServicesFolder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRootWritesThroughASwappedSubfolder(t *testing.T) {
+func TestRootWritesThroughNoSwappedSubfolder(t *testing.T) {
 	service, outside := serviceAndVictim(t)
 	drafts, folder, link := filepath.Join(service, "drafts"), filepath.Join(service, "folder"), filepath.Join(service, "link")
 	check(t, os.Mkdir(folder, 0o700))
@@ -88,5 +87,7 @@ func TestKnownIssueRootWritesThroughASwappedSubfolder(t *testing.T) {
 	}
 	stop()
 	swapper.Wait()
-	knownbug.WantByChance(t, untouched(), "root's folder has %q, and its file holds %q", must(private.List()), text(private, "victim"))
+	if !untouched() {
+		t.Errorf("root's folder has %q, and its file holds %q", must(private.List()), text(private, "victim"))
+	}
 }

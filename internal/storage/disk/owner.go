@@ -37,10 +37,18 @@ func openIfHosted(path string) *hosted {
 	if err != nil {
 		return nil
 	}
+	folder := ifHosted(root)
+	if folder == nil {
+		_ = root.Close()
+	}
+	return folder
+}
+
+// ifHosted is openIfHosted for a folder that is open.
+func ifHosted(root *os.Root) *hosted {
 	if info, err := root.Stat("."); err == nil && info.Mode()&sharedWriting == 0 && ownerOf(info).isOtherThanRoot() {
 		return &hosted{root, ownerOf(info)}
 	}
-	_ = root.Close()
 	return nil
 }
 

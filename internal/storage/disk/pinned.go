@@ -23,11 +23,52 @@ type Pinned struct {
 
 // Pin opens a folder that exists.
 func Pin(path string) (Pinned, error) {
-	if folder := openIfHosted(path); folder != nil {
-		return Pinned{root: folder.Root, hosted: folder, within: "."}, nil
+	return pinned(os.OpenRoot(path))
+}
+
+func pinned(root *os.Root, err error) (Pinned, error) {
+	if err != nil {
+		return Pinned{}, err
 	}
-	root, err := os.OpenRoot(path)
-	return Pinned{root: root, within: "."}, err
+	return Pinned{root: root, hosted: ifHosted(root), within: "."}, nil
+}
+
+// pinFolderOf opens the folder of a path, and if asked makes it. Root opens each folder on the way within the one before.
+// So a link that another user puts there after Target has looked leads nowhere that Target would have refused.
+func pinFolderOf(path string, create bool) (Pinned, error) {
+	folder := filepath.Dir(path)
+	if os.Geteuid() == 0 {
+		target, err := Target(folder)
+		if err != nil {
+			return Pinned{}, err
+		}
+		return pinStepwise(target, create)
+	}
+	if create {
+		if _, err := OS(folder); err != nil {
+			return Pinned{}, err
+		}
+	}
+	return Pin(folder)
+}
+
+func pinStepwise(path string, create bool) (Pinned, error) {
+	name := filepath.Base(path)
+	if name == "." || !filepath.IsLocal(name) {
+		return Pin(path)
+	}
+	parent, err := pinStepwise(filepath.Dir(path), create)
+	if err != nil {
+		return Pinned{}, err
+	}
+	defer parent.Close()
+	if _, err := parent.root.Lstat(name); create && errors.Is(err, fs.ErrNotExist) {
+		if _, err := parent.Sub(name); err != nil {
+			return Pinned{}, err
+		}
+	}
+	folder, err := pinned(parent.root.OpenRoot(name))
+	return folder, parent.named(err)
 }
 
 // Close lets go of the folder and its subfolders.

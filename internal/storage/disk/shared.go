@@ -17,7 +17,7 @@ func WriteNew(path string, data []byte) error { return writeNew(path, data, heir
 // WriteNewSecret is WriteNew for what the owner of the folder may have no right to read.
 // Root gives it only to the owner of the file that it succeeds, whose path may be empty.
 func WriteNewSecret(path string, data []byte, succeeded string) error {
-	return writeNew(path, data, func(string) user {
+	return writeNew(path, data, func(Pinned, string) user {
 		if old, err := os.Lstat(succeeded); err == nil {
 			return ownerOf(old)
 		}
@@ -25,7 +25,7 @@ func WriteNewSecret(path string, data []byte, succeeded string) error {
 	})
 }
 
-func writeNew(path string, data []byte, heir func(string) user) error {
+func writeNew(path string, data []byte, heir func(Pinned, string) user) error {
 	// The link below decides. Looking first spares a folder that may be read-only.
 	if _, err := os.Lstat(path); err == nil {
 		return taken(path)
@@ -42,8 +42,8 @@ func writeNew(path string, data []byte, heir func(string) user) error {
 		return err
 	}
 	// Unlike a rename, a link fails if the name is taken.
-	linkErr := os.Link(draft.dir.Path(draft.temp), path)
-	draft.Discard()
+	linkErr := draft.held.Link(draft.temp, filepath.Base(path))
+	_ = draft.dir.Remove(draft.temp) // or else RemoveDraftsBeside does
 	if errors.Is(linkErr, fs.ErrExist) {
 		return taken(path)
 	}

@@ -68,7 +68,7 @@ var rules = map[string]rule{
 	api.NodeServiceWatchProcedure:            {Poll, kib},
 	api.NodeServiceGetBriefsProcedure:        {Poll, 24 * kib},
 	api.NodeServicePostClaimProcedure:        {Claim, kib},
-	api.NodeServicePostGoodbyeProcedure:      {Post, kib},
+	api.NodeServicePostGoodbyeProcedure:      {Instruction, kib},
 	api.NodeServicePostBallotProcedure:       {Post, 64 * kib},
 	api.NodeServicePostOrderProcedure:        {Order, MaxRequest},
 	api.NodeServicePostInstructionProcedure:  {Instruction, kib},
