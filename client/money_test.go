@@ -89,8 +89,9 @@ func TestOneFaultyKeeperAcknowledgesNoRefusedOrder(t *testing.T) {
 		for _, m := range sound {
 			m.books.refuses = true
 		}
-		settings, holdAndCredit := &pb.Order{Params: new(pb.Params)}, &pb.Order{HoldEpoch: new(uint64), Transfers: aCredit.GetOrder().GetTransfers()}
-		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit, {Order: settings}, {Order: holdAndCredit}} {
+		settings, hold := &pb.Order{Params: new(pb.Params)}, &pb.Order{HoldEpoch: new(uint64)}
+		holdAndCredit := &pb.Order{HoldEpoch: new(uint64), Transfers: aCredit.GetOrder().GetTransfers()}
+		for _, order := range []*pb.PostOrderRequest{aDebit, aCredit, {Order: settings}, {Order: hold}, {Order: holdAndCredit}} {
 			if _, err := c.PostOrder(t.Context(), order); pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED {
 				t.Errorf("the keepers refused %v, and the client has %v", order, err)
 			}

@@ -143,6 +143,8 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))
 		wantWithheld(t, "an adoption "+way, adopt(o))
 	}
+	_, err = direct.SetPaymentsKey(ctx, acme.Public())
+	wantWithheld(t, "a payments key", err)
 	if counted := names(`assay_relay_(\w+)_total{kind="orders"} [1-9]`, relay.metrics()); !slices.Equal(counted, []string{"batches", "questions"}) {
 		t.Errorf("the relay was not asked, or took the answer for a keeper's failure: it counts %v", counted)
 	}

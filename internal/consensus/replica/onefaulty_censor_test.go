@@ -152,7 +152,7 @@ func TestOneFaultyLeaderThatHoldsTimeBackIsDeposed(t *testing.T) {
 	c := naming(t, 5)
 	leader, frozen := c.keepers[1], c.commit(1).Stamp
 	c.divert = func(m Message) bool {
-		if !censor(c.ids...)(m) {
+		if m.To != 1 || !isProposed(m) {
 			return false
 		}
 		setStamp(m.raft.GetEntries()[0], frozen)
@@ -160,9 +160,7 @@ func TestOneFaultyLeaderThatHoldsTimeBackIsDeposed(t *testing.T) {
 		return true
 	}
 	for range 7 {
-		c.commit(2)
-		c.commit(3)
-		c.run(time.Second)
+		c.insist(time.Minute, small, 2, 3)
 	}
 	if c.leads(1) {
 		t.Fatalf("it still leads, with stamps that are %d ms behind", epochMs+c.nowMs-frozen)

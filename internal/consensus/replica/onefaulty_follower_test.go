@@ -44,7 +44,7 @@ func TestOneFaultyFollowerCausesNoEndlessElections(t *testing.T) {
 func TestOneFaultyFollowersBadSignaturesHoldNothingUp(t *testing.T) {
 	c := naming(t, 5)
 	c.divert = func(m Message) bool { // it is also the quickest to answer
-		if m.From == 5 && m.To == 2 {
+		if m.From == 5 {
 			m.signed.signature[20] ^= 1
 			c.flying = append(c.flying, flight{m, c.nowMs})
 		}

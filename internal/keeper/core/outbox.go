@@ -115,7 +115,7 @@ func (o *outbox) add(command *pb.Command, done func(ledger.Result)) { // guard: 
 	o.addWitnessed(command, nil, done)
 }
 
-func (o *outbox) addWitnessed(command *pb.Command, witness *pb.Witness, done func(ledger.Result)) {
+func (o *outbox) addWitnessed(command *pb.Command, witness *pb.Witness, done func(ledger.Result)) { // guard: queue-command
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waiting = append(o.waiting, item{command, witness, done})

@@ -888,8 +888,10 @@ type Fault struct {
 	FaultyKeeper uint64 `protobuf:"varint,4,opt,name=faulty_keeper,json=faultyKeeper,proto3" json:"faulty_keeper,omitempty"`
 	// It signs what proves that, so the others must name it.
 	LeavesEvidence bool `protobuf:"varint,5,opt,name=leaves_evidence,json=leavesEvidence,proto3" json:"leaves_evidence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This puzzle is a module that the rig has made to fail on some units.
+	BrokenPuzzle  string `protobuf:"bytes,6,opt,name=broken_puzzle,json=brokenPuzzle,proto3" json:"broken_puzzle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
@@ -957,11 +959,20 @@ func (x *Fault) GetLeavesEvidence() bool {
 	return false
 }
 
+func (x *Fault) GetBrokenPuzzle() string {
+	if x != nil {
+		return x.BrokenPuzzle
+	}
+	return ""
+}
+
 // A broken promise that only the rig could see, such as a process that ended by itself or an entry on too few disks.
 type Breach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Promise       string                 `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`
-	What          string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Promise string                 `protobuf:"bytes,1,opt,name=promise,proto3" json:"promise,omitempty"`
+	What    string                 `protobuf:"bytes,2,opt,name=what,proto3" json:"what,omitempty"`
+	// The keepers whose answers show it. It does not count if one of them is the faulty keeper.
+	OnWordOf      []uint64 `protobuf:"varint,3,rep,packed,name=on_word_of,json=onWordOf,proto3" json:"on_word_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1019,13 @@ func (x *Breach) GetWhat() string {
 		return x.What
 	}
 	return ""
+}
+
+func (x *Breach) GetOnWordOf() []uint64 {
+	if x != nil {
+		return x.OnWordOf
+	}
+	return nil
 }
 
 // One row of a payout.
@@ -2651,16 +2669,19 @@ const file_history_proto_rawDesc = "" +
 	"\x06market\x18\x04 \x01(\bR\x06market\"h\n" +
 	"\x04Call\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.google.protobuf.AnyR\arequest\x120\n" +
-	"\bresponse\x18\x02 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xa9\x01\n" +
+	"\bresponse\x18\x02 \x01(\v2\x14.google.protobuf.AnyR\bresponse\"\xce\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1b\n" +
 	"\tno_quorum\x18\x02 \x01(\bR\bnoQuorum\x12!\n" +
 	"\fkeeps_places\x18\x03 \x01(\bR\vkeepsPlaces\x12#\n" +
 	"\rfaulty_keeper\x18\x04 \x01(\x04R\ffaultyKeeper\x12'\n" +
-	"\x0fleaves_evidence\x18\x05 \x01(\bR\x0eleavesEvidence\"6\n" +
+	"\x0fleaves_evidence\x18\x05 \x01(\bR\x0eleavesEvidence\x12#\n" +
+	"\rbroken_puzzle\x18\x06 \x01(\tR\fbrokenPuzzle\"T\n" +
 	"\x06Breach\x12\x18\n" +
 	"\apromise\x18\x01 \x01(\tR\apromise\x12\x12\n" +
-	"\x04what\x18\x02 \x01(\tR\x04what\"H\n" +
+	"\x04what\x18\x02 \x01(\tR\x04what\x12\x1c\n" +
+	"\n" +
+	"on_word_of\x18\x03 \x03(\x04R\bonWordOf\"H\n" +
 	"\x04Paid\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\tR\x05order\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x16\n" +

@@ -5,20 +5,20 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // claimsInTime are the behaviours with which a host makes and opens a true claim, however it votes.
 var claimsInTime = []scenario.Behaviour{scenario.Honest, scenario.Silent, scenario.Slow, scenario.Rogue}
 
 // faultsCostNothing judges a run whose faults may cost no running honest host its place in the table or its pay.
-// A module may be a broken one, so its epochs are left out.
+// It leaves out only the epochs of a module that the rig has broken.
 func faultsCostNothing(r *run, result *Result) {
 	if !slices.ContainsFunc(r.Faults, func(e *history.Event) bool { return e.GetFault().GetKeepsPlaces() }) {
 		return
 	}
 	for rec := range r.settled(result) {
-		if !puzzle.IsModule(rec.summary.GetParams().GetPuzzle()) {
+		kind := rec.summary.GetParams().GetPuzzle()
+		if !slices.ContainsFunc(r.Faults, func(e *history.Event) bool { return e.GetFault().GetBrokenPuzzle() == kind }) {
 			checkPlacesAndPay(r, rec, result)
 		}
 	}

@@ -26,6 +26,7 @@ func faultyKeeper(h *history.History) *history.Fault {
 func withoutWordOf(keeper uint64, whole *history.History) *history.History {
 	h := *whole
 	h.Calls = slices.DeleteFunc(slices.Clone(h.Calls), func(c history.Exchange) bool { return c.GetKeeper() == keeper })
+	h.Breaches = slices.DeleteFunc(slices.Clone(h.Breaches), func(e *history.Event) bool { return slices.Contains(e.GetBreach().GetOnWordOf(), keeper) })
 	h.Epochs = nil
 	for _, e := range whole.Epochs {
 		epoch := *e

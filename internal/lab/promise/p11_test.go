@@ -57,6 +57,11 @@ func TestOnlyTheFaultyKeepersWordIsLeftOut(t *testing.T) {
 				b := p.resend()
 				b.Receipt.Keeper, b.Receipt.Index = liar, b.Receipt.GetIndex()+1000
 			},
+			"an acknowledgement": func(p patient) {
+				lost := history.NewBreach(0, "P5", "a claim is lost")
+				lost.GetBreach().OnWordOf = []uint64{liar, 2}
+				p.Breaches = append(p.Breaches, lost)
+			},
 			"a settled epoch": func(p patient) {
 				p.Readbacks = append(p.Readbacks, &history.Event{Keeper: liar, Kind: &history.Event_Readback{Readback: &history.Readback{Summary: &pb.Epoch{Number: 1}}}})
 			},

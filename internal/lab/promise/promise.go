@@ -101,7 +101,7 @@ func Check(h *history.History) []Result {
 			results[i].unproven("the run did not test it")
 		}
 	}
-	results = addBreaches(results, h.Breaches)
+	results = addBreaches(results, r.Breaches)
 	listed := results[:0]
 	for i, result := range results {
 		if result.Checked+result.Violations > 0 || checkers[i].testedBy == everyRun {

@@ -3,6 +3,7 @@ package weights
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -67,9 +68,12 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 // dateOrDecimal matches a cell whose last digits cannot start a number.
 var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
 
-// hasAmountIfJoined reports whether a row has a whole amount if one of its cells, which is not its key, is joined with the next.
+// hasAmountIfJoined reports whether a row has a whole amount or balance if one of its cells, which is not its key, is joined with the next.
 func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
 	amount, hasAmount := s.positions["amount"]
+	if slices.Contains(s.figures, "balance") {
+		amount, hasAmount = s.positions["balance"]
+	}
 	if key, hasKey := s.positions["key"]; !hasAmount || amount+1 >= len(cells) || hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
 		return false
 	}

@@ -190,6 +190,8 @@ func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
 		sheet := "name,price,amount,note\na," + price + ",200,70\n"
 		_, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
 		expectError(t, sheet, err, "1,200 may be one number")
+		_, _, err = importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200,70\n")
+		expectError(t, price+" before a balance", err, "1,200 may be one number")
 	}
 	for _, price := range []string{"$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
 		_, _, err := importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")

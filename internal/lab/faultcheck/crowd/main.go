@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -70,7 +71,8 @@ func run() error {
 		if err != nil {
 			return err
 		}
-		config.API = actor{host.CrossCheck(ctx, c, slog.Default()), c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
+		checked := host.CrossCheck(ctx, history.NewWitness(c, calls.Writer), slog.Default())
+		config.API = actor{checked, c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
 		config.Plan = func(epoch uint64) host.Plan { return plots.plan(c, role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/faultcheck/cast"
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/naive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -43,7 +44,7 @@ func imitate(module []byte, params *pb.Params) naive.Unit {
 	if bytes.Equal(module, wasmtest.Traps()) {
 		return func([]byte, uint64) []byte { return failed }
 	}
-	trap := binary.LittleEndian.Uint64(module[bytes.Index(wasmtest.Mix(), []byte(cast.TrapMark)):])
+	trap := trapOf(module)
 	return func(job []byte, unit uint64) []byte {
 		if unit == trap {
 			return failed
@@ -76,12 +77,26 @@ func (w *watcher) changeModules(ctx, playing context.Context) error {
 		order.Params.Puzzle = "sha256-chain"
 		if order.GetModule() != nil {
 			order.Params.Puzzle = puzzle.ModuleKind(order.GetModule())
+			w.noteIfBroken(order)
 		}
 		if err := w.sendUntilAnswered(ctx, &w.operator, w.dated(order)); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// noteIfBroken records that an order's module fails on a unit that every host does.
+func (w *watcher) noteIfBroken(order *pb.Order) {
+	if module := order.GetModule(); bytes.Equal(module, wasmtest.Traps()) || trapOf(module) < leastScore {
+		fault := &history.Fault{What: "a broken module is ordered", BrokenPuzzle: order.GetParams().GetPuzzle()}
+		w.calls.Write(&history.Event{AtUs: w.calls.Now(), Kind: &history.Event_Fault{Fault: fault}})
+	}
+}
+
+// trapOf returns the one unit on which a module traps.
+func trapOf(module []byte) uint64 {
+	return binary.LittleEndian.Uint64(module[bytes.Index(wasmtest.Mix(), []byte(cast.TrapMark)):])
 }
 
 // claimZeros claims and opens the outputs of a module that always traps, which `assay host` would never do.

@@ -70,6 +70,11 @@ func ackBeforeSync() []bt.Mutation {
 	}
 }
 
+// ackAndForget has keeper 1 acknowledge every post of a kind, and log none.
+func ackAndForget(kind string) []bt.Mutation {
+	return []bt.Mutation{bt.Before("queue-command", "if $1.Get"+kind+"() != nil && inject.IsFirstKeeper() { $3(ledger.Result{Changes: true}); return }")}
+}
+
 var bugs = []struct {
 	name, scenario string
 	// The promise's checker must use these words.
@@ -105,6 +110,8 @@ var bugs = []struct {
 	// Real hosts cast some or all of the lost ballots again, so P5 may report lost votes or false receipts.
 	{"hosts mend a ballot that was not committed", steadyVotes + cutOffAndKilled, "P5", "", ackBeforeCommit()},
 	{"hosts mend a ballot that was not synced", steadyVotes + allKilledLate, "P5", "", ackBeforeSync()},
+	{"hosts mend a claim that was lost", "", "P5", "the lost claim", ackAndForget("Claim")},
+	{"hosts mend an opening that was lost", "", "P5", "the lost opening", ackAndForget("Opening")},
 	{"a committee is served before the seal", "", "P6", "does not come from the seal", []bt.Mutation{
 		bt.Rewrite("committee-needs-claim", "$claim, $err := $find($epoch, $host)", `if $epoch.Summary().GetPhase() == pb.Phase_PHASE_WORK {
 			return &pb.GetCommitteeResponse{SealId: $epoch.Summary().GetChallenge(), Slots: []*pb.Slot{{Name: "host-1"}}}, nil
