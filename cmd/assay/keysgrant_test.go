@@ -29,6 +29,9 @@ func TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse(t *testing.T) {
 	expectOn(t, c, creditCommand(), exitBadAnswer, `lacks the right "reward"`, with("--id", "d", "host-0", "1", "--earnings", "--force")...)
 	expectOn(t, c, debitCommand(), exitBadAnswer, `lacks the right "debit"`, with("--id", "e", "host-0", "1")...)
 	expectOn(t, c, holdCommand(), exitBadInput, `lacks the right "hold"`, with()...)
+	if _, err := outputOf(holdCommand(), with("--network", c.Layout.Network())...); err == nil || strings.Contains(err.Error(), "replaced") {
+		t.Errorf("a key with a grant is told: %v", err)
+	}
 	expectOn(t, c, keysCommand(), exitBadInput, "only the operator's key", with("grant", public, "--may", "hold")...)
 	expectOn(t, c, relaysCommand(), exitBadInput, "only the operator's key", with("add", notARelay(t))...)
 	expectOn(t, c, keysCommand(), 0, "has moved 60", "list")

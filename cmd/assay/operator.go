@@ -49,7 +49,7 @@ func (f *operating) run(act operation) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		return f.connect(cmd, f.keyPath(), false, func(o operator.Operator) error {
 			err := act(cmd, o, args)
-			if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY && f.paymentsKeyFile == "" && !o.IsOperatorBy(o.Client.Successions()) {
+			if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY && f.paymentsKeyFile == "" && !o.IsOperatorBy(o.Client.Successions()) && !o.IsGranted(cmd.Context()) {
 				return fmt.Errorf("%w\n%w", err, f.notOperator(o))
 			}
 			return err

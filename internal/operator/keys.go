@@ -152,3 +152,9 @@ func (o Operator) AwaitKeepers(ctx context.Context) (unaware []uint64) {
 		}
 	}
 }
+
+// IsGranted reports whether the keepers say that the key has a grant.
+func (o Operator) IsGranted(ctx context.Context) bool {
+	now, err := o.settings(ctx)
+	return err == nil && o.grant(now) != nil
+}

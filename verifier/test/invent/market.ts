@@ -224,6 +224,7 @@ export class Market {
     const name = dice.oneIn(3) ? dice.pick(["acme/a", `acme/${books.index}`, "dee"]) : "";
     const epoch = books.epoch + (dice.oneIn(8) ? dice.pick([-1n, 1n]) : 0n);
     const value = create(pb.EnrolmentSchema, { epoch, host: host.key, owner: owner.key, token: token.key, name });
+    if (this.scene.version >= 6) value.seenIndex = seenIndex(this.scene);
     const hash = hashes.enrolmentHash(books.networkId, value);
     return { case: "enrolment", value: { ...value, signature: host.sign(hash), tokenSignature: token.sign(hash) } };
   }
