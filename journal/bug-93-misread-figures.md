@@ -8,4 +8,4 @@ Model testers found these on real processes.
 | A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. | `TestASubtotalIsDoubtedUnderAnyName` |
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
 
-**Cost.** More sound files need a total. In a list of hosts `b,RM1,200,70` is still read by the CSV standard, since `b,GH200,850,72` is ordinary there and has the same shape.
+**Cost.** More sound files need a total. A list of hosts doubts a number after any currency's code or symbol of several letters, as in `b,RM1,200,70`. `b,R1,200,70` is still read by the CSV standard there, since `b,T4,850,72` is ordinary and has the same shape (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`).

@@ -168,3 +168,32 @@ func TestLeasingIsARightOfItsOwn(t *testing.T) {
 		equal(t, right.String(), pb.ReasonOf(n.Post(&pb.Command{Kind: &pb.Command_Order{Order: order}}).Err), reason)
 	}
 }
+
+func TestALeasedHostKeepsItsPlace(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{2 * steady, steady}, Tune: func(p *pb.Params) { p.MaxClaims = 1 }})
+	settleScores(t, n, 2*steady, 0)
+	accept(t, lease(n, n.Hosts[0], 7))
+	for range 8 {
+		settleScores(t, n, 0, steady)
+	}
+	accept(t, n.Hosts[0].Claim(2*steady, 2*steady))
+	accept(t, n.Hosts[1].Claim(steady, steady))
+	n.Seal()
+	equal(t, "its sealed score", n.Open().Standing(n.Hosts[0].Public()).GetScore(), 2*steady)
+}
+
+func TestAHostStakesEarningsForItsWorkAfterAChangeOfUnits(t *testing.T) {
+	n, longer := threeEqualHosts(t), ledgertest.Params()
+	covers := func(score uint64) bool {
+		a := n.Open().Standing(n.Hosts[0].Public()).GetAccount()
+		a.Earnings = a.GetBalance()
+		return protocol.Capital(longer, a) >= protocol.Stake(longer, score)
+	}
+	longer.WorkMs *= 4
+	accept(t, n.Order(&pb.Order{Id: "longer", Params: longer}))
+	equal(t, "it stakes that before", covers(4*steady), false)
+	settleScores(t, n, steady, steady, steady)
+	equal(t, "it stakes for four times the units", covers(4*steady), true)
+	settleScores(t, n, 4*steady, 4*steady, 4*steady)
+	equal(t, "it stakes more afterwards", covers(5*steady), false)
+}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -69,8 +71,31 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	if l.court == nil {
 		return
 	}
-	held := !l.service.vouches(r.GetBatch().GetKeeper(), l.clock.due[theDeadline])
+	held := l.mayHaveHeld(r.GetBatch().GetKeeper())
 	for n, answer := range l.sitting().Count(ballots, held) {
+		if held && !answer.Changes && l.hasRules6() {
+			if change := l.sitting().HoldCopy(ballots[n]); change != nil {
+				change()
+				answer.Changes = true
+			}
+		}
 		results[from[n]] = resultOf(answer)
 	}
+}
+
+// mayHaveHeld reports whether a keeper had not served at the deadline, and so may itself have made a ballot late.
+func (s *state) mayHaveHeld(keeper uint64) bool {
+	return !s.service.vouches(keeper, s.clock.due[theDeadline])
+}
+
+// PreviewAt is Preview for the keeper that would log the command.
+func (v *View) PreviewAt(keeper uint64, cmd *pb.Command) Result {
+	result := v.Preview(cmd)
+	if !v.hasRules6() || !slices.Contains(result.Receipt.GetFates(), pb.Fate_FATE_LATE) || !v.mayHaveHeld(keeper) {
+		return result
+	}
+	if validator, err := v.casterOf(cmd.GetBallot()); err == nil && v.sitting().WouldHoldCopy(cmd.GetBallot(), validator.row) {
+		return Result{Changes: true}
+	}
+	return result
 }

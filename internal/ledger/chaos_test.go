@@ -95,7 +95,7 @@ func (c *chaos) send(cmd *pb.Command) {
 // logAsPreviewed applies a command at the time of the last entry, where Preview must foretell the result.
 func logAsPreviewed(t *testing.T, n *ledgertest.Net, cmd *pb.Command) {
 	t.Helper()
-	preview, result := n.Open().Preview(cmd), n.Log(cmd)[0]
+	preview, result := n.Open().PreviewAt(n.Open().Roster().GetKeepers()[0].GetId(), cmd), n.Log(cmd)[0]
 	reason := pb.ReasonOf(preview.Err)
 	if result.Receipt != nil && (reason == pb.Reason_REASON_DRIFTED || reason == pb.Reason_REASON_LIMIT) {
 		return // keepers refuse two kinds of ballot that the log would take

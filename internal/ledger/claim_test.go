@@ -22,7 +22,7 @@ func TestAClaimCannotChangeAfterTheSeal(t *testing.T) {
 	accept(t, tr.Post(cmd))
 	tr.Seal()
 	opening := tr.claimant.OpeningCommand()
-	wantRefusal(t, tr.Post(cmd), pb.Reason_REASON_TOO_LATE)
+	equal(t, "a repeat changes it", tr.Post(cmd).Changes, false)
 	wantRefusal(t, tr.Post(raised), pb.Reason_REASON_TOO_LATE)
 	tr.claimant.Tree = raisedTree
 	wantRefusal(t, tr.claimant.Open(), pb.Reason_REASON_CONFLICT)

@@ -156,3 +156,22 @@ func TestALateVoteTakesFewBytes(t *testing.T) {
 	equal(t, "that is within the bound", bytes <= mostBytes, true)
 	runtime.KeepAlive([]any{n, ballots, queue})
 }
+
+func TestAHeldBallotIsPaidThoughItsCopyCameFirst(t *testing.T) {
+	const prompt, behind = 1, 5
+	n := votingNet(t, 3)
+	n.Vote(n.Hosts[2:], first, n.Honest)
+	n.RunTo(n.Open().Summary().GetMidpoint() + 1)
+	n.Now = n.Open().Summary().GetDeadline()
+	beat(n, 0, 1, 2, 3, 4)
+	n.Now++
+	held, late := ballotOf(n.Hosts[0], n.Honest), ballotOf(n.Hosts[1], n.Honest)
+	accept(t, n.LogAs(prompt, held)[0])
+	equal(t, "a prompt keeper logs a copy", n.Open().PreviewAt(prompt, held).Changes, false)
+	equal(t, "its holder does", n.Open().PreviewAt(behind, held).Changes, true)
+	accept(t, n.LogAs(behind, held)[0])
+	equal(t, "it does so twice", n.Open().PreviewAt(behind, held).Changes, false)
+	accept(t, n.LogAs(prompt, late)[0])
+	wantPaidInFull(t, n.Settled, true, n.Hosts[0])
+	wantPaidInFull(t, n.Settled, false, n.Hosts[1])
+}

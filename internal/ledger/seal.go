@@ -123,10 +123,7 @@ func (s *state) sealClass(name string, class entrants) *pb.SealedClass {
 
 // minScoreOfTable returns a class's minimum score in the units of its weights, which change only at the settlement.
 func (s *state) minScoreOfTable(class string) uint64 {
-	origin := s.origin
-	if class != protocol.MainClass {
-		origin = protocol.FindClass(s.before.GetClasses(), class).GetTableOrigin()
-	}
+	origin := s.tableOrigin(class)
 	if origin.GetParams() == nil || !s.hasRules6() {
 		return s.paramsOf(class).GetMinScore()
 	}
@@ -137,7 +134,9 @@ func (s *state) minScoreOfTable(class string) uint64 {
 type bidder struct {
 	*account
 	score uint64
-	lot   [32]byte
+	// rank is its weight, with any that a lease or a pause has excused.
+	rank uint64
+	lot  [32]byte
 }
 
 // byScore puts the largest bonds first. Ties go by lot, so that neither speed nor choice of key wins.
@@ -154,14 +153,17 @@ func (l *Ledger) displace(class string, places int) {
 		if h.score == 0 || h.class != class {
 			continue
 		}
-		b := bidder{a, h.score, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.key[:])}
+		b := bidder{a, h.score, a.weight, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.key[:])}
+		if l.hasRules6() {
+			b.rank += h.absence.GetExcusedWeight()
+		}
 		if l.knownIn(class, a) {
 			known = append(known, b)
 		} else {
 			rest = append(rest, b)
 		}
 	}
-	slices.SortFunc(known, func(a, b bidder) int { return cmp.Or(cmp.Compare(b.weight, a.weight), byScore(a, b)) })
+	slices.SortFunc(known, func(a, b bidder) int { return cmp.Or(cmp.Compare(b.rank, a.rank), byScore(a, b)) })
 	kept := min(len(known), places-places/openPlaceDivisor)
 	rest = append(rest, known[kept:]...)
 	slices.SortFunc(rest, byScore)

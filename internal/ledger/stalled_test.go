@@ -86,3 +86,13 @@ func TestKnownIssueSomeRefusalsAreNotFinal(t *testing.T) {
 	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
 	knownbug.Want(t, !n.Post(instruction).Changes, "a refused instruction counts later in its epoch")
 }
+
+func TestARepeatOfASealedClaimIsNotRefused(t *testing.T) {
+	n := smallNet(t)
+	h := n.Hosts[0]
+	claim := h.ClaimCommand(h.Work(score, score))
+	accept(t, n.Post(claim))
+	n.Seal()
+	accept(t, n.Post(claim))
+	wantRefusal(t, h.Claim(score+1, score+1), pb.Reason_REASON_TOO_LATE)
+}

@@ -177,3 +177,9 @@ func (s *classSettlement) scaleBounds() (floor, limit showing) {
 func fourFifthsOf(weight uint64, at showing) uint64 {
 	return protocol.MulDiv(protocol.MulDiv(weight, at.pace, at.weight), 4, 5)
 }
+
+// weighsInOtherUnits reports whether an account's weight may be below what the same work scores in the open epoch.
+func (s *state) weighsInOtherUnits(a *pb.Account) bool {
+	was, now, weight := s.tableOrigin(a.GetClass()).GetParams(), s.paramsOf(a.GetClass()), protocol.KeptWeight(a)
+	return s.hasRules6() && weight > 0 && was != nil && now != nil && (was.GetPuzzle() != now.GetPuzzle() || InUnitsOf(now, was, weight) > weight)
+}

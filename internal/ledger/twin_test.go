@@ -125,6 +125,8 @@ func (w *twin) follow(entry *pb.Entry, results []ledger.Result, after ledger.Rec
 		if name := string(protocol.BallotHash(nil, cmd.GetBallot())); results[i].Receipt != nil && !w.logged[name] {
 			w.logged[name] = results[i].Changes
 			wantFates(w.t, results[i], w.cast(cmd.GetBallot(), keeper)...)
+		} else if results[i].Receipt != nil && protocol.RulesOf(after.Summary()) >= protocol.Version6 && !w.servedAtDeadline(keeper) {
+			w.holdCopy(cmd.GetBallot(), results[i].Receipt.GetFates())
 		}
 	}
 	for _, cmd := range commands {
@@ -228,6 +230,18 @@ func (w *twin) cast(b *pb.Ballot, keeper uint64) (fates []pb.Fate) {
 		fates = append(fates, fate)
 	}
 	return fates
+}
+
+func (w *twin) holdCopy(b *pb.Ballot, fates []pb.Fate) {
+	for i, fate := range fates {
+		if fate != pb.Fate_FATE_LATE || b.GetRound() != first {
+			continue
+		}
+		v := w.rounds[0].At(b.GetVotes(), i)
+		if p := &w.claims[v.Claim].panels[0]; slices.Contains(p.late, int(v.Slot)) {
+			p.held = append(p.held, int(v.Slot))
+		}
+	}
 }
 
 func (w *twin) servedAtDeadline(keeper uint64) bool {

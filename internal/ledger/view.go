@@ -67,6 +67,9 @@ func (v *View) Standing(key []byte) *pb.Standing {
 		r := v.bank.of(owner).readTies().recovery
 		s.OwnerChanging = r.GetTakeoverAt() != 0 || r.GetNextAt() != 0
 	}
+	if v.weighsInOtherUnits(s.GetAccount()) {
+		s.Account.Absence = protocol.EditAbsence(h.absence, func(a *pb.Absence) { a.Unscaled = true })
+	}
 	if h.score > 0 {
 		s.Root = bytes.Clone(h.root[:])
 	}

@@ -36,6 +36,9 @@ func (l *Ledger) restartWork() {
 }
 
 func (s *state) planClaim(posted *pb.Claim) (change, error) {
+	if s.repeatsSealedClaim(posted) {
+		return nil, nil
+	}
 	if err := s.needWork(posted); err != nil {
 		return nil, err
 	}
@@ -81,6 +84,15 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
 		})
 	}, nil
+}
+
+// repeatsSealedClaim reports whether a post that comes after the seal is a copy of one that made it.
+func (s *state) repeatsSealedClaim(posted *pb.Claim) bool {
+	if !s.hasRules6() || s.phase() <= pb.Phase_PHASE_WORK || posted.GetEpoch() != s.number() || !bytes.Equal(posted.GetChallenge(), s.summary.GetChallenge()) {
+		return false
+	}
+	h := s.bank.of(posted.GetHost()).read()
+	return h.score > 0 && h.claims(posted.GetScore(), posted.GetRoot())
 }
 
 // quarter counts the whole quarters of the work phase that have passed.

@@ -2,7 +2,7 @@
 import { Fate, type Ballot } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
 import { demand } from "./errors.js";
-import { HASH_BYTES, at, same } from "./frame.js";
+import { HASH_BYTES, at, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { MAX_VOTES } from "./limits.js";
 import { VOTE_BYTES, ZERO_TAG, placesIn, type Round, type Vote } from "./round.js";
@@ -45,9 +45,17 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array, keepe
     return isNews ? [{ committee, slot: vote.slot, valid }] : [];
   });
   const taken = court.sealed.takeBallot(hash, row, round.number, votes, late.length);
-  if (!taken) return;
-
   const held = !clock.hasServed(keeper, clock.deadline.due);
+  if (!taken) {
+    for (const { claim, slot } of (held && court.lateVotes.get(hex(hash))) || []) {
+      const { lateValid } = at(court.trials, claim).first;
+      if (lateValid.has(slot)) lateValid.set(slot, true);
+    }
+    return;
+  }
+
+  const lateVotes = votes.filter(({ fate }) => fate === Fate.LATE);
+  if (rules >= 6 && round.number === 1 && lateVotes.length > 0) court.lateVotes.set(hex(hash), lateVotes);
   for (const { committee, slot, valid } of late) {
     if (rules === 4) committee.delayed.set(slot, valid);
     else committee.lateValid.set(slot, held);

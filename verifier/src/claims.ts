@@ -104,7 +104,8 @@ export class Pool {
       const account = this.books.account(claim.host);
       const lot = H("lot", claim.challenge, claim.host);
       const known = account.class === name && isKnown(account, this.books.epoch);
-      return { claim, afterMs, lot, weight: account.weight, known };
+      const excused = this.books.rules >= 6 ? (account.absence?.excusedWeight ?? 0n) : 0n;
+      return { claim, afterMs, lot, weight: account.weight + excused, known };
     });
     all.sort((a, b) => Number(b.claim.score - a.claim.score) || Buffer.compare(a.lot, b.lot));
     // The sort is stable, so equal weights stay in order of score and lot.

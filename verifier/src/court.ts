@@ -18,6 +18,8 @@ export const MOST_FAILED = 64;
 
 /** Runs the validation and escalation phases. */
 export class Court {
+  /** The late votes of each logged ballot of round 1, by its hash. */
+  readonly lateVotes = new Map<string, { claim: number; slot: number }[]>();
   readonly trials: Trial[];
   /** The claims to review at the end of the entry. */
   readonly changed = new Set<Trial>();

@@ -150,7 +150,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 
 // preview turns away what cannot count, before it costs a signature check or a log entry.
 func (p *post) preview(view *ledger.View) {
-	p.result = view.Preview(p.command)
+	p.result = view.PreviewAt(p.keeper, p.command)
 	// No later entry mends a malformed post, or changes the receipt of a ballot that the log has.
 	final := pb.ReasonOf(p.result.Err) == pb.Reason_REASON_MALFORMED || p.result.Receipt.GetIndex() != 0
 	p.stale = !p.result.NeedsEntry() && !p.confirmed && !final

@@ -40,6 +40,8 @@ func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.P
 
 // post is one command on its way from a client to the log.
 type post struct {
+	// keeper is the one that took it.
+	keeper  uint64
 	command *pb.Command
 	// signer is the key that the command names, and class that key's. Nothing proves either until it is verified.
 	signer protocol.Key
@@ -197,7 +199,7 @@ func (s *Intake) refuse(p *post) {
 }
 
 func (s *Intake) newPost(view *ledger.View, command *pb.Command) *post {
-	p := &post{command: command, left: func() {}}
+	p := &post{command: command, keeper: s.ID, left: func() {}}
 	signer, ok := s.signerOf(command)
 	if !ok {
 		// An empty command is refused.

@@ -73,7 +73,11 @@ func (l *recount) refusedWhole(r *round, b *pb.Ballot) bool {
 // readBallot gives each of a ballot's votes its fate.
 func (l *recount) readBallot(entry *pb.Entry, b *pb.Ballot) {
 	r, hash := l.rec.round(b.GetRound()), history.BallotHash(l.rec.naive.Network, b)
-	if l.receipts[hash] != nil || l.refusedWhole(r, b) {
+	if l.refusedWhole(r, b) {
+		return
+	}
+	if first := l.receipts[hash]; first != nil {
+		l.readCopy(entry, r, b, first.Fates)
 		return
 	}
 	validator, key := string(b.GetValidator()), l.rec.voteKey(r.Number, b.GetValidator())
@@ -93,6 +97,19 @@ func (l *recount) readBallot(entry *pb.Entry, b *pb.Ballot) {
 	}
 	if noted {
 		l.receipts[hash] = receipt
+	}
+}
+
+// readCopy marks a logged ballot's late-valid slots as held, if a keeper that may have held it logs it again.
+func (l *recount) readCopy(entry *pb.Entry, r *round, b *pb.Ballot, fates []byte) {
+	if protocol.RulesOf(l.rec.summary) < protocol.Version6 || l.clock.servedAt(entry.GetBatch().GetKeeper(), l.clock.times[deadline].due) {
+		return
+	}
+	for i, fate := range fates {
+		if pb.Fate(fate) == pb.Fate_FATE_LATE {
+			slot := l.slot(r, r.At(b.GetVotes(), i))
+			slot.held = slot.held || slot.lateValid
+		}
 	}
 }
 

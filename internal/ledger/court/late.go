@@ -50,6 +50,39 @@ func (s *Sitting) noteLate(b *Ballot, held bool) (votes int) {
 	return votes
 }
 
+// newlyHeld takes a copy of a logged ballot. It returns the places at which that was late, and whose slots are late-valid and not held.
+func (s *Sitting) newlyHeld(b *Ballot, first *pb.Receipt) (places []committee.Place) {
+	for i, fate := range first.GetFates() {
+		if fate != pb.Fate_FATE_LATE || b.round.Number != protocol.FirstRound {
+			continue
+		}
+		if p := b.place(i); s.lateValid(p.Claim, protocol.FirstRound).has(p.Slot) && !s.late[p.Claim].held.has(p.Slot) {
+			places = append(places, p)
+		}
+	}
+	return places
+}
+
+// HoldCopy returns what a copy of a logged ballot changes, if it comes through a keeper that may have held it.
+// Its host may have given up on that keeper, and sent the first through another.
+func (s *Sitting) HoldCopy(b *Ballot) Change {
+	places := s.newlyHeld(b, s.firstReceipt(b))
+	if len(places) == 0 {
+		return nil
+	}
+	return func() {
+		for _, p := range places {
+			s.late[p.Claim].held.add(p.Slot)
+		}
+	}
+}
+
+// WouldHoldCopy reports whether HoldCopy has a change for a ballot.
+func (s *Sitting) WouldHoldCopy(posted *pb.Ballot, row int32) bool {
+	b, err := s.readBallot(posted, row)
+	return err == nil && s.HoldCopy(b) != nil
+}
+
 // previewLate checks the tags of a judged ballot's late votes, and returns how many slots noteLate would mark.
 func (s *Sitting) previewLate(b *Ballot) (votes int) {
 	m := markerPool.Get().(*marker)

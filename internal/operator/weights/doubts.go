@@ -5,7 +5,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 )
@@ -13,11 +15,24 @@ import (
 // grouped matches cells that begin with one number in groups, such as 2,500, $1,200.50 or 1,00,000.
 var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc}\pZ?)?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
 
-// afterSign returns a text without what may stand before a sum: a code of ISO 4217, such as USD, and signs or spaces.
+// lettered returns the currencies' symbols that are several letters, such as RM and kr. A single one also starts models, such as L40 and T4.
+var lettered = sync.OnceValue(func() map[string]bool {
+	symbols := map[string]bool{}
+	for all := currency.Query(); all.Next(); {
+		if symbol := fmt.Sprint(currency.NarrowSymbol(all.Unit())); utf8.RuneCountInString(symbol) > 1 {
+			symbols[symbol] = true
+		}
+	}
+	return symbols
+})
+
+// afterSign returns a text without what may stand before a sum: a currency's code or symbol, and signs or spaces.
 func afterSign(text string) string {
 	const letters = 3
 	if _, err := currency.ParseISO(text[:min(len(text), letters)]); err == nil {
 		text = text[letters:]
+	} else if rest := strings.TrimLeftFunc(text, unicode.IsLetter); lettered()[strings.TrimSuffix(text, rest)] {
+		text = rest
 	}
 	return strings.TrimLeftFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }

@@ -3,6 +3,8 @@ package weights
 import (
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
@@ -193,7 +195,7 @@ func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
 		_, _, err = importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200,70\n")
 		expectError(t, price+" before a balance", err, "1,200 may be one number")
 	}
-	for _, price := range []string{"$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
+	for _, price := range []string{"RM1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
 		_, _, err := importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")
 		expectError(t, price, err, "1,200 may be one number")
 	}
@@ -214,4 +216,9 @@ func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
 	}
 	_, _, err := ReadAmounts(strings.NewReader("key,amount,invoice\n"+strings.Repeat("a1", 32)+",500,7"), true, nil)
 	expectError(t, "a key that ends in a digit", err, "")
+}
+
+func TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight(t *testing.T) {
+	_, _, err := importHosts(t, "name,price,weight,note\na,R1,200,70\n")
+	knownbug.Want(t, err != nil, "R1,200 is read as a model and a weight")
 }
