@@ -34,12 +34,16 @@ func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, part
 		return err
 	}
 	for {
-		epoch, err := c.confirmOpenEpoch(ctx)
+		now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
 		if err != nil {
 			return err
 		}
+		// Keepers do not log this refusal, so a try that was signed could count once there is a delay.
+		if now.GetPayoutDelayMs() == 0 && parts.GetAddress() != "" {
+			return pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")
+		}
 		instruction := proto.CloneOf(parts)
-		instruction.Epoch, instruction.Follows = epoch, before.GetAccount().GetPayee().GetLastInstruction()
+		instruction.Epoch, instruction.Follows = now.GetEpoch().GetNumber(), before.GetAccount().GetPayee().GetLastInstruction()
 		if err := keep(host.Instruction(instruction)); err != nil {
 			return err
 		}
@@ -49,9 +53,4 @@ func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, part
 			return refusal
 		}
 	}
-}
-
-func (c *Client) confirmOpenEpoch(ctx context.Context) (uint64, error) {
-	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
-	return now.GetEpoch().GetNumber(), err
 }

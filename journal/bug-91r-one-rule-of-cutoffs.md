@@ -12,6 +12,8 @@ Model testers stalled a first try on a link, and let it through after its repeat
 
 A token's holder can make any number of keys, so only 16 of an owner's refused enrolments are logged in an epoch. Further ones get an answer that is not final. Barring the token, as an owner's orders are barred, would let one machine with a wrong name keep a fleet out (`TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut`).
 
+`TestEveryKindOfOrderCountsOnceOrNever` stalls, repeats and overtakes 29 commands, and has five refused first. A new field of an order fails it until a command covers it. Changes of keepers, rules, modules, tokens and backups are not in it.
+
 ## Cost
 
 An enrolment counts for two epochs, where it did for 1,440. One from a program of version 5 has no date, so after a refusal it must wait for the next epoch, and a later token does not void it. Checkpoints keep a cutoff for each account that was frozen or thawed.
@@ -21,4 +23,4 @@ An enrolment counts for two epochs, where it did for 1,440. One from a program o
 `TestKnownIssueSomeRefusalsAreNotFinal` shows both.
 
 - **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`).
-- **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. It needs a date, as an enrolment has. That was not tried.
+- **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. The commands sign none until both exist (`TestNoAddressIsSignedThatCouldOnlyCountLater`). For other programs it needs a date, as an enrolment has. That was not tried.

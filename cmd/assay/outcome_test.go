@@ -146,3 +146,15 @@ func TestAnOwnersKeptOrderIsKnownByItsOwnNetwork(t *testing.T) {
 		t.Errorf("after the repeat the owner is %v (%v)", account, err)
 	}
 }
+
+func TestNoAddressIsSignedThatCouldOnlyCountLater(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	err := c.Client.KeepAndInstruct(t.Context(), c.Hosts[0].Signer, &pb.Instruction{Address: new("home")}, func(*pb.Instruction) error {
+		t.Error("it is signed, though there is no payout delay")
+		return nil
+	})
+	if pb.ReasonOf(err) != pb.Reason_REASON_LIMIT {
+		t.Errorf("the answer is %v", err)
+	}
+}

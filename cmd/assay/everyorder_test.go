@@ -1,0 +1,275 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// An orderKind is a command that signs one message. Words in capitals stand for a shop's files and keys.
+type orderKind struct {
+	// The command is refused until unlock has run, if that is set. Later overtakes it.
+	before, unlock, command, later string
+	// instruction is what a host's command signs.
+	instruction *pb.Instruction
+}
+
+var orderKinds = []orderKind{
+	{command: "credit --id x golf 5", later: "debit --id y golf 5 --deposit"},
+	{command: "credit --id x golf 5 --earnings --force", later: "debit --id y golf 5 --earnings"},
+	{command: "debit --id x golf 150000 --deposit", unlock: "credit --id u golf 900000", later: "credit --id y golf 5"},
+	{command: "debit --id x --csv ROWS", later: "credit --id y golf 5"},
+	{command: "lease --id x host-0 --epochs 9", later: "lease --id y host-0 --epochs 2"},
+	{command: "params --fee 9 --at-once", later: "params --fee 8 --at-once"},
+	{command: "class add gpu", later: "class retire gpu"},
+	{command: "class retire gpu", before: "class add gpu", later: "class add gpu"},
+	{command: "hold", later: "release"},
+	{command: "release", before: "hold", later: "hold"},
+	{command: "payouts delay 1h", later: "payouts delay 2h"},
+	{command: "payouts freeze golf", before: "payouts delay 1h", later: "payouts thaw golf"},
+	{command: "payouts thaw golf", before: "payouts delay 1h; payouts freeze golf", later: "payouts freeze golf"},
+	{command: "keys grant PUBLIC --may hold", later: "keys revoke PUBLIC"},
+	{command: "keys revoke PUBLIC", before: "keys grant PUBLIC --may hold", later: "keys grant PUBLIC --may hold"},
+	{command: "keys payments PUBLIC", later: "keys revoke PUBLIC"},
+	{command: "keys revoke-payments", before: "keys grant PUBLIC --may debit --limit 5", later: "keys payments PUBLIC"},
+	{command: "keys recovery PUBLIC", later: "keys recovery none --countersign SECRET"},
+	{command: "owner add CONSENT 150000 --name m2", unlock: "credit --id u acme 900000", later: "owner fund m2 7"},
+	{command: "owner fund m1 150000", unlock: "credit --id u acme 900000", later: "owner fund m1 7"},
+	{command: "owner replace m1 NEWKEY", later: "owner fund m1 7"},
+	{command: "owner apply CHANGES", later: "owner fund m1 7"},
+	{command: "owner address home", unlock: "payouts delay 1h", later: "owner address away"},
+	{command: "owner withdraw 5", before: "payouts delay 1h", later: "owner withdraw 0"},
+	{command: "owner recovery PUBLIC", later: "owner recovery none --countersign SECRET"},
+	{command: "host address home", before: "payouts delay 1h", later: "host address --cancel", instruction: &pb.Instruction{Address: new("home")}},
+	{command: "host withdraw 5", before: "payouts delay 1h", later: "host withdraw 0", instruction: &pb.Instruction{Withdrawal: new(uint64(5))}},
+	{command: "host close", before: "payouts delay 1h", later: "credit --id y golf 5", instruction: &pb.Instruction{Close: true}},
+	{command: "host join --token TOKEN --name m2 --dir FRESH", before: "owner token TOKEN 2 150000", unlock: "credit --id u acme 900000", later: "owner fund m2 7"},
+}
+
+// otherFields are those that no kind has to set: they go with any message, or their commands take several steps and have tests of their own.
+var otherFields = strings.Fields(`Order.signature Order.signer Order.prepared Order.list_hash Order.leave_out Order.already_paid Order.replaces_params
+	Order.module Order.recall Order.roster Order.upgrade Order.forget_backup Order.close_backups OwnerOrder.signer OwnerOrder.token Instruction.follows`)
+
+func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
+	t.Parallel()
+	var covered sync.Map
+	for i, kind := range orderKinds {
+		t.Run(kind.command, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, uint64(i)))
+			newShop(t, &covered).play(kind, true, random)
+			newShop(t, &covered).play(kind, false, random)
+		})
+	}
+	t.Cleanup(func() {
+		for _, message := range []proto.Message{new(pb.Order), new(pb.OwnerOrder), new(pb.Instruction)} {
+			for fields, i := message.ProtoReflect().Descriptor().Fields(), 0; i < fields.Len(); i++ {
+				name := fields.Get(i).FullName()
+				if _, set := covered.Load(name); !set && !slices.Contains(otherFields, strings.TrimPrefix(string(name), "assay.v1.")) {
+					t.Errorf("no kind of order sets %s", name)
+				}
+			}
+		}
+	})
+}
+
+// A shop is a network with the host golf, and the owner acme with its machine m1.
+type shop struct {
+	t       *testing.T
+	c       *keepertest.Cluster
+	words   map[string]string
+	covered *sync.Map
+}
+
+func newShop(t *testing.T, covered *sync.Map) *shop {
+	s, dir := &shop{t, keepertest.New(t, keepertest.Options{}), map[string]string{}, covered}, t.TempDir()
+	for _, file := range strings.Fields("SECRET OWNER GOLF M1 FRESH SPARE TOKEN") {
+		s.words[file] = filepath.Join(dir, file)
+	}
+	s.words["ROWS"], s.words["CHANGES"] = fileHolding(t, "name,amount\ngolf,5\n"), fileHolding(t, "machine,allowance\nm1,9\n")
+	s.words["PUBLIC"] = s.do("keys new SECRET")
+	s.do(fmt.Sprintf("credit --id a --name golf %s 100000; credit --id b --name acme %s 100000", s.do("host init"), s.do("owner init")))
+	s.words["CONSENT"] = s.do("host init --dir M1; host consent acme --dir M1")
+	s.do("owner add CONSENT 5 --name m1")
+	s.words["CONSENT"], s.words["NEWKEY"] = s.do("host init --dir FRESH; host consent acme --dir FRESH"), s.do("host init --dir SPARE --for acme/m1")
+	return s
+}
+
+func (s *shop) parse(line string) (*cobra.Command, []string) {
+	args := strings.Fields(line)
+	defaults := map[string][]string{"owner": {"--owner-key", "OWNER"}, "host": {"--dir", "GOLF"}}[args[0]]
+	if defaults != nil && !slices.Contains(args, defaults[0]) {
+		args = append(args, defaults...)
+	}
+	for i, word := range args {
+		if text, stands := s.words[word]; stands {
+			args[i] = text
+		}
+	}
+	return map[string]func() *cobra.Command{
+		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
+		"release": releaseCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
+	}[args[0]](), args[1:]
+}
+
+// do has commands succeed, and returns the last one's output.
+func (s *shop) do(lines string) (out string) {
+	s.t.Helper()
+	for line := range strings.FieldsFuncSeq(lines, func(r rune) bool { return r == ';' }) {
+		cmd, args := s.parse(line)
+		out = strings.TrimSpace(expectOn(s.t, s.c, cmd, 0, "", args...))
+	}
+	return out
+}
+
+func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
+	s.do(kind.before)
+	if kind.unlock != "" {
+		arrive := s.stall(kind)
+		cmd, args := s.parse(kind.command)
+		expectOn(s.t, s.c, cmd, exitBadInput, "", args...)
+		s.do(kind.unlock)
+		s.changesNothing("a try from before the refusal", arrive)
+	}
+	early, late, before := s.stall(kind), s.stall(kind), s.state()
+	if cmd, args := s.parse(kind.command); stalledFirst {
+		early()
+	} else {
+		expectLostAnswer(s.t, s.c, cmd, args...)
+	}
+	if s.state() == before {
+		s.t.Error("the command has done nothing")
+	}
+	repeat := func() { s.do(kind.command) }
+	for _, i := range random.Perm(3) {
+		s.changesNothing("a repeat or an earlier try", []func(){early, repeat, repeat}[i])
+	}
+	s.do(kind.later)
+	if random.IntN(2) == 0 && kind.later != "hold" {
+		s.c.Play()
+	}
+	s.changesNothing("a try that was overtaken", late)
+}
+
+func (s *shop) changesNothing(what string, step func()) {
+	s.t.Helper()
+	before := s.state()
+	step()
+	if after := s.state(); after != before {
+		s.t.Errorf("%s changes the record from\n%s\nto\n%s", what, before, after)
+	}
+}
+
+// state returns what orders can change. Owners' balances are rounded, as a repeat may cost a fee.
+func (s *shop) state() string {
+	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
+	noError(s.t, err)
+	text := fmt.Sprint(now.GetNextParams().GetFee(), now.GetEpoch().GetAttempt(), now.GetEpoch().GetHoldEpoch(), len(now.GetNextClasses()),
+		now.GetPayoutDelayMs(), now.GetGrants(), now.GetPaymentsKey(), now.GetRecovery())
+	for _, name := range []string{"host-0", "golf", "acme", "acme/m1", "acme/m2"} {
+		a, err := owner.Account(s.t.Context(), s.c.Client, name)
+		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			continue
+		}
+		noError(s.t, err)
+		if a.GetNonce() > 0 {
+			a.Balance /= 10_000
+		}
+		if a.GetPayee() != nil {
+			a.Payee.LastInstruction = nil
+		}
+		a.Key, a.Nonce, a.LastOrder = nil, 0, nil
+		text += fmt.Sprintln(a)
+	}
+	return text
+}
+
+// stall signs what a kind's command would now, and returns the function by which that arrives.
+func (s *shop) stall(kind orderKind) (arrive func()) {
+	var signed proto.Message
+	send := func(line string) func() {
+		return func() {
+			cmd, args := s.parse(line)
+			_, _ = outputOf(cmd, append(args, "--network", s.c.Layout.Network())...) // its sender has gone
+		}
+	}
+	switch ctx := s.t.Context(); {
+	case kind.instruction != nil:
+		request := new(pb.PostInstructionRequest)
+		_ = s.c.Client.KeepAndInstruct(ctx, s.hostIn("GOLF"), kind.instruction, func(i *pb.Instruction) error {
+			signed, request.Instruction = i, i
+			return errors.New("it stalls")
+		})
+		arrive = func() { _, _ = s.c.Client.PostInstruction(ctx, request) }
+	case strings.HasPrefix(kind.command, "host join"):
+		request := &pb.PostEnrolmentRequest{Enrolment: s.enrolment()}
+		signed, arrive = request.GetEnrolment(), func() { _, _ = s.c.Client.PostEnrolment(ctx, request) }
+	case strings.HasPrefix(kind.command, "owner"):
+		text := s.do("owner sign " + fileHolding(s.t, s.do(kind.command+" --draft-for acme")))
+		signed, arrive = new(pb.OwnerOrder), send("owner send "+fileHolding(s.t, text))
+		noError(s.t, protojson.Unmarshal([]byte(text), signed))
+	default:
+		path := s.draftOf(kind.command)
+		draft, err := signing.ReadDraft(path)
+		noError(s.t, err)
+		signed, arrive = draft.GetPapers()[0].GetOrder(), send("draft send "+path)
+	}
+	for field := range signed.ProtoReflect().Range {
+		s.covered.Store(field.FullName(), true)
+	}
+	return arrive
+}
+
+// draftOf returns the signed draft of an operator's command, which it ends once that has written its draft.
+func (s *shop) draftOf(line string) string {
+	path := filepath.Join(s.t.TempDir(), "draft.json")
+	cmd, args := s.parse(line)
+	cmd.SetArgs(append(args, "--network", s.c.Layout.Network(), "--operator-key", hex.EncodeToString(s.c.Operator.Public()), "--draft", path))
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var drafting sync.WaitGroup
+	drafting.Go(func() { _ = cmd.ExecuteContext(ctx) })
+	s.c.Until("it writes its draft", func() bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+	cancel()
+	drafting.Wait()
+	s.do("draft sign " + path + " --yes --key " + s.c.Layout.OperatorKey())
+	return path
+}
+
+func (s *shop) hostIn(dir string) protocol.Signer {
+	key, err := keys.Load(filepath.Join(s.words[dir], "host.key"))
+	noError(s.t, err)
+	return protocol.Signer{Network: s.c.Operator.Network, Key: key}
+}
+
+func (s *shop) enrolment() *pb.Enrolment {
+	token, err := owner.ParseToken([]byte(textOf(s.t, s.words["TOKEN"])))
+	noError(s.t, err)
+	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
+	noError(s.t, err)
+	return s.hostIn("FRESH").Enrolment(&pb.Enrolment{Epoch: now.GetEpoch().GetNumber(), SeenIndex: now.GetIndex(), Owner: token.Owner, Name: "acme/m2"}, token.Secret)
+}
