@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -75,8 +76,11 @@ func (a *attempt) end() {
 	a.endpoint.release()
 }
 
-// report tells Options.Observe of a response or an error.
+// report tells Options.Observe of a response or an error, and notes whose a refusal is.
 func (a *attempt) report(response proto.Message, err error) {
+	if isKeepersRefusal(err) {
+		speakers.Note(a.ctx, a.endpoint.keeper())
+	}
 	if err != nil {
 		response = nil
 	}

@@ -19,11 +19,18 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 // call returns an answer on the word of as many keepers as the table of words asks for.
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	if !c.needsSecondKeeper(request) {
+	if c.namesKeeper() || callerConfirms(request) {
 		return callOne(ctx, c, request, waitMs, send)
 	}
 	ask := func(ctx context.Context, keeper *Client) (R, error) {
 		return callOne(ctx, keeper, request, waitMs, send)
+	}
+	if !c.needsSecondKeeper(request) {
+		a := appeal[R]{ask: ask}
+		if words[callOf(request)] != proven {
+			a.shownAfter = heldFor(waitMs) + loneWait
+		}
+		return a.decide(ctx, c)
 	}
 	// A repeated post is answered from the keeper's own record. If the first answer was false, it is also carried out.
 	_, agreed := wholeAnswers(ask, !strings.HasPrefix(callOf(request), "Post")).afterOne(ctx, c)
@@ -34,11 +41,16 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 // Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.
 func callOne[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	wait := time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond // no server holds it for longer
+	wait := heldFor(waitMs)
 	if ctx.Value(urgent{}) != nil && c.only == 0 && c.named == 0 {
 		return callUrgently(context.WithValue(ctx, urgent{}, nil), c, request, wait, send)
 	}
 	return callHome(ctx, c, request, wait, send)
+}
+
+// heldFor returns how long a server holds a request that asks for a wait.
+func heldFor(waitMs int64) time.Duration {
+	return time.Duration(min(max(waitMs, 0), hedge.Limit.Milliseconds())) * time.Millisecond
 }
 
 // callHome is call without standbys.

@@ -239,11 +239,11 @@ func TestManyCallsShareFewConnections(t *testing.T) {
 
 func TestUnknownCallIsAFinalError(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 2)
+		network, mocks := startMocks(t, 3)
 		attempts := 0
 		c, _ := newClient(t, network, mocks, Options{Observe: func(Attempt) { attempts++ }})
 		_, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest))
-		if pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED || attempts != 1 {
+		if pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED || attempts != secondOpinion {
 			t.Errorf("after %d attempts: %v", attempts, err)
 		}
 	})

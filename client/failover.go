@@ -120,6 +120,9 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			return err
 		}
 		failed.unpaused = 0
+		if pb.ReasonOf(err) == pb.Reason_REASON_OVERLOADED {
+			err = boundedPause(err, longestPause) // or one keeper could hold the call past its stay
+		}
 		if err := failed.pause(ctx, c.strand(failed), err); err != nil {
 			return err
 		}

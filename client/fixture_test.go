@@ -44,6 +44,8 @@ type mock struct {
 	books       books
 	// answer, if set, is given to the look-up that has its type.
 	answer atomic.Pointer[proto.Message]
+	// refusesAll, if set, is given to every call over Connect.
+	refusesAll atomic.Pointer[pb.Refusal]
 	*wire
 
 	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool
@@ -52,6 +54,8 @@ type mock struct {
 	// pruned keepers hold no openings, and padding is the size of each item of an export.
 	pruned  bool
 	padding int
+	// genesis, if set, is all of an export.
+	genesis *pb.Checkpoint
 	// onClaim, onReceipt, roster and relays are set before the first call.
 	onClaim   func(context.Context) error
 	onReceipt func(*pb.Receipt)
@@ -128,6 +132,10 @@ func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
 		ErrorLog:  log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			m.stall(t)
+			if refusal := m.refusesAll.Load(); refusal != nil {
+				_ = connect.NewErrorWriter().Write(w, r, refuse(refusal))
+				return
+			}
 			mux.ServeHTTP(w, r)
 		}),
 	}
@@ -303,6 +311,9 @@ func (m *mock) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream
 func (m *mock) Export(_ context.Context, r *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
 	if m.books.refuses {
 		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_MALFORMED})
+	}
+	if m.genesis != nil {
+		return stream.Send(&pb.ExportResponse{Item: &pb.ExportResponse_Before{Before: m.genesis}})
 	}
 	if m.pruned {
 		return refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND, Message: "pruned"})

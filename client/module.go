@@ -121,12 +121,12 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	return nil, errOtherModule
 }
 
-// challengeIfSlow tries another relay once a download has taken the client's patience, and then twice as long for each try.
-// A relay could otherwise claim the largest size, and take nearly all the time allowed over each part.
+// challengeIfSlow tries another server once a download has taken the client's patience, and then twice as long for each try.
+// One could otherwise claim the largest size, and take nearly all the time allowed over each part.
 func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, took time.Duration) {
 	d.spent, d.slowest = d.spent+took, max(d.slowest, took)
 	source := d.sources[len(d.sources)-1]
-	if !source.relay || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
+	if c.asksOnly(source) || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
 		return
 	}
 	rivals := c.route.others(source)
@@ -147,7 +147,7 @@ func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, 
 	d.spent, d.slowest, d.challenges = 0, 0, d.challenges+1
 }
 
-// fetchQuickly returns a whole module from one relay, if each part takes less than a limit. It starts from
+// fetchQuickly returns a whole module from one server, if each part takes less than a limit. It starts from
 // nothing and adds to no other download, so a rival that lies cannot spoil what a slow link has brought.
 func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, limit time.Duration) ([]byte, error) {
 	e.use()
@@ -175,10 +175,12 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
 	r := d.nextPart(kind)
 	var source *endpoint
-	answer, err := callBy(ctx, c, func(e *endpoint) (*pb.GetModuleResponse, error) {
-		source = e
-		return callForPart(ctx, c, e, r)
-	})
+	answer, err := appeal[*pb.GetModuleResponse]{ask: func(ctx context.Context, c *Client) (*pb.GetModuleResponse, error) {
+		return callBy(ctx, c, func(e *endpoint) (*pb.GetModuleResponse, error) {
+			source = e
+			return callForPart(ctx, c, e, r)
+		})
+	}}.decide(ctx, c)
 	if err == nil {
 		d.add(answer, source)
 	}
@@ -196,7 +198,7 @@ func getPart(ctx context.Context, e *endpoint, r *pb.GetModuleRequest) (answer *
 		answer, err = callForModule.GetModule(ctx, r)
 	}
 	if err == nil && !answersInFull(answer, r) {
-		return nil, attemptOf(ctx).rejectRelay(errOtherPart)
+		return nil, attemptOf(ctx).rejectServer(errOtherPart)
 	}
 	return answer, err
 }

@@ -95,7 +95,7 @@ func (a *attempt) send(ctx context.Context, question *pb.Question, response prot
 		return errKeeperGone
 	}
 	if err := envelope.Check(c.networkID, a.client.Keepers(), question, reply); err != nil {
-		return a.rejectRelay(err)
+		return a.rejectServer(err)
 	}
 	now := a.client.signed.noteTime(reply.GetAttestation().GetNow(), start)
 	err = envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
@@ -125,17 +125,15 @@ func callRelay[Q, R any](ctx context.Context, send func(context.Context, Q) (R, 
 	return none, refusal
 }
 
-// rejectRelay leaves a relay that has lied, and returns the reason. The relay becomes the client's last choice.
-func (a *attempt) rejectRelay(reason error) error {
+// rejectServer leaves a relay or keeper that has lied, and returns the reason. It becomes the client's last choice.
+func (a *attempt) rejectServer(reason error) error {
 	a.client.reject(a.endpoint)
 	return reason
 }
 
 func (c *Client) reject(e *endpoint) {
-	if e.relay {
-		c.route.leave(e)
-		c.route.demote(e)
-	}
+	c.route.leave(e)
+	c.route.demote(e)
 }
 
 // checkNewsDelay leaves a relay that has sat on an answer to Watch, or on the question while there was news.

@@ -34,7 +34,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 	}
 	rest, err := unbriefed(r.GetClaims(), unsigned)
 	if err != nil {
-		return nil, a.rejectRelay(err)
+		return nil, a.rejectServer(err)
 	}
 	taken := &pb.GetBriefsResponse{Briefs: unsigned.GetBriefs(), Unopened: unsigned.GetUnopened()}
 	if len(rest) == 0 {

@@ -174,7 +174,7 @@ func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
 			home, other := c.route.current(), c.Share(c.options)
 			other.route.current()
 			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour), other.begin(t.Context(), home, nil, time.Hour)
-			_ = poll.rejectRelay(errLate)
+			_ = poll.rejectServer(errLate)
 			synctest.Wait()
 			if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
 				t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())

@@ -37,23 +37,25 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 			}
 			return nil
 		}
-		follow := func(e *endpoint) (bool, error) {
-			request := &pb.StreamFactsRequest{Cursor: cursor}
-			if e.relay {
-				err := c.pollFacts(ctx, e, &cursor, take)
+		follow := appeal[any]{ask: func(ctx context.Context, c *Client) (any, error) {
+			return nil, c.failover(ctx, func(e *endpoint) (bool, error) {
+				request := &pb.StreamFactsRequest{Cursor: cursor}
+				if e.relay {
+					err := c.pollFacts(ctx, e, &cursor, take)
+					return cursor > request.GetCursor(), err
+				}
+				keepUp()
+				err := receive(ctx, c, e, request, recordStreams.StreamFacts, take)
+				if err == nil {
+					err = e.unavailable(errors.New("it ended the stream"))
+				}
 				return cursor > request.GetCursor(), err
-			}
-			keepUp()
-			err := receive(ctx, c, e, request, recordStreams.StreamFacts, take)
-			if err == nil {
-				err = e.unavailable(errors.New("it ended the stream"))
-			}
-			return cursor > request.GetCursor(), err
-		}
-		err := c.failover(ctx, follow)
+			})
+		}}
+		_, err := follow.decide(ctx, c)
 		for Retryable(err) && c.only == 0 {
 			if err = Pause(ctx, longestPause, err); err == nil {
-				err = c.failover(ctx, follow)
+				_, err = follow.decide(ctx, c)
 			}
 		}
 		if !errors.Is(err, errStop) {

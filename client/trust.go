@@ -97,5 +97,10 @@ func callOf(request proto.Message) string {
 // needsSecondKeeper reports whether a call must be confirmed before it returns.
 func (c *Client) needsSecondKeeper(request proto.Message) bool {
 	taken := words[callOf(request)]
-	return !c.namesKeeper() && (taken == twoKeepers || taken == twoKeepersIfWary && c.wary)
+	return taken == twoKeepers || taken == twoKeepersIfWary && c.wary
+}
+
+// callerConfirms reports whether even a refusal is left to the caller to confirm: to a host, or to [Client.PostOrder].
+func callerConfirms(request proto.Message) bool {
+	return words[callOf(request)] == checkedLater || callOf(request) == "PostOrder"
 }

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
@@ -219,6 +220,26 @@ func TestOneKeeperCannotNameItsOwnWitness(t *testing.T) {
 		}
 		c.KnowFounders(&pb.Checkpoint{Roster: now.GetRoster()})
 		must[*pb.GetSettingsResponse](t)(c.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+	})
+}
+
+func TestTheGenesisProvesAFounderThatIsLeaving(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 4)
+		founders := &pb.Roster{Generation: 1, Keepers: network.GetKeepers()[:3]}
+		mocks[1].genesis = &pb.Checkpoint{Epoch: 1, Roster: founders}
+		mocks[2].stop()
+		mocks[3].stop()
+		for _, genesis := range []*pb.Checkpoint{mocks[1].genesis, {Epoch: 1}} {
+			network.GenesisHash = protocol.CheckpointHash(genesis)
+			now := &pb.GetSettingsResponse{Roster: founders, NextRoster: signedRoster(network, 2, network.GetKeepers()[1:]...)}
+			mocks[0].says(now)
+			mocks[1].says(now)
+			c, _ := newClient(t, WithRoster(network, now.GetNextRoster()), mocks, Options{})
+			if _, err := c.PostOrder(t.Context(), aCredit); (err == nil) != (genesis == mocks[1].genesis) {
+				t.Errorf("with the genesis %v, a credit gives %v", genesis, err)
+			}
+		}
 	})
 }
 

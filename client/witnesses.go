@@ -77,19 +77,21 @@ func (c *Client) seekKeepersInForce(ctx context.Context) <-chan []*pb.Keeper {
 
 // outgoingRoster returns the roster in force while the client's waits, or nil. Two keepers must show it, or else the only one that answers must prove it.
 func (c *Client) outgoingRoster(ctx context.Context) *pb.Roster {
-	ctx, cancel := context.WithTimeout(ctx, loneWait)
+	asking, cancel := context.WithTimeout(ctx, loneWait)
 	defer cancel()
 	keepers := c.Keepers()
-	answers := make(chan *pb.GetSettingsResponse, len(keepers))
+	answers := make(chan opinion[*pb.GetSettingsResponse], len(keepers))
 	for _, k := range keepers {
 		go func() {
-			answer, _ := c.Via(k.GetId()).GetSettings(ctx, new(pb.GetSettingsRequest)) // the agreement reports who fails
-			answers <- answer
+			answer, _ := c.Via(k.GetId()).GetSettings(asking, new(pb.GetSettingsRequest)) // the agreement reports who fails
+			answers <- opinion[*pb.GetSettingsResponse]{keeper: k.GetId(), answer: answer}
 		}()
 	}
 	var heard []*pb.GetSettingsResponse
+	var speaker uint64
 	for range keepers {
-		answer := <-answers
+		o := <-answers
+		answer := o.answer
 		if answer == nil {
 			continue
 		}
@@ -99,12 +101,33 @@ func (c *Client) outgoingRoster(ctx context.Context) *pb.Roster {
 		if protocol.IsWaiting(answer.GetNextRoster()) && slices.ContainsFunc(heard, seconds) {
 			return answer.GetRoster()
 		}
-		heard = append(heard, answer)
+		heard, speaker = append(heard, answer), o.keeper
 	}
-	if len(heard) == 1 && c.provesChange(heard[0].GetRoster(), heard[0].GetNextRoster()) {
-		return heard[0].GetRoster()
+	if len(heard) != 1 || !protocol.IsWaiting(heard[0].GetNextRoster()) {
+		return nil
+	}
+	outgoing, next := heard[0].GetRoster(), heard[0].GetNextRoster()
+	if c.provesChange(outgoing, next) || c.Via(speaker).fetchFounders(ctx) && c.provesChange(outgoing, next) {
+		return outgoing
 	}
 	return nil
+}
+
+// fetchFounders reports whether it has newly learnt them from the first epoch's export. The network file has the hash of its first checkpoint.
+func (c *Client) fetchFounders(ctx context.Context) bool {
+	if c.cluster.founders.Load() != nil {
+		return false
+	}
+	for item, err := range c.ExportWithoutOpenings(ctx, 1) {
+		if first := item.GetBefore(); err == nil && first != nil {
+			isGenesis := bytes.Equal(protocol.CheckpointHash(first), c.Network().GetGenesisHash())
+			if isGenesis {
+				c.KnowFounders(first)
+			}
+			return isGenesis
+		}
+	}
+	return false
 }
 
 // provesChange reports whether next is the client's roster, and adds its last keeper to one that has only keepers of the operator's choice.
