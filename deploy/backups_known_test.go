@@ -1,11 +1,14 @@
 package deploy
 
 import (
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
@@ -39,4 +42,21 @@ func TestKnownIssueAKeeperInventsABackup(t *testing.T) {
 	_ = debit(t, impatient(t, c, c.Network), "payout") // it wakes the feeder, and waits for its word
 	listed := c.Leader().GetBackups()
 	knownbug.WantByChance(t, len(listed) == 1, "payments wait for %v", listed)
+}
+
+func TestKnownIssueAFeederSpoilsItsBackup(t *testing.T) {
+	t.Parallel()
+	c, volume := withLostMounts(t, 3, 3)
+	get(0, debit(t, c.AsOperator(), "payout"))
+	for id := range uint64(3) {
+		c.Stop(id + 1)
+	}
+	// The last feeder does this with its own right to prune.
+	for _, piece := range get(filepath.Glob(filepath.Join(volume.folder, "entries", "*.entries"))) {
+		get(0, os.Remove(piece))
+	}
+	b := get(backup.Open(volume.folder))
+	defer b.Close()
+	books, err := b.Books(t.Context())
+	knownbug.Want(t, err != nil || len(books.GetOrders()) > 0, "the backup lacks a confirmed debit, and shows no damage")
 }

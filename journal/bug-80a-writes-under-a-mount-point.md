@@ -8,7 +8,7 @@
 
 **Weighed, not built.** Reading the ID before and after, alone, misses a volume that goes and comes back in between. Holding the folder for good would make a plain `umount` fail.
 
-**Tests.** `TestAWriteGoesToTheBackupWhoseIDWasRead`, `TestAnEmptyFolderIsNeitherVerifiedNorTakenForAFurtherBackup`. A rename stands for the unmount in those. The tester's script uses `umount -l`.
+**Tests.** `TestAWriteGoesToTheBackupWhoseIDWasRead`, `TestAnEmptyFolderIsNeitherVerifiedNorTakenForAFurtherBackup`. A rename stands for the unmount in those. `TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite` has a real one, if it may mount.
 
 **Cost.** One more small read for each append, and in a folder one more sync. A further backup in a folder takes one command. Keepers follow no link out of a backup's folder.
 

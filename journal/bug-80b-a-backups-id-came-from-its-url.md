@@ -10,4 +10,4 @@
 
 **Tests.** `TestABackupInABucketIsNotKnownByItsURL`, and `TestKeepersWithNoLockGiveABackupOneID` with 500 seeded schedules.
 
-**Cost.** A few more calls when a backup starts. A listing must show every file whose write has returned. Two backups that already have one ID keep it until the operator takes the changelog's step.
+**Cost.** A few more calls when a backup starts. A listing must show every file whose write has returned. Two backups that already have one ID keep it until the operator takes the changelog's step. That was tried once, on two that version 5 had written: each then founded a network with every order.

@@ -26,4 +26,10 @@ All keepers were rolled back to just before a debit. Their next epoch replaced t
 
 ## Not mended
 
-A faulty keeper can still damage a backup that it feeds, release a payment early if it has fewer than two fellow feeders, or invent a backup while the list is open. No fix was tried. [The options](payouts-on-four-keepers.md#what-stays) need a rule, or storage that feeders cannot overwrite.
+Three faults of one keeper stay. Fixes were weighed, and none was built.
+
+| a faulty keeper can | why the others cannot stop it |
+| --- | --- |
+| spoil a backup that it feeds (`TestKnownIssueAFeederSpoilsItsBackup`) | They [write again](bug-94d-rot-in-a-backup-stayed.md) what is missing or damaged, but it can delete the last orders once they are lost. Only a store that keeps old versions helps, or a second backup that it cannot write. |
+| release a payment early, if fewer than three feed the backup (`TestKnownIssueALoneFeederReleasesAPaymentEarly`) | Only feeders see the backup. Waiting for both of two would let one that is down stop all payments. With the shipped unit, all feed it. |
+| invent a backup while the list is open (`TestKnownIssueAKeeperInventsABackup`) | That looks just like the only feeder of a real one. Closing the list after the first backup needs a rule, and [lets a liar keep the real one out](payouts-on-four-keepers.md#what-stays). |

@@ -286,3 +286,27 @@ func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T)
 		}
 	})
 }
+
+func TestWhicheverCallToItsStoreFailsARefillEndsWhole(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[0])
+		store := a.keepers[0].server
+		for _, mishap := range buckettest.Mishaps {
+			for request, heal := range store.FailEachCall(mishap) {
+				k := a.newKeeper(1, memdisk.New(), store)
+				k.end = &pb.Checkpoint{Epoch: 1}
+				healing := time.AfterFunc(time.Minute, heal)
+				err := k.Mender.Fill(t.Context(), 2, a.end)
+				healing.Stop()
+				if heal(); err != nil {
+					get(0, k.Mender.Fill(t.Context(), 2, a.end))
+				}
+				for _, f := range get(archive.List(a.sound)) {
+					if data, err := disk.ReadFile(k.Shelf, f.Name()); !bytes.Equal(data, a.file(f)) || !bytes.Equal(store.Get(pathOf(f)), data) {
+						t.Fatalf("request %d was %s, and %s has changed (%v)", request, mishap, f.Name(), err)
+					}
+				}
+			}
+		}
+	})
+}

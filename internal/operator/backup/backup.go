@@ -100,8 +100,12 @@ func (b *Backup) checkLog(ctx context.Context) error {
 		return err
 	}
 	_, err = b.log.reach(ctx, markAt(last))
-	if err != nil && errors.Is(b.checkNotOvertaken(), errOvertaken) {
-		_, err = b.storeOf(b.archive).Follow(last, checkIn(b.archive))
+	if err == nil || !errors.Is(b.checkNotOvertaken(), errOvertaken) {
+		return err
+	}
+	present, err := b.presentArchive()
+	if err == nil {
+		_, err = b.storeOf(present).Follow(last, checkIn(present))
 	}
 	return err
 }

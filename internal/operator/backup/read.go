@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -70,4 +71,13 @@ func (b *Backup) storeWith(number uint64) (*epochs.Store, error) {
 
 func (b *Backup) errEndsAt(last, wanted uint64) error {
 	return fmt.Errorf("%s holds epochs up to %d, and not epoch %d", b.place.path(""), last, wanted)
+}
+
+// presentArchive also shows the epochs that keepers have added since the backup was opened.
+func (b *Backup) presentArchive() (*archive.Archive, error) {
+	folder, err := b.place.sub(setup.ArchiveFolder)
+	if err != nil {
+		return nil, err
+	}
+	return archive.View(folder), nil
 }

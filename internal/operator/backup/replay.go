@@ -66,7 +66,11 @@ func (b *Backup) checkNotOvertaken() error {
 	if _, locks := b.place.(inFolder); locks {
 		return nil
 	}
-	if added, err := b.archive.Has(b.Epoch + 1); !added {
+	present, err := b.presentArchive()
+	if err != nil {
+		return err
+	}
+	if added, err := present.Has(b.Epoch + 1); !added {
 		return err
 	}
 	return errOvertaken

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
-	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -177,11 +175,11 @@ func (s *Stream) findStart(at place) error {
 	}
 	end := s.Genesis
 	if b.Epoch > 0 {
-		folder, err := b.place.sub(setup.ArchiveFolder)
+		present, err := b.presentArchive()
 		if err != nil {
 			return err
 		}
-		if end, err = b.storeOf(archive.View(folder)).End(b.Epoch); err != nil {
+		if end, err = b.storeOf(present).End(b.Epoch); err != nil {
 			return err
 		}
 	}

@@ -342,7 +342,7 @@ func TestABucketVerifiesWhileKeepersPruneIt(t *testing.T) {
 		get(s.Append(t.Context(), m.logOf(s.Data)))
 	}
 	feed(1, "first")
-	b := get(Open(url))
+	b := get(OpenOrCreate(url, "", m.Network, m.Genesis))
 	defer b.Close()
 	b.archive = archive.Share(listedAs{b.folder, get(b.folder.List())})
 	feed(2, "second")

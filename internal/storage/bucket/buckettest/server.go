@@ -47,7 +47,8 @@ type Server struct {
 	fault Fault
 	files map[string][]byte
 	// rotten has the paths that Rot was given, until they are written again.
-	rotten sync.Map
+	rotten  sync.Map
+	failing oneCall
 }
 
 // Fail sets the fault of later requests.
@@ -88,7 +89,7 @@ func (s *Server) Paths() []string {
 	return slices.Sorted(maps.Keys(s.files))
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	s.Requests.Add(1)
 	s.mu.Lock()
 	fault := s.fault
