@@ -10,4 +10,4 @@
 
 **What stays.** Two followers that can reach all but the leader for 160 s still depose it (`TestKnownIssueTwoBadLinksDeposeASoundLeader`). So do two that missed a time in which most clocks ran ahead, and then get its stamps. Both see just what they would see of a liar.
 
-**Tests.** `TestKeepersThatReachNoMajorityAccuseNoLeader`, `TestAKeeperFollowsAgainOnceItsComplaintIsAlone`. The simulation now fails if a keeper is deposed with no flipped bits and no time in which all clocks ran ahead. Those clocks deposed one in 2 of 600 schedules.
+**Tests.** `TestKeepersThatReachNoMajorityAccuseNoLeader`, `TestAKeeperFollowsAgainOnceItsComplaintIsAlone`. The simulation now fails if a keeper is deposed with no flipped bits and no time in which all clocks ran ahead. Those clocks deposed one in 2 of 600 schedules. It also plays two and six keepers now (`TestTwoAndSixKeepersBearStorms`). A soak or a bad day fails if any keeper's status ever accuses one.

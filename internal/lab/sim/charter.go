@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"time"
 
@@ -27,6 +28,8 @@ type charter struct {
 	founders     []uint64
 	verifier     ledger.Verifier
 	keepOpenings uint64
+	// size, if set, is the number of founders.
+	size uint64
 	// jobTime is the longest that a keeper takes over a job. Slow keepers call second committees.
 	jobTime time.Duration
 }
@@ -38,7 +41,7 @@ type addition func(*world, *pb.Params) ([]*pb.Account, []*pb.Class)
 
 // found draws a network and starts its keepers and clients.
 func (w *world) found(window time.Duration, additions []addition) (err error) {
-	for id := range pick[uint64](w, 1, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 7) {
+	for id := range cmp.Or(w.size, pick[uint64](w, 1, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5, 5, 7)) {
 		w.founders = append(w.founders, id+1)
 	}
 	params := protocol.DefaultParams()

@@ -57,6 +57,9 @@ func (w *world) heal() {
 	w.net = network{delay: w.net.delay}
 	for _, k := range w.keepers {
 		k.syncMax, k.slowSync = usualSync, 0
+		if len(w.founders) == 2 { // one right clock is no majority
+			k.skewMs = 0
+		}
 		if k.failing { // or the fault might strike in the calm
 			k.stop(w.chance(0.5), w.span())
 		}

@@ -80,10 +80,10 @@ func (w *world) changeKeepers() {
 	}
 }
 
-// orderStep orders a roster that is nearer to the wanted keepers, by at most one that joins and one that leaves.
+// orderStep orders a roster that is nearer to the wanted keepers, by at most one that joins and one that leaves. Two must grow first.
 func (w *world) orderStep(from *pb.Roster, wanted []uint64) {
 	ids := setup.IDs(from.GetKeepers())
-	if i := slices.IndexFunc(ids, func(id uint64) bool { return !slices.Contains(wanted, id) }); i >= 0 {
+	if i := slices.IndexFunc(ids, func(id uint64) bool { return !slices.Contains(wanted, id) }); i >= 0 && len(ids) > 2 {
 		ids = slices.Delete(ids, i, i+1)
 	}
 	if i := slices.IndexFunc(wanted, func(id uint64) bool { return !slices.Contains(ids, id) }); i >= 0 {

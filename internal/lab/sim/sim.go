@@ -55,8 +55,16 @@ const mostEventsASecond = 40_000
 
 // run plays some faults on a network whose windows each have the given length.
 func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world), additions ...addition) (Result, error) {
+	return newWorld(seed, trace).play(window, plan, additions...)
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
 	w.parts = &history.Parts{Write: w.record}
+	return w
+}
+
+func (w *world) play(window time.Duration, plan func(*world), additions ...addition) (Result, error) {
 	if err := w.found(window, additions); err != nil {
 		return Result{}, err
 	}

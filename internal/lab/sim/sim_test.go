@@ -80,6 +80,18 @@ func TestSlowKeepersCallSecondCommitteesBesideFaults(t *testing.T) {
 	}
 }
 
+// The usual schedules have neither number.
+func TestTwoAndSixKeepersBearStorms(t *testing.T) {
+	t.Parallel()
+	for seed := range *schedules / 10 {
+		w := newWorld(seed, nil)
+		w.size = []uint64{2, 6}[seed%2]
+		if result, err := w.play(phase, (*world).planStorm); err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+		}
+	}
+}
+
 // TestSchedules runs a quick set. For a long run:
 //
 //	go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000

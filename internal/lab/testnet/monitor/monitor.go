@@ -1,10 +1,11 @@
 // Package monitor follows a test network through its keepers' status, to time
-// faults and show progress. Nothing that it sees goes into a report.
+// faults and show progress. Of what it sees, only accusations go into a report.
 package monitor
 
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +53,7 @@ type Monitor struct {
 	epochs  map[uint64]*pb.Epoch
 	newest  *pb.GetStatusResponse // of the keeper that has applied the most
 	heard   time.Time
+	accused []uint64
 }
 
 // Start polls the client's keepers until ctx ends.
@@ -79,6 +81,9 @@ func (m *Monitor) poll(ctx context.Context, c *client.Client, keeper uint64) {
 
 func (m *Monitor) note(keeper uint64, status *pb.GetStatusResponse) {
 	m.keepers[keeper] = status
+	m.accused = slices.Concat(m.accused, status.GetDeposed(), status.GetSignedTwoHistories(), status.GetSignedUnsoundBatch())
+	slices.Sort(m.accused)
+	m.accused = slices.Compact(m.accused)
 	// A keeper without a leader has only its own clock to go by.
 	if status.GetLeader() != 0 && !status.GetRecovering() && status.GetApplied() >= m.newest.GetApplied() {
 		m.newest, m.heard = status, time.Now()
@@ -102,6 +107,13 @@ func (m *Monitor) Epoch(number uint64) *pb.Epoch {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.epochs[number]
+}
+
+// Accused returns the keepers that any has ever deposed or named as faulty.
+func (m *Monitor) Accused() []uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.accused
 }
 
 // Await waits until the view meets a condition.

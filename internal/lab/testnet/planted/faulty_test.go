@@ -129,7 +129,7 @@ func (f faultyRun) play(t *testing.T, binary string) *report.Report {
 	ctx, stop := context.WithCancelCause(t.Context())
 	defer stop(nil)
 	errPlayed := errors.New("played")
-	_, err := run.Play(ctx, run.Config{
+	played, err := run.Play(ctx, run.Config{
 		Scenario: s, Binary: binary, Dir: dir, Progress: io.Discard,
 		Keeper: []string{
 			"env", inject.FaultVariable + "=" + f.fault, fmt.Sprint(inject.LeadsVariable, "=", f.leads), fmt.Sprintf("%s=%x", inject.VictimVariable, victim), binary,
@@ -143,6 +143,10 @@ func (f faultyRun) play(t *testing.T, binary string) *report.Report {
 	}
 	if exec.Command("grep", "-rqF", f.shows, scenario.Folder(dir).Logs()).Run() != nil {
 		t.Errorf("no log has %q, so the fault may not have struck", f.shows)
+	}
+	isOther := func(id uint64) bool { return id != theFaultyOne }
+	if slices.ContainsFunc(played.Accused, isOther) || len(played.Accused) == 0 && f.leavesEvidence {
+		t.Errorf("keepers %v were accused", played.Accused)
 	}
 	r, err := report.FromFolder(dir)
 	check(t, err)

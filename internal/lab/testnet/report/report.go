@@ -17,6 +17,8 @@ import (
 type Report struct {
 	Violations    []Violation `json:"violations"`
 	HostProcesses int         `json:"host_processes"`
+	// Accused are the keepers that were deposed or named as faulty. Whoever followed their status fills it in.
+	Accused []uint64 `json:"accused_keepers,omitempty"`
 	// Clients cannot see these four, so they are for whoever ran the processes to fill in.
 	// A wait is the time that threads were ready to run and had no core.
 	KeeperCPUWaitS  float64 `json:"keeper_cpu_wait_s"`

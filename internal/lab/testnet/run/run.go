@@ -143,7 +143,7 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 		result.MeasureArchive(filepath.Join(m.Data, setup.ArchiveFolder))
 	}
 	const megabyte = 1 << 20
-	result.HostProcesses = len(r.hosts)
+	result.HostProcesses, result.Accused = len(r.hosts), r.monitor.Accused()
 	result.HostPeakRSSMB = float64(hosts.PeakRSSBytes / megabyte)
 	result.KeeperPeakRSSMB = float64(keepers.PeakRSSBytes / megabyte)
 	result.RelayPeakRSSMB = float64(relays.PeakRSSBytes / megabyte)

@@ -119,6 +119,8 @@ func Judge(s *scenario.Scenario, r *report.Report, err error) string {
 		return err.Error()
 	case len(r.Violations) > 0:
 		return fmt.Sprintf("%s: %s", r.Violations[0].Promise, r.Violations[0].Detail)
+	case len(r.Accused) > 0:
+		return fmt.Sprintf("sound keepers %v were deposed or named as faulty", r.Accused)
 	}
 	for _, e := range r.Epochs {
 		lost := e.Honest.Claims - e.Honest.Passed - e.Honest.Upheld - e.HonestClaimsShutOut

@@ -22,13 +22,14 @@ func TestOnlyACleanRunPasses(t *testing.T) {
 		{Action: scenario.BlockLog, Target: scenario.Target{Kind: scenario.HostShare}},
 	}}
 	for want, got := range map[string]string{
-		"stalled":         Judge(calm, nil, errors.New("stalled")),
-		"P4: it changed":  Judge(calm, &report.Report{Violations: []report.Violation{{Promise: "P4", Detail: "it changed"}}}, nil),
-		"1 honest claims": Judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Abandoned: 1}}), nil),
-		"have no claim":   Judge(calm, epoch(report.Epoch{HonestHostsWithoutClaim: 1}), nil),
-		"2 honest claims": Judge(calm, epoch(shutOut), nil),
-		"3 honest hosts":  Judge(blockedLog, epoch(report.Epoch{HonestHostsWithoutClaim: 3}), nil),
-		"2 honest hosts":  Judge(calm, epoch(report.Epoch{HonestHostsPunished: 2}), nil),
+		"stalled":          Judge(calm, nil, errors.New("stalled")),
+		"P4: it changed":   Judge(calm, &report.Report{Violations: []report.Violation{{Promise: "P4", Detail: "it changed"}}}, nil),
+		"keepers [2] were": Judge(calm, &report.Report{Accused: []uint64{2}}, nil),
+		"1 honest claims":  Judge(calm, epoch(report.Epoch{Honest: report.Claims{Claims: 3, Passed: 2, Abandoned: 1}}), nil),
+		"have no claim":    Judge(calm, epoch(report.Epoch{HonestHostsWithoutClaim: 1}), nil),
+		"2 honest claims":  Judge(calm, epoch(shutOut), nil),
+		"3 honest hosts":   Judge(blockedLog, epoch(report.Epoch{HonestHostsWithoutClaim: 3}), nil),
+		"2 honest hosts":   Judge(calm, epoch(report.Epoch{HonestHostsPunished: 2}), nil),
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("want %q in %q", want, got)

@@ -35,9 +35,10 @@ const longestRun = time.Hour
 type world struct {
 	*stage.Stage
 	network
-	ctx  context.Context
-	fail context.CancelCauseFunc
-	log  *slog.Logger
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	log     *slog.Logger
+	monitor *monitor.Monitor
 
 	keepers, relays, hosts []*fault.Member
 }
@@ -70,7 +71,11 @@ func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Wri
 	if err != nil {
 		return nil, err
 	}
-	return report.FromFolder(dir)
+	r, err := report.FromFolder(dir)
+	if err == nil {
+		r.Accused = w.monitor.Accused()
+	}
+	return r, err
 }
 
 func (w *world) prepare(s *scenario.Scenario, dir string) (err error) {
@@ -104,6 +109,7 @@ func (w *world) play(procedures []Procedure) error {
 	}
 	defer operator.Close()
 	status, population := monitor.Start(w.ctx, operator), w.Scenario.Populate()
+	w.monitor = status
 	if err := w.startMembers(status, population); err != nil {
 		return err
 	}
