@@ -151,7 +151,7 @@ export class Invention {
   private nextVersion(): number {
     const { dice, books, replay } = this.scene;
     const { upgrade } = this.plan;
-    if (replay.closeOut || books.rules >= SIGNED_BATCHES) return SIGNED_BATCHES;
+    if (replay.closeOut || books.rules >= SIGNED_BATCHES) return Math.max(books.rules, SIGNED_BATCHES);
     // Batches of keepers that are not upgraded yet may follow the upgrade.
     if (books.rules > books.start.version) return dice.oneIn(8) ? books.start.version : books.rules;
     const phase = phaseOf(replay);

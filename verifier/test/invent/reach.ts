@@ -281,7 +281,8 @@ export const UNDER_A_MODULE: Situations = {
     epoch.dutiesExcused && hosts.some(({ payout }) => payout?.wrongVotes),
 };
 
-const inASettlement = (rules: number) => at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], Math.min(rules, 5) - 2);
+const inASettlement = (rules: number) =>
+  at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], Math.min(rules, 5) - 2);
 
 const POSTS_PER_QUARTER = 8;
 const NINTH_POST = "a ninth post in a quarter";
