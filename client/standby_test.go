@@ -145,3 +145,20 @@ func TestOnlyAPollDialsAStandbyAndOnlyIfServersHaveRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestAFalseAcknowledgementStopsNoCopyOfAnUrgentClaim(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		r := newStandbyRig(t, 100)
+		r.poll(Urgently(t.Context()), t)
+		for _, sound := range r.relays[1:] {
+			sound.delay.Store(int64(50 * time.Millisecond))
+		}
+		ctx, cancel := context.WithCancel(Urgently(t.Context()))
+		must[*pb.PostClaimResponse](t)(r.PostClaim(ctx, new(pb.PostClaimRequest)))
+		cancel()
+		time.Sleep(time.Second)
+		if copies := total(r.relays[1:], claimsOf); copies != 2 {
+			t.Errorf("the other servers got %d copies", copies)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -302,5 +303,15 @@ func TestOneKeeperWithholdsNoExport(t *testing.T) {
 				t.Error(err)
 			}
 		}
+	})
+}
+
+func TestKnownIssueAnOrderNeedsAWayToTwoKeepers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		network, mocks := startMocks(t, 5)
+		c, _ := newClient(t, network, mocks, Options{Dial: dialMocks(mocks[:1])})
+		_, err := c.PostOrder(t.Context(), aCredit)
+		knownbug.Want(t, err == nil, "all five keepers serve, and a credit through one gives %v", err)
 	})
 }

@@ -591,6 +591,8 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) |
 | 81, 89 | [Commands signed and believed what one keeper said](bug-81-one-keepers-word.md) |
 | 89 | [One keeper's refusal ended a call](bug-89a-one-keepers-refusal-ended-a-call.md) |
+| 89 | [One keeper's false news kept its hosts unpaid](bug-89b-false-news-kept-hosts-unpaid.md) |
+| 91 | [A relay refused a claim that it had got sealed](bug-91a-a-sealed-claim-was-too-late.md) |
 | 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
 | 87, 92 | [Commands said that a stolen key was out, and it was not](bug-87k-commands-left-a-stolen-key-working.md) |
 | 98 | [A debit took funds that too few keepers could confirm](bug-98k-a-debit-that-nobody-could-confirm.md) |

@@ -16,7 +16,7 @@ An agreement now takes in a roster that it learns meanwhile, and counts the keep
 
 **What stays.**
 
-- A running host still compares only chosen fields of its news.
+- A running host compares only chosen fields of its news, and [a test walks them all](bug-89b-false-news-kept-hosts-unpaid.md).
 - Paged look-ups other than lists of accounts are one keeper's word.
 - Of two keepers, the older is believed that the newer has not joined, while that one cannot be reached.
 - Through relays, a leaving keeper counts only if its own port can be reached.

@@ -26,7 +26,7 @@ func SameWork(a, b *pb.Epoch) bool {
 // SameTerms reports whether it also follows the same rules and timetable, up to the seal.
 func SameTerms(a, b *pb.Epoch) bool {
 	return SameWork(a, b) && a.GetRules() == b.GetRules() && a.GetVersion() == b.GetVersion() &&
-		a.GetDueAt() == b.GetDueAt() && a.GetSealAt() == b.GetSealAt()
+		a.GetDueAt() == b.GetDueAt() && a.GetSealAt() == b.GetSealAt() && a.GetWideOpenings() == b.GetWideOpenings()
 }
 
 // FitOneRevision reports whether a summary can become a later one with no new revision. Only deadlines creep forward without one.

@@ -62,10 +62,11 @@ type crossChecked struct {
 	// testing admits one pass at a time. It is no mutex, since virtual time stands still behind one.
 	testing chan struct{}
 
-	// news is the last answer to Watch, for the given host, and clock the time by those answers.
-	news  *pb.WatchResponse
-	host  []byte
-	clock clock
+	// news is the last answer to Watch, by some keepers for the given host, and clock the time by those answers.
+	news   *pb.WatchResponse
+	newsBy []uint64
+	host   []byte
+	clock  clock
 	// lookedUp is the last answer that a second keeper gave.
 	lookedUp news
 	// workTested is closed once the challenge and settings in news have been put to a second keeper.

@@ -67,11 +67,12 @@ func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
 	x.clock = x.clock.set(said.GetNow(), said.madeAfter)
 	moved := x.clock.now() - expected
 	sealedEarly := e.GetPhase() > pb.Phase_PHASE_WORK && said.GetNow() < e.GetSealAt()
-	surprises := !protocol.SameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs || !sameSigner(x.news, said.WatchResponse)
-	x.host, x.news = host, said.WatchResponse
+	surprises := !protocol.SameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs ||
+		otherCheckpoint(x.news, said.WatchResponse) || !sameRole(x.news, said.WatchResponse) || contradictsItself(e)
+	x.host, x.news, x.newsBy = host, said.WatchResponse, by
 	earlier := x.lookedUp
 	s := statement{about: "the epoch", by: by, test: func(_ context.Context, other *second) (finding, error) {
-		return x.testNews(said, by, earlier, other), nil
+		return x.testNews(said, earlier, other), nil
 	}}
 	if !protocol.SameWork(was, e) {
 		tested := make(chan struct{})
@@ -81,9 +82,9 @@ func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
 }
 
 // testNews compares an answer with a second keeper's later one, and with that of the test before, if there was one.
-func (x *crossChecked) testNews(said news, by []uint64, earlier news, other *second) finding {
+func (x *crossChecked) testNews(said, earlier news, other *second) finding {
 	later := other.seen
-	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) {
+	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) || otherCheckpoint(said.WatchResponse, later) {
 		return misleading
 	}
 	if falseTime(earlier, said, other.news()) {
@@ -97,12 +98,12 @@ func (x *crossChecked) testNews(said news, by []uint64, earlier news, other *sec
 	}
 	x.mu.Lock()
 	x.lookedUp = other.news()
-	newest := x.news
+	newest, by := x.news, x.newsBy
 	x.mu.Unlock()
 	// These may have changed a moment ago, so nobody is blamed.
 	has, is := newest.GetEpoch(), later.GetEpoch()
 	missesCall := has.GetNumber() == is.GetNumber() && has.GetCounts().GetCalled() == 0 && is.GetCounts().GetCalled() > 0
-	if newest == said.WatchResponse && (has.GetRevision() < is.GetRevision() || missesCall || poorer(newest, later) || hidesAddress(newest, later)) {
+	if has.GetRevision() < is.GetRevision() || missesCall || poorer(newest, later) || hidesAddress(newest, later) {
 		x.lookAgain(by)
 	}
 	return borneOut
@@ -112,10 +113,28 @@ func sameSigner(a, b *pb.WatchResponse) bool {
 	return bytes.Equal(a.GetStanding().GetAccount().GetSigner(), b.GetStanding().GetAccount().GetSigner())
 }
 
+// sameRole reports whether two answers agree on whether the host is to work, in which class and under which key.
+func sameRole(a, b *pb.WatchResponse) bool {
+	x, y := a.GetStanding(), b.GetStanding()
+	return sameSigner(a, b) && x.GetLeaving() == y.GetLeaving() && x.GetAccount().GetClass() == y.GetAccount().GetClass()
+}
+
+// otherCheckpoint reports whether two answers of one work phase differ on what its challenge signs.
+func otherCheckpoint(a, b *pb.WatchResponse) bool {
+	x, y := a.GetEpoch(), b.GetEpoch()
+	return protocol.SameAttempt(x, y) && x.GetPhase() == pb.Phase_PHASE_WORK && y.GetPhase() == pb.Phase_PHASE_WORK &&
+		protocol.RulesOf(y) >= protocol.Version5 && !bytes.Equal(a.GetCheckpointHash(), b.GetCheckpointHash())
+}
+
+// contradictsItself reports whether a summary has a challenge or a seed that its phase cannot have yet.
+func contradictsItself(e *pb.Epoch) bool {
+	return len(e.GetChallenge()) > 0 && e.GetPhase() < pb.Phase_PHASE_WORK || e.GetSeal() != nil && e.GetPhase() < pb.Phase_PHASE_VALIDATION
+}
+
 // falseEpoch reports whether no passing of time leads from one summary to the other.
 func falseEpoch(said, later *pb.Epoch) bool {
 	switch {
-	case said.GetRevision() > later.GetRevision() || said.GetNumber() > later.GetNumber():
+	case said.GetRevision() > later.GetRevision() || said.GetNumber() > later.GetNumber() || contradictsItself(said):
 		return true
 	case said.GetRevision() == later.GetRevision():
 		if !protocol.FitOneRevision(said, later) {
@@ -125,7 +144,8 @@ func falseEpoch(said, later *pb.Epoch) bool {
 		return said.GetNumber() == later.GetNumber() && said.GetAttempt() > later.GetAttempt()
 	}
 	falseWork := len(said.GetChallenge()) > 0 && (!protocol.SameWork(said, later) || protocol.ChallengeAt(said) != protocol.ChallengeAt(later) || said.GetWorkAt() > later.GetWorkAt() || said.GetSealAt() > later.GetSealAt())
-	return falseWork || said.GetPhase() > later.GetPhase() || said.GetSeal() != nil && !proto.Equal(said.GetSeal(), later.GetSeal())
+	falseLayout := protocol.RulesOf(said) == protocol.RulesOf(later) && said.GetWideOpenings() != later.GetWideOpenings()
+	return falseWork || falseLayout || said.GetPhase() > later.GetPhase() || said.GetSeal() != nil && !proto.Equal(said.GetSeal(), later.GetSeal())
 }
 
 // falseStanding is falseEpoch for the host's own place.
@@ -136,7 +156,7 @@ func falseStanding(said, later *pb.WatchResponse) bool {
 		return false
 	case !sameSigner(said, later):
 		return len(b.GetAccount().GetOwner()) == 0 // only an owner replaces a key, which drops the claim
-	case falseClass(a, b, len(later.GetEpoch().GetClasses()) > 0):
+	case falseClass(a, b, len(later.GetEpoch().GetClasses()) > 0), a.GetLeaving() && !b.GetLeaving():
 		return true
 	case said.GetEpoch().GetSeal() != nil:
 		return a.GetScore() != b.GetScore() || !bytes.Equal(a.GetRoot(), b.GetRoot()) || !proto.Equal(a.GetSeat(), b.GetSeat()) || a.GetOpened() && !b.GetOpened()
@@ -148,7 +168,7 @@ func falseStanding(said, later *pb.WatchResponse) bool {
 func falseClass(said, later *pb.Standing, hasClasses bool) bool {
 	a, b := said.GetAccount(), later.GetAccount()
 	otherClass := a.GetClass() != b.GetClass() && (said.GetScore() > 0) == (later.GetScore() > 0)
-	return hasClasses && (otherClass || a.GetWeight() != b.GetWeight())
+	return otherClass || hasClasses && a.GetWeight() != b.GetWeight()
 }
 
 func (s *second) news() news { return news{s.seen, s.askedAt, s.heardAt} }

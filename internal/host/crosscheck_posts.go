@@ -3,13 +3,11 @@ package host
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/vote"
 )
 
 // workTestParts bounds how long a claim waits for the test of its terms, as a part of the time to the seal.
@@ -122,11 +120,10 @@ func (x *crossChecked) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*
 		without, x.otherBriefs = x.briefsFrom, false
 	}
 	x.mu.Unlock()
-	answer, by, err := askTwiceIfRefused(ctx, x, without, func(ctx context.Context, k Keeper) (*pb.GetBriefsResponse, error) { return k.GetBriefs(ctx, r) })
+	answer, withheld, by, err := x.usableBriefs(ctx, r, without)
 	if err != nil {
 		return nil, err
 	}
-	withheld := unanswered(r, answer)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.briefsFrom = by
@@ -149,23 +146,31 @@ func (x *crossChecked) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*
 	return answer, nil
 }
 
-// unanswered returns the claims that an answer neither briefs nor calls done: all of them, if it is damaged.
-func unanswered(r *pb.GetBriefsRequest, answer *pb.GetBriefsResponse) (claims []uint32) {
-	size, briefs, done := vote.BriefSize(r.GetRound()), answer.GetBriefs(), answer.GetDone()
-	for _, claim := range r.GetClaims() {
-		switch {
-		case len(done) > 0 && done[0] == claim:
-			done = done[1:]
-		case len(briefs) >= size && binary.BigEndian.Uint32(briefs) == claim:
-			briefs = briefs[size:]
-		default:
+// unanswered returns the claims that an answer neither briefs nor calls done, or fails if it is damaged.
+func unanswered(r *pb.GetBriefsRequest, answer *pb.GetBriefsResponse) (claims []uint32, err error) {
+	err = readBriefs(r.GetRound(), r.GetClaims(), func(claim uint32) uint32 { return claim }, answer, func(claim uint32, b briefing) {
+		if !b.done && b.brief == nil {
 			claims = append(claims, claim)
 		}
+	})
+	return claims, err
+}
+
+// usableBriefs asks a second keeper if the first one's answer is damaged.
+func (x *crossChecked) usableBriefs(ctx context.Context, r *pb.GetBriefsRequest, without []uint64) (
+	answer *pb.GetBriefsResponse, withheld []uint32, by []uint64, err error,
+) {
+	for range 2 {
+		answer, by, err = askTwiceIfRefused(ctx, x, without, func(ctx context.Context, k Keeper) (*pb.GetBriefsResponse, error) { return k.GetBriefs(ctx, r) })
+		if err != nil {
+			break
+		}
+		if withheld, err = unanswered(r, answer); err == nil || len(by) == 0 {
+			break
+		}
+		without = by
 	}
-	if len(briefs)+len(done) > 0 {
-		return r.GetClaims()
-	}
-	return claims
+	return answer, withheld, by, err
 }
 
 // briefsAny reports whether the keeper wants the host's vote on any of some claims of a request.

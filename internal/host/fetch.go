@@ -185,44 +185,73 @@ type delivery struct {
 
 var errDamagedBriefs = errors.New("the briefs that arrived are damaged")
 
-// unpack reads the answer to a request for a batch of duties, which are sorted by claim.
-func unpack(rules *vote.Round, batch []duty, response *pb.GetBriefsResponse) (delivery, error) {
-	briefs, err := vote.ParseBriefs(response.GetBriefs(), rules.Number)
+// briefing is what an answer says of one claim. It has no brief if the claim is done, or not ready.
+type briefing struct {
+	brief          *vote.Brief
+	finding        *pb.Finding
+	done, unopened bool
+}
+
+// readBriefs hands take the briefing of each thing that was asked about. After an error they are void.
+func readBriefs[T any](round uint32, asked []T, claimOf func(T) uint32, response *pb.GetBriefsResponse, take func(T, briefing)) error {
+	briefs, err := vote.ParseBriefs(response.GetBriefs(), round)
 	if err != nil {
-		return delivery{}, errors.Join(errDamagedBriefs, err)
+		return errors.Join(errDamagedBriefs, err)
 	}
 	// Every list in the answer is in the order asked for.
 	done, unopened, findings := response.GetDone(), response.GetUnopened(), response.GetFindings()
-	got := delivery{tasks: make([]task, 0, len(briefs))}
-	for _, d := range batch {
-		if len(done) > 0 && done[0] == d.claim() {
-			done = done[1:]
-			got.done++
-			continue
+	for _, item := range asked {
+		var b briefing
+		switch claim := claimOf(item); {
+		case len(done) > 0 && done[0] == claim:
+			b.done, done = true, done[1:]
+		case len(briefs) > 0 && briefs[0].Claim == claim:
+			b.brief, briefs = &briefs[0], briefs[1:]
+			if len(unopened) > 0 && unopened[0] == claim {
+				b.unopened, unopened = true, unopened[1:]
+			}
+			if len(findings) > 0 && findings[0].GetClaim() == claim && wellFormed(findings[0]) {
+				b.finding, findings = findings[0], findings[1:]
+			}
 		}
-		if len(briefs) == 0 || briefs[0].Claim != d.claim() {
-			got.notReady = append(got.notReady, d)
-			continue
-		}
-		t := newTask(rules, d, briefs[0])
-		briefs = briefs[1:]
-		if len(unopened) > 0 && unopened[0] == d.claim() {
-			unopened, t.rank = unopened[1:], rankUnopened
-		}
-		if len(findings) > 0 && findings[0].GetClaim() == d.claim() && wellFormed(findings[0]) {
-			t.Finding, t.Samples, t.rank = findings[0], vote.Only(int(findings[0].GetSample())), rankFalse
-			findings = findings[1:]
-		}
-		if len(t.slots) == 0 {
-			got.done++
-			continue
-		}
-		got.tasks = append(got.tasks, t)
+		take(item, b)
 	}
 	if len(briefs)+len(done)+len(unopened)+len(findings) > 0 {
-		return delivery{}, errDamagedBriefs
+		return errDamagedBriefs
+	}
+	return nil
+}
+
+// unpack reads the answer to a request for a batch of duties, which are sorted by claim.
+func unpack(rules *vote.Round, batch []duty, response *pb.GetBriefsResponse) (delivery, error) {
+	got := delivery{tasks: make([]task, 0, min(len(batch), len(response.GetBriefs())/vote.BriefSize(rules.Number)))}
+	if err := readBriefs(rules.Number, batch, duty.claim, response, func(d duty, b briefing) { got.add(rules, d, b) }); err != nil {
+		return delivery{}, err
 	}
 	return got, nil
+}
+
+func (got *delivery) add(rules *vote.Round, d duty, b briefing) {
+	switch {
+	case b.done:
+		got.done++
+		return
+	case b.brief == nil:
+		got.notReady = append(got.notReady, d)
+		return
+	}
+	t := newTask(rules, d, *b.brief)
+	if b.unopened {
+		t.rank = rankUnopened
+	}
+	if b.finding != nil {
+		t.Finding, t.Samples, t.rank = b.finding, vote.Only(int(b.finding.GetSample())), rankFalse
+	}
+	if len(t.slots) == 0 {
+		got.done++
+		return
+	}
+	got.tasks = append(got.tasks, t)
 }
 
 func wellFormed(f *pb.Finding) bool {

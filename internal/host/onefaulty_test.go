@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -194,6 +196,11 @@ func liesToHosts() map[string]lie {
 		"gives false briefs":      falseBriefs,
 		"hides its false briefs":  falseBriefs.and(falseReceipt),
 		"hides the briefs":        inPlaceOf(func(*pb.GetBriefsRequest) (proto.Message, error) { return new(pb.GetBriefsResponse), nil }),
+		"invents a finding": altering(func(a *pb.GetBriefsResponse) {
+			if len(a.GetBriefs()) > 0 {
+				a.Findings = []*pb.Finding{{Claim: binary.BigEndian.Uint32(a.GetBriefs()), OpenedOutput: make([]byte, puzzle.OutputSize)}}
+			}
+		}),
 		"calls the duties done": inPlaceOf(func(r *pb.GetBriefsRequest) (proto.Message, error) {
 			return &pb.GetBriefsResponse{Done: r.GetClaims()}, nil
 		}),

@@ -36,7 +36,7 @@ func (l *Ledger) restartWork() {
 }
 
 func (s *state) planClaim(posted *pb.Claim) (change, error) {
-	if s.repeatsSealedClaim(posted) {
+	if s.hasRules6() && s.RepeatsSealedClaim(posted) {
 		return nil, nil
 	}
 	if err := s.needWork(posted); err != nil {
@@ -86,9 +86,9 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	}, nil
 }
 
-// repeatsSealedClaim reports whether a post that comes after the seal is a copy of one that made it.
-func (s *state) repeatsSealedClaim(posted *pb.Claim) bool {
-	if !s.hasRules6() || s.phase() <= pb.Phase_PHASE_WORK || posted.GetEpoch() != s.number() || !bytes.Equal(posted.GetChallenge(), s.summary.GetChallenge()) {
+// RepeatsSealedClaim reports whether a post that comes after the seal is a copy of one that made it.
+func (s *state) RepeatsSealedClaim(posted *pb.Claim) bool {
+	if s.phase() <= pb.Phase_PHASE_WORK || posted.GetEpoch() != s.number() || !bytes.Equal(posted.GetChallenge(), s.summary.GetChallenge()) {
 		return false
 	}
 	h := s.bank.of(posted.GetHost()).read()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -162,19 +163,29 @@ func stayingKeepers(current, next *pb.Roster) []*pb.Keeper {
 
 // chooseHandover returns the handover that the most keepers confirm, if those can sign without the others.
 // Only its receiver can check a piece of a deal. So while any rejects its pieces, each dealer in turn is left out.
+// A bad dealer that then complains looks like its own victim, so the last choice leaves out all who have complained, and wins a tie.
 func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
 	staying := stayingKeepers(current, next)
 	var best *pb.Handover
 	var mostConfirmed int
 	var bestFailures error
-	for _, chosen := range choicesOfDeals(deals, len(current.GetCommits())) {
+	var complained sync.Map
+	var rejected atomic.Bool
+	byComplainer := func(deal []byte) bool {
+		dealer, _ := keys.Ceremony(next, current.GetCommits()).Check(deal) // collectDeals has checked it
+		_, has := complained.Load(dealer)
+		return has
+	}
+	for chosen := range choicesOfDeals(deals, len(current.GetCommits()), byComplainer) {
 		handover, err := keys.NewHandover(next, current.GetCommits(), chosen)
 		if err != nil {
 			return nil, err
 		}
-		var rejected atomic.Bool
 		confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
 			err := prepare(k, handover)
+			if err != nil {
+				complained.Store(k.GetId(), true)
+			}
 			if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED {
 				rejected.Store(true)
 			}
@@ -183,7 +194,7 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 		if len(confirmed) >= mostConfirmed {
 			best, mostConfirmed, bestFailures = handover, len(confirmed), failures
 		}
-		if !rejected.Load() {
+		if !rejected.Load() || len(confirmed) == len(staying) {
 			break
 		}
 	}
@@ -194,15 +205,22 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 	return best, nil
 }
 
-// choicesOfDeals returns the first deals that are enough. If there is a spare one, it then takes the place of each in turn.
-func choicesOfDeals(deals [][]byte, threshold int) [][][]byte {
-	choices := [][][]byte{deals[:threshold]}
-	if len(deals) > threshold {
+// choicesOfDeals yields the first deals that are enough. If there is a spare one, it then takes the place of each in turn.
+// Last come those that are not in doubt by then, if they are enough.
+func choicesOfDeals(deals [][]byte, threshold int, inDoubt func(deal []byte) bool) iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		if !yield(deals[:threshold]) || len(deals) == threshold {
+			return
+		}
 		for leftOut := range threshold {
-			choices = append(choices, slices.Concat(deals[:leftOut], deals[leftOut+1:threshold+1]))
+			if !yield(slices.Concat(deals[:leftOut], deals[leftOut+1:threshold+1])) {
+				return
+			}
+		}
+		if rest := slices.DeleteFunc(slices.Clone(deals), inDoubt); len(rest) >= threshold {
+			yield(rest[:threshold])
 		}
 	}
-	return choices
 }
 
 // prepare returns nil once a keeper has stored a handover, and has confirmed its new share.

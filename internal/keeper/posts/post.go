@@ -99,7 +99,7 @@ func (s *Intake) PostAll(ctx context.Context, commands []*pb.Command) ([]ledger.
 	s.withholdUnlessBackedUp(ctx, posts)
 	results := make([]ledger.Result, len(posts))
 	for i, p := range posts {
-		results[i] = s.answerIfSettled(ctx, p)
+		results[i] = s.answer(ctx, p)
 		// A repeat proves nothing of its sender: anyone can take an old order from an export.
 		if p.result.Changes && p.class != admit.Newcomer {
 			serve.Recognize(ctx, p.signer)

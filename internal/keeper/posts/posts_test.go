@@ -125,3 +125,16 @@ func TestOfRepeatsOnlyALoggedBallotNeedsNoQuorumRead(t *testing.T) {
 		t.Errorf("the claim's repeat is %+v, and the ballot's %+v", claim, ballot)
 	}
 }
+
+func TestACopyOfASealedClaimIsNotTooLateUnderRules5(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Rules: protocol.Version5})
+	s, h := New(Config{Network: n.Network, Core: &instantCore{Net: n}}), n.Hosts[0]
+	raise, sealed := h.ClaimCommand(h.Work(257, 257)), h.ClaimCommand(h.Work(256, 256))
+	n.Post(sealed)
+	n.Seal()
+	for command, want := range map[*pb.Command]pb.Reason{sealed: pb.Reason_REASON_UNSPECIFIED, raise: pb.Reason_REASON_TOO_LATE} {
+		if err := s.answer(t.Context(), &post{command: command, result: n.Post(command)}).Err; pb.ReasonOf(err) != want {
+			t.Errorf("a score of %d gives %v", command.GetClaim().GetScore(), err)
+		}
+	}
+}

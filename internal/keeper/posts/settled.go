@@ -14,10 +14,22 @@ import (
 
 const ballotReaders = 2
 
-// answerIfSettled returns a post's result, unless that refuses a ballot which its settled epoch has. That gets its first receipt.
+// answer returns a post's result, unless that calls a copy of one too late which has counted.
+func (s *Intake) answer(ctx context.Context, p *post) ledger.Result {
+	if pb.ReasonOf(p.result.Err) != pb.Reason_REASON_TOO_LATE {
+		return p.result
+	}
+	// From version 6 on, the rules themselves say so.
+	if claim := p.command.GetClaim(); claim != nil && s.Core.View().RepeatsSealedClaim(claim) {
+		return ledger.Result{}
+	}
+	return s.answerIfSettled(ctx, p)
+}
+
+// answerIfSettled returns a late post's result, unless it is a ballot which its settled epoch has. That gets its first receipt.
 func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
 	b := p.command.GetBallot()
-	if b.GetEpoch() == 0 || pb.ReasonOf(p.result.Err) != pb.Reason_REASON_TOO_LATE {
+	if b.GetEpoch() == 0 {
 		return p.result
 	}
 	if !bytes.Equal(b.GetSigner(), s.Core.View().Account(hex.EncodeToString(b.GetValidator())).GetSigner()) {

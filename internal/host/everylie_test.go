@@ -1,0 +1,106 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/wire/wiretest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// wantPaidDespite plays a short epoch, whose work takes half its phase, with a lie told by the host's own keeper.
+func wantPaidDespite(t *testing.T, told lie) {
+	const workSeconds = 16
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = workSeconds*1000, 16_000, 4000 }, equalWeights(2)...)
+		keepers := newFiveKeepers(r)
+		keepers.all[0].lie = told
+		h := r.start(0, Plan{Target: testScore, Rate: 2 * testScore / workSeconds}, keepers.install, func(c *Config) { c.RestWhenLeased = true })
+		r.start(1, honest)
+		if r.wantPaid(r.settle(), 0, testScore); t.Failed() {
+			t.Log(h.log.String())
+		}
+	})
+}
+
+// trueAnswers returns all that a sound keeper tells a host in that epoch.
+func trueAnswers(t *testing.T) (answers []proto.Message) {
+	var mu sync.Mutex
+	wantPaidDespite(t, altering(func(answer proto.Message) {
+		mu.Lock()
+		defer mu.Unlock()
+		answers = append(answers, proto.Clone(answer))
+	}))
+	return answers
+}
+
+func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
+	truths := trueAnswers(t)
+	always := func(proto.Message) bool { return true }
+	afterTheSeed := func(m proto.Message) bool { return sealed(m.(*pb.WatchResponse).GetEpoch()) }
+	for _, target := range []struct {
+		kind proto.Message
+		when string
+		is   func(proto.Message) bool
+	}{
+		{new(pb.WatchResponse), "always", always},
+		{new(pb.WatchResponse), "after the seed", afterTheSeed},
+		{new(pb.PostClaimResponse), "always", always},
+		{new(pb.PostOpeningResponse), "always", always},
+		{new(pb.GetBriefsResponse), "always", always},
+		{new(pb.GetProgressResponse), "always", always},
+		{new(pb.PostBallotResponse), "always", always},
+	} {
+		for _, l := range wiretest.Lies(target.kind) {
+			tell := func(answer proto.Message) {
+				if proto.MessageName(answer) == proto.MessageName(target.kind) && target.is(answer) {
+					l.Tell(answer)
+				}
+			}
+			changes := func(truth proto.Message) bool {
+				told := proto.Clone(truth)
+				tell(told)
+				return !proto.Equal(told, truth)
+			}
+			if slices.ContainsFunc(truths, changes) {
+				t.Run(fmt.Sprint(proto.MessageName(target.kind).Name(), ".", l.Name, " ", target.when), func(t *testing.T) {
+					t.Parallel()
+					wantPaidDespite(t, altering(tell))
+				})
+			}
+		}
+	}
+}
+
+func (n *fiveKeepers) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
+	return answerAs(ctx, n.home.Load(), r, n.record.GetProgress)
+}
+
+// These keepers get no copies of a closing post, as in a crowd that has no room for them.
+func TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise(t *testing.T) {
+	scoreDespite := func(told lie) (score uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, testScore)
+			keepers, sealAt := newFiveKeepers(r), r.until(working).GetSealAt()
+			keepers.all[0].lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
+				if told == nil || r.clock.now() < sealAt-1000 {
+					return truth()
+				}
+				return told(request, truth)
+			}
+			r.start(0, Plan{Target: 100 * testScore, Rate: 50}, keepers.install)
+			score = r.net.Hosts[0].In(r.settle()).GetClaim().GetScore()
+		})
+		return score
+	}
+	full := scoreDespite(nil)
+	got := scoreDespite(liesToHosts()["acknowledges a claim"])
+	knownbug.Want(t, got >= full, "the host was paid for %d of %d", got, full)
+}

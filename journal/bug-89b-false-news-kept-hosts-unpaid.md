@@ -1,0 +1,27 @@
+# One keeper's false news kept its hosts unpaid
+
+**Found by** a model tester, whose mock altered one field of its answers to `Watch`. A test that walks the schema then found the last four rows.
+
+| false field | how it showed | fix |
+| --- | --- | --- |
+| `account.class` | Every claim was refused, in a network with no classes. | Always compared with a second keeper's. |
+| `standing.leaving` | The host made no claim. | Compared, and at once when it changes. |
+| `epoch.wide_openings` | The claim was not opened. | The same. |
+| `checkpoint_hash` | The host refused the challenge, and asked the same keeper again. | The same. |
+| an earlier `epoch.phase` | The host was not paid in full. | A phase must fit the challenge and the seed. |
+| an earlier `epoch.revision` | The host took true news for stale, and never opened its claim. | It asks elsewhere whenever its newest answer is behind. Before, only if that very answer was under test, which a quick liar prevented. |
+| a damaged finding in briefs | The host asked the same keeper until the window closed. | One reader serves the host and its check, and a second keeper is asked at once. |
+
+**Cause.** A host compared chosen fields, and nothing showed which were missing.
+
+Comparing every field by default was weighed. Many of an epoch's fields change with no new revision, and each that was wrongly listed would accuse sound keepers. So the test guards the list instead.
+
+**Test.** `TestNoFalseFieldCostsAHostItsPay` plays an epoch for each way to hide or alter each field of each answer, about 1,050 in 30 s of CPU. It tells one lie at a time, in a network with no classes, pool or module.
+
+**Cost.** One more look-up when a host's class or goodbye changes.
+
+## Three older doubts
+
+- A false high revision was said to blind a host for 30 s. A second keeper exposes it, as the same test shows.
+- A false acknowledgement of the closing raise costs nothing while that post goes to further servers (`TestAFalseAcknowledgementStopsNoCopyOfAnUrgentClaim`). Above 25,000 claims there may be no room for copies, and there is no time to ask afterwards. That stays: `TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise` loses 2.3% of an epoch's pay.
+- A dealer could spoil one keeper's piece, and complain of each handover that left it out. All choices then tied, and the sound keeper could end with no share. The last choice now leaves out every keeper that has complained, and wins a tie. `TestOneFaultyDealerBlocksNoChangeOfKeepers` has that dealer. It takes two spare deals, so with fewer than five keepers up the two still cannot be told apart (`TestKnownIssueABadDealerAmongFourLeavesAKeeperNoShare`).
