@@ -89,6 +89,9 @@ func TestLatenessThatLeavesAClaimUndecidedIsPaidOnlyIfAKeeperHeldTheVote(t *test
 		beat(n, 0, 1, 2, 3, 4)
 		n.Now++
 		accept(t, n.LogAs(keeper, ballotOf(n.Hosts[0], n.Honest))[0])
+		if !paid {
+			n.Settle()
+		}
 		equal(t, "undecided claims", n.Settled.Summary().GetCounts().GetUndecided(), 2)
 		wantPaidInFull(t, n.Settled, paid, n.Hosts[0])
 	}
@@ -166,12 +169,12 @@ func TestAHeldBallotIsPaidThoughItsCopyCameFirst(t *testing.T) {
 	beat(n, 0, 1, 2, 3, 4)
 	n.Now++
 	held, late := ballotOf(n.Hosts[0], n.Honest), ballotOf(n.Hosts[1], n.Honest)
-	accept(t, n.LogAs(prompt, held)[0])
+	accept(t, n.LogAs(prompt, held, late)[0])
 	equal(t, "a prompt keeper logs a copy", n.Open().PreviewAt(prompt, held).Changes, false)
 	equal(t, "its holder does", n.Open().PreviewAt(behind, held).Changes, true)
 	accept(t, n.LogAs(behind, held)[0])
 	equal(t, "it does so twice", n.Open().PreviewAt(behind, held).Changes, false)
-	accept(t, n.LogAs(prompt, late)[0])
+	n.Settle()
 	wantPaidInFull(t, n.Settled, true, n.Hosts[0])
 	wantPaidInFull(t, n.Settled, false, n.Hosts[1])
 }

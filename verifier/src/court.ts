@@ -2,6 +2,7 @@
 import { Basis, Outcome, type Ballot, type Call, type Opening, type Ruling } from "../gen/assay/v1/record_pb.js";
 import { castBallot } from "./ballots.js";
 import { FIRST_SLOTS, quorum } from "./draw.js";
+import { lostQuorumToLateness } from "./duties.js";
 import { demand } from "./errors.js";
 import { at, same } from "./frame.js";
 import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
@@ -53,9 +54,10 @@ export class Court {
   private get awaitsVotes(): boolean {
     const { books, deadlines } = this.sealed;
     if (books.rules < 5 || deadlines.dutiesExcused || deadlines.passed.secondDeadline) return false;
-    return this.trials.some(
-      ({ isOwed, hasFirstCommittee, first }) => isOwed && hasFirstCommittee && first.silent > first.lateValid.size,
-    );
+    const awaits = (first: Committee) =>
+      first.silent > first.lateValid.size ||
+      (books.rules >= 6 && lostQuorumToLateness(first) && [...first.lateValid.values()].includes(false));
+    return this.trials.some(({ isOwed, hasFirstCommittee, first }) => isOwed && hasFirstCommittee && awaits(first));
   }
 
   private get isCongested(): boolean {

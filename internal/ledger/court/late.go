@@ -109,8 +109,18 @@ func (s *Sitting) paidLate(round uint32, p committee.Place) bool {
 	case round == protocol.SecondRound, s.late[p.Claim].held.has(p.Slot):
 		return true
 	}
-	timely := s.tally(p.Claim, round).valid
-	return timely >= quorum || timely+late.len() < quorum // guard: decisive-lateness
+	return !s.lostQuorumToLateness(p.Claim) // guard: decisive-lateness
+}
+
+func (s *Sitting) lostQuorumToLateness(claim uint32) bool {
+	timely := s.tally(claim, protocol.FirstRound).valid
+	return timely < quorum && timely+s.lateValid(claim, protocol.FirstRound).len() >= quorum
+}
+
+// awaitsCopies reports whether a claim has late votes that are paid only if a keeper that held them still logs its copy.
+func (s *Sitting) awaitsCopies(claim uint32) bool {
+	late := &s.late[claim]
+	return protocol.RulesOf(s.Epoch) >= protocol.Version6 && late.valid != late.held && s.lostQuorumToLateness(claim)
 }
 
 // allVotesAreIn reports whether every owed slot of a first committee has voted, in time or late. All claims must be closed.
@@ -118,7 +128,7 @@ func (s *Sitting) allVotesAreIn() bool {
 	for ; int(s.complete) < len(s.claims); s.complete++ {
 		t := s.tally(s.complete, protocol.FirstRound)
 		cast := t.valid + t.invalid + s.lateValid(s.complete, protocol.FirstRound).len()
-		if cast < committee.Slots && s.dueOf(s.complete, protocol.FirstRound) == voteDue {
+		if (cast < committee.Slots || s.awaitsCopies(s.complete)) && s.dueOf(s.complete, protocol.FirstRound) == voteDue {
 			return false
 		}
 	}
