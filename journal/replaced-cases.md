@@ -1,5 +1,7 @@
 # The finders' cases that no longer pass
 
+Many of the tests that this page calls looser have since been [restored](bug-108-loosened-tests.md).
+
 Each bug of 12f23fd came with cases: 154 scripts, outside this repository, that play it on the real programs. Seven fail every time at 9181ff8.
 Five take a step that a fix has changed, one cannot see a process end, and one shows a limit.
 

@@ -60,8 +60,13 @@ test("both verifiers agree with a network that runs modules, and neither takes a
   const items: Item[] = [];
   for await (const item of readItems(join(exports, "epoch-1"))) items.push(item);
   const holders = holdersIn(items);
-  // Both checkpoints and the order, which a keeper that is asked to confirm it may log again.
-  assert.ok(holders.length >= 3);
+  // Both checkpoints and one order, which each keeper that is asked to confirm it may log once.
+  const logged = items.flatMap((item) =>
+    item.case === "entry" ? holdersIn([item]).map((order) => ({ order, keeper: item.value.batch?.keeper })) : [],
+  );
+  assert.ok(logged.length > 0);
+  assert.equal(holders.length, 2 + new Set(logged.map(({ keeper }) => keeper)).size);
+  for (const { order } of logged) assert.deepEqual(order, logged[0]?.order);
   for (const holder of holders) {
     const { module } = holder;
     for (const other of [EMPTY, module.subarray(1)]) {

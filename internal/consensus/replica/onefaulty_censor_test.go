@@ -49,6 +49,18 @@ func TestOneFaultyLeaderThatDropsProposalsIsDeposed(t *testing.T) {
 	}
 }
 
+func TestOneFaultyLeaderThatDropsProposalsBySenderHoldsNoneBack(t *testing.T) {
+	for _, count := range []int{3, 5} {
+		for _, itemOf := range []func(string) string{small, large} {
+			c := naming(t, count)
+			c.divert = func(m Message) bool { return m.kind != kindPlea && censor(2, 3)(m) }
+			if took := c.insist(time.Minute, itemOf, 2, 3); took > 6*time.Second {
+				t.Errorf("%d keepers took %v over proposals of %d bytes", count, took, len(itemOf("")))
+			}
+		}
+	}
+}
+
 func TestOneFaultyLeadersOnlyVictimSendsItsHostsElsewhere(t *testing.T) {
 	c := naming(t, 5)
 	c.divert = censor(2)

@@ -34,7 +34,7 @@ func (w *world) planGrayFault() {
 	})
 }
 
-// cripple gives one keeper a lasting fault. The others must carry on, and it alone must send its hosts away and say why.
+// cripple gives one keeper a lasting fault. The others must carry on, and of the members it alone must send its hosts away and say why.
 func (w *world) cripple(crippled *process) {
 	w.note("crippled", crippled.id)
 	length, from, drawn := grayLength, w.auditor.ledger.View().Number(), w.timeDrawn()
@@ -49,13 +49,18 @@ func (w *world) cripple(crippled *process) {
 		}
 		for _, p := range w.running() {
 			s := p.node.Status()
-			sendsHostsAway := s.Lagging || s.Leader == 0
-			if sendsHostsAway != (p == crippled) || sendsHostsAway != (s.Waiting != "") {
+			sendsHostsAway, removed := s.Lagging || s.Leader == 0, w.orderedOut(p.id) && !slices.Contains(s.Members, p.id)
+			if sendsHostsAway != (p == crippled || removed) || sendsHostsAway != (s.Waiting != "") {
 				w.fail("progress", "keeper %d has the fault, and keeper %d has %+v", crippled.id, p.id, s)
 			}
 		}
 		w.heal()
 	})
+}
+
+// orderedOut reports whether the operator has ordered a roster without a keeper.
+func (w *world) orderedOut(id uint64) bool {
+	return id != 0 && !slices.Contains(w.operator.members, id)
 }
 
 // strandCopy lets a large proposal reach only the leader. An election would also mend that, but none may be needed.
@@ -68,7 +73,8 @@ func (w *world) strandCopy(proposer *process) {
 	proposer.do(proposer.proposeLarge)
 	w.net.cut = links[bool]{}
 	w.after(2*phase, func() {
-		if after := proposer.node.Status(); after.Term != before.Term || after.Waiting != "" {
+		after := proposer.node.Status()
+		if after.Term != before.Term && !w.orderedOut(before.Leader) || after.Waiting != "" && !w.orderedOut(proposer.id) {
 			w.fail("progress", "after a lost copy, %+v became %+v", before, after)
 		}
 		w.heal()

@@ -113,12 +113,22 @@ func (a *auditor) logs() (logs []*history.Log) {
 
 func TestKeysKeepToTheirGrantsBesideFaults(t *testing.T) {
 	t.Parallel()
+	playKeys(t, (*world).planStorm, 0, *keySchedules)
+}
+
+func TestKeysKeepToTheirGrantsBesideALoneGrayFault(t *testing.T) {
+	t.Parallel()
+	playKeys(t, (*world).planGrayFault, *keySchedules, *keySchedules*2/3)
+}
+
+// playKeys plays some schedules in which keys and keepers change.
+func playKeys(t *testing.T, plan func(*world), first, count uint64) {
 	total := tally{counts: map[string]int{}}
-	for seed := range *keySchedules {
+	for seed := first; seed < first+count; seed++ {
 		k := &keyholders{answers: map[string]bool{}, recovers: seed%2 == 1}
 		result, err := run(seed, nil, phase, func(w *world) {
 			k.world, w.operator.changed = w, k.recovers
-			w.planStorm()
+			plan(w)
 			w.after(w.between(0, phase), w.changeKeepers)
 			w.every(pollInterval, k.act)
 		})

@@ -16,7 +16,7 @@ import (
 // breaks has the promise that the judge must name, for the bugs that only it can catch.
 var breaks = map[string]string{
 	"count a late vote": "P2", "count a slot's vote twice": "P2", "count a vote on another's slot": "P2", "take any tag as valid": "P2",
-	"settle with claims open": "P9",
+	"settle with claims open": "P9", "settle when only votes are in": "P9",
 }
 
 // TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects
@@ -61,4 +61,5 @@ func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 // playedBy names the test for each bug that plain schedules cannot meet.
 var playedBy = map[string]string{
 	"give out a draw ahead of time": "TestMarkets", "fill an entry with a flipped copy": "TestBurstsFromBadMemory",
+	"give grace without end": "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
 }

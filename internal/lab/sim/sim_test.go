@@ -92,6 +92,42 @@ func TestTwoAndSixKeepersBearStorms(t *testing.T) {
 	}
 }
 
+// No keeper rules before the second deadline, when the votes are over and the claims still open.
+func TestAnEpochWaitsForKeepersThatRuleLate(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		result, err := run(seed, nil, phase, func(w *world) {
+			usual := w.jobTime
+			w.jobTime = 6 * phase
+			w.after(6*phase, func() { w.jobTime = usual; w.heal() })
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+		}
+	}
+}
+
+// Each stall would earn more grace than the rest after it uses up, so only the bound on grace lets the epoch end.
+func TestAnEpochSettlesThroughLongStalls(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		result, err := run(seed, nil, phase, func(w *world) {
+			stalling := false
+			w.every(pollInterval, func() {
+				if open := w.auditor.ledger.View(); !stalling && open.Summary().GetDeadline() != 0 {
+					stalling = true
+					w.stallAgainAndAgain(2*phase, phase/2)
+					w.healOnceSettled(open.Number(), 200*phase)
+				}
+			})
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+		}
+		t.Log(result.Counts["stall"], "stalls")
+	}
+}
+
 // TestSchedules runs a quick set. For a long run:
 //
 //	go test ./internal/lab/sim -run Schedules -v -timeout 0 -schedules 100000

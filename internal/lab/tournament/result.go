@@ -111,7 +111,7 @@ func (m *match) checkPadding(h *pb.HostRecord, p *player) {
 		return
 	}
 	m.Padded++
-	if 10*p.score >= 11*p.done && m.strategy.Bug == NoBug {
+	if 10*p.score >= 11*p.done && m.strategy.Bug != EveryonesBug {
 		m.tb.Fatalf("a claim with %d units of work behind it was paid: {%v}", p.done, h)
 	}
 }

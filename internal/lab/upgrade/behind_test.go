@@ -45,7 +45,7 @@ func foundMarket(t *testing.T, program string) *market {
 	m := &market{t, ctx, setup.Layout(t.TempDir()), map[string][]string{}, map[string]*process.Process{}}
 	hosts := filepath.Join(t.TempDir(), "hosts.csv")
 	check(t, os.WriteFile(hosts, []byte("name,weight\nprompt,768\nlate,256\n"), 0o600))
-	founding := fmt.Sprintf("init --deal --dir . --hosts %s --cost 1 --min-score 256 --work 6s --validation 6s --escalation 4s --period 1s", hosts)
+	founding := fmt.Sprintf("init --deal --dir . --hosts %s --cost 1 --min-score 256 --work 4s --validation 4s --escalation 4s --period 1s", hosts)
 	for id := uint64(1); id <= 5; id++ {
 		founding += fmt.Sprintf(" %s,%s", m.address(), m.address())
 		m.args[fmt.Sprint("keeper-", id)] = []string{"keeper", "--keys", string(m.layout.Keys(id)), "--data", m.layout.Data(id)}

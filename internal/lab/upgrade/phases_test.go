@@ -44,7 +44,7 @@ func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*te
 }
 
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
-	eachFormatBefore(t, protocol.Version5, func(t *testing.T, format uint32) {
+	eachFormat(t, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for fixture := range phases {
@@ -69,11 +69,12 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	n.awaitUpgrade()
 	// The epoch may have settled by now.
 	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
-	closedOut := s.epoch.GetSeal() != nil
+	sealed := s.epoch.GetSeal() != nil
+	closedOut := sealed && format < protocol.Version5
 	if protocol.FormatOf(upgraded) != protocol.Version5 || (upgraded.GetClosedOutAt() != 0) != closedOut {
 		t.Errorf("the open epoch kept its rules: %v", upgraded)
 	}
-	if closedOut && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
+	if sealed && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
 		t.Errorf("the seal is %v, and was %v", upgraded.GetSeal(), s.epoch.GetSeal())
 	}
 	if phase == "waiting" {
@@ -88,9 +89,12 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	for _, seen := range s.seen {
 		n.expectStillProven(seen)
 	}
-	if closedOut {
+	switch {
+	case closedOut:
 		n.expectClosedOut(s.epoch)
-	} else {
+	case fixture == "undecided":
+		n.expectAllAccepted(openEpoch, "alice", "erin") // both were stopped until the deadline
+	default:
 		n.expectAllAccepted(openEpoch)
 	}
 	n.expectFundsKept(format)
@@ -264,7 +268,7 @@ func (n *network) workedMs(e *pb.Epoch) func(*pb.ClaimRecord) uint64 {
 
 // expectAllAccepted wants every running host to keep its bond, to get its full pay and weight
 // in a settled epoch, and to pay no more than the usual fee.
-func (n *network) expectAllAccepted(number uint64) {
+func (n *network) expectAllAccepted(number uint64, lateVoters ...string) {
 	n.t.Helper()
 	accepted := 0
 	e := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: number})).GetEpoch()
@@ -284,6 +288,9 @@ func (n *network) expectAllAccepted(number uint64) {
 		reward, slots := e.GetParams().GetRewardPerUnit()*(4*pace+min(weight, pace))/5, p.GetSlotsOwed()
 		if claim == nil && !e.GetDutiesExcused() {
 			slots = 0 // this host never runs
+		}
+		if slices.Contains(lateVoters, h.GetName()) {
+			reward, slots = e.GetParams().GetRewardPerUnit()*4*pace/5, 0 // their lateness kept the claims from a quorum
 		}
 		if p.GetBurnt() > 0 || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetFee() != fee ||
 			p.GetNextWeight() != (4*weight+pace)/5 || p.GetReward() != reward || p.GetSlotsDone() != slots {

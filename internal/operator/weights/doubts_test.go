@@ -188,7 +188,7 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 }
 
 func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
-	for _, price := range []string{"RM1", "R1", "approx.1", "2 x 1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
+	for _, price := range []string{"RM1", "R1", "approx.1", "2 x 1", "USD1", "USD 1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
 		sheet := "name,price,amount,note\na," + price + ",200,70\n"
 		_, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
 		expectError(t, sheet, err, "1,200 may be one number")

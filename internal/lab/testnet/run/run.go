@@ -292,7 +292,7 @@ func (r *runner) export(ctx context.Context) error {
 	}
 	for epoch := uint64(1); epoch <= r.Scenario.Epochs; epoch++ {
 		args := []string{"export", "--network", r.Layout.Network(), "--epoch", strconv.FormatUint(epoch, 10), "--out", r.Folder.Export(epoch)}
-		if r.Scenario.Bucket {
+		if r.Scenario.Bucket && epoch+scenario.BucketKeepsEpochs <= r.Scenario.Epochs {
 			args = append(args, "--without-openings")
 		}
 		p, err := process.Start(r.spec("export", args, 0))

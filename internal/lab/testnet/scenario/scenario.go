@@ -68,6 +68,8 @@ type Scenario struct {
 	Grants bool `toml:"grants,omitempty"`
 	// SteadyWork has hosts work at an even rate until the seal. Without it they reach their scores at once.
 	SteadyWork bool `toml:"steady_work,omitempty"`
+	// ColdStart begins epoch 1 while steady hosts still connect.
+	ColdStart bool `toml:"-"`
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.
 	UpgradeFrom string `toml:"upgrade_from,omitempty"`
 

@@ -159,7 +159,7 @@ func (st *Stage) Activate(ctx context.Context, c *client.Client) error {
 }
 
 func (st *Stage) release(ctx context.Context, c *client.Client, id string, last uint64) error {
-	if st.Scenario.SteadyWork {
+	if st.Scenario.SteadyWork && !st.Scenario.ColdStart {
 		wake.Sleep(ctx, leadIn, nil)
 	}
 	if err := st.lease(ctx, c); err != nil {

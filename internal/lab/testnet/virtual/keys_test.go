@@ -21,7 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 )
 
-var thefts = flag.Int64("thefts", 1, "how many schedules TestARecoveryOnABadDayCostsHostsNothing plays")
+var thefts = flag.Int64("thefts", 2, "how many schedules TestARecoveryOnABadDayCostsHostsNothing plays")
 
 // repeated does a step again for as long as a command would say to repeat it.
 func repeated(ctx context.Context, step func() (done bool, _ error)) error {

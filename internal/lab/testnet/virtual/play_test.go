@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	schedules = flag.Int64("schedules", 3, "how many schedules TestBadDays plays")
-	firstSeed = flag.Int64("first", 2, "the seed of the first schedule")
+	schedules = flag.Int64("schedules", 4, "how many schedules TestBadDays plays")
+	firstSeed = flag.Int64("first", 1, "the seed of the first schedule")
 	market    = flag.Bool("market", false, "add surprise and a reward pool to those schedules")
 	file      = flag.String("scenario", "", "a scenario for TestAFile to play")
 	keep      = flag.String("keep", "", "a folder that keeps each run's history and logs")
@@ -111,6 +111,17 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 			t.Parallel()
 			play(t, withFault(t, c.relays, c.delay, c.fault))
 		})
+	}
+}
+
+func TestAColdStartCostsOnlyTheTimeToConnect(t *testing.T) {
+	t.Parallel()
+	const delay, roundTrips = 300 * time.Millisecond, 3
+	s := withFault(t, 0, delay, "")
+	s.ColdStart = true
+	r := playOut(t, s)
+	if limit := float64(roundTrips*2*delay) / float64(s.Timing.Work.Duration); len(r.Violations) > 0 || r.HonestPayLostWorst > limit {
+		t.Errorf("a host lost %.2f%% of its pay, and may lose %.2f%%; violations: %v", 100*r.HonestPayLostWorst, 100*limit, r.Violations)
 	}
 }
 

@@ -1,0 +1,62 @@
+# Bug 108: tests had been loosened (partly fixed)
+
+**Found by** a model tester that read the changes to tests between 6be6c20 and 42241152. It listed 44. [An earlier page](replaced-cases.md) has most of them.
+
+**Cause.** A test that failed was often changed in place of the system, or lost its point when the design changed.
+
+## Two checkers were blind
+
+**P5 missed a lost claim or opening,** because the host posts it again and the final record is whole. Swarms and the fault check's crowd now call through `history.Witness`. It records a breach if a keeper that has caught up with a quorum lacks a post that was acknowledged before. It uses the look-ups that hosts make anyway, so the load is the same. Two planted bugs have keeper 1 acknowledge claims or openings and log none. P5 catches both. It still misses a lost claim that a higher one replaces before the host looks.
+
+**Fairness left out every epoch on a module.** It now leaves out only modules that the rig says it has broken (`TestFairnessIsJudgedUnderEveryModuleButABrokenOne`). The full fault check also plays `outages` with modules, which takes five minutes. Its first run had two power cuts under a sound module, and kept every promise. CI's short check does not play it.
+
+## The list
+
+Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before its balance credited 200. Such a file now needs a control total. No second reader has checked the replacements yet.
+
+| # | test | now | how, or why not |
+| --- | --- | --- | --- |
+| L1 | one keeper acknowledges a hold | restored | The row is back. `TestOneFaultyKeeperSwallowsNoHoldRosterOrRevocation` has a hold with a grant. |
+| L2 | a module's order in the log | replaced | One order, logged at most once by each keeper. It cannot be once in all, as a keeper that confirms it may not have applied it yet. |
+| L3 | bad signatures | restored | They go to every keeper. |
+| L4 | a leader holds time back | restored | It has the old workload and fault. |
+| L5 | the planted grace without end | restored | `TestAnEpochSettlesThroughLongStalls` catches it. |
+| L6 | a flood under a pool | known issue | `TestKnownIssueAFloodKeepsAPoolsRateUp` has the strict limit. |
+| L7 | padding by an engine's bug | in part | Only a bug that keepers share is excused: `TestKnownIssueASharedEngineBugPassesPadding`. A bug in their own runners may still cost validators pay. |
+| L8 | a rollout's phases | restored | They last 4 s. |
+| L9 | relays beside a change of key | cannot be | A new key cancels a change of relays by rule. This is the rig's set-up, and nothing judged it. |
+| L10 | numbers that a comma splits | restored for funds | All six shapes are refused before an amount or a balance. Before a weight, only a guess tells `RM1,200` from `H100,500`, which the old test wanted read. |
+| L11 | a key's stored orders | known issue | `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` |
+| L12 | a cold start | replaced | `TestAColdStartCostsOnlyTheTimeToConnect` allows three round trips. The old limit cannot hold at 300 ms each way, where a host that starts with the epoch loses 1.6 to 1.9%. At 100 ms nothing was lost. |
+| L13 | the baseline of lost pay | not reached | |
+| L14 | a first challenge during a trial | not reached | |
+| L15 | `target.toml` with 60 s of work | not reached | Crowds still lose pay, which is a known issue. |
+| L16 | bad days | restored | They play seeds 1 to 4. |
+| L17 | a lone gray fault while keepers change | restored | `TestKeysKeepToTheirGrantsBesideALoneGrayFault`. The check was wrong: 7 of 80 schedules failed as a removed keeper served nobody. It now demands that. |
+| L18 | flipped bits and a wrong clock | cannot be | Among three keepers, that is a faulty majority. Five have both. |
+| L19 | a crippled keeper under surprise | not reached | |
+| L20 | the planted flipped copy | replaced earlier | `TestBurstsFromBadMemory` always runs, and must catch it. |
+| L21 | race tests under load | not reached | |
+| L22 | a refill from a hung keeper | replaced | [Two tests](bug-90e-a-hung-disk-was-asked-again.md) play it every time. |
+| L23 | hosts of `keepertest` after an outage | not reached | |
+| L24 | tests that ask again | not reached | |
+| L25 | a slow archive | not reached | It would be a test of speed in real time. |
+| L26 | the memory of `deploy`'s relays | replaced earlier | `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress`. The old limit counted the heap of other tests. |
+| L27 | the planted censor | in part | CI now plays every faulty build. The run of 4 s is not back. |
+| L28 | a leader that drops by sender | replaced | `TestOneFaultyLeaderThatDropsProposalsBySenderHoldsNoneBack` has the old fault and limit. Pleas get the posts logged, so it demands no deposing. |
+| L29 | a host confined to a lying relay | left | Its reader found it as strict. |
+| L30 | the check of heartbeats | not reached | |
+| L31 | the subtler bug against P9 | restored | It is planted in the simulation, where `TestAnEpochWaitsForKeepersThatRuleLate` catches it. |
+| L32 | a second committee | replaced earlier | `TestSlowKeepersCallSecondCommitteesBesideFaults` |
+| L33 | slow and deaf followers | not reached | Only tests in virtual time play them. |
+| L34 | P5 | restored | See above. |
+| L35 | a deadline that moves by under 1 s | not reached | It takes reading back the logs of large runs. |
+| L36 | a faulty keeper's word | cannot be | No promise covers what it says. P11 judges what comes of it. |
+| L37 | a claim that two of three keepers cannot decide | cannot be | No claim is accepted on one keeper's word. |
+| L38 | backlogs and ticks | cannot be | The service clock replaced those rules. |
+| L39 | a padder's bond | cannot be | By rule it stays if both bonded samples are right. P8 judges that exactly. |
+| L40 | a twin in a host's first epoch | cannot be | The host sees the same as in [a false alarm](bug-77-a-hosts-past.md). |
+| L41 | counts of posts and dials | not reached | The further posts are [the hedge](hedge.md). |
+| L42 | an open epoch across an upgrade | restored | Format 5 is played in every phase, with claims that are opened and paid afterwards. |
+| L43 | proofs with a bucket | in part | The last two epochs are exported with their openings. The scenario prunes the others. |
+| L44 | the fault check from 12f23fd | not reached | |
