@@ -11,3 +11,4 @@ Model testers found the first three on real processes.
 Reading for the first find showed a fourth. The second verifier lacked the rule of version 6 that an outage well before the seal adds no time, so it would have failed every such epoch. Its invented networks did not show that. The new test plays 44 epochs on the real ledger, with outages on each side of each bound, under rules 5 and 6.
 
 Its own tests then showed two more under rules 6. It took the repeat of an enrolment for a refusal, and it took a batch of version 6 before those rules were active.
+The new random logs also reached a disagreement that version 5 has: for a leased host with a spoilt claim, the verifier and the page added excused weight, and keepers did not. They now follow the keepers.

@@ -14,3 +14,5 @@ A model tester found these in a browser, on a network with classes, pools and le
 | `/network.json` kept a replaced authority. | The file was read once. | Its authority is read for each request. | `TestTheNetworkFileHasTheAuthorityOfToday` |
 
 **Cost.** If a quorum returns without the lone keeper, the next page can still say "No quorum". It updates itself.
+
+Another model then opened 11,943 pages with eight viewers, eight epochs and three keepers killed or frozen, and no verdict went. It found that an open epoch showed a rate that its pool then cut, so that rate is now "at most". The keepers' page still takes about 3 s while some are frozen, since it must ask them.

@@ -59,7 +59,7 @@ export function settleAbsence(
   const next = epoch + 1n;
   if (excused && isKnown(account, epoch) && account.weightedEpoch < next) account.weightedEpoch++;
   const standing = weight + excusedWeight;
-  const wasAway = excused && pace < standing - standing / 10n;
+  const wasAway = excused && !spoilt && pace < standing - standing / 10n;
   const heldBack = greatest((4n * weight + least(pace, standing)) / 5n - nextWeight, 0n);
   const kept = greatest(
     spoilt ? excusedWeight : least((excusedWeight * 4n) / 5n + heldBack, excusedWeight),

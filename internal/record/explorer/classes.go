@@ -26,10 +26,13 @@ func classesOf(e *pb.Epoch) (rows []classRow) {
 	return rows
 }
 
-// PerUnit is the reward that the class's pool leaves.
+// PerUnit is the reward that the class's pool leaves. An open epoch's own work may lower it further.
 func (c classRow) PerUnit() string {
 	rate := rateOf(c.Epoch)
-	if rate.Lowered() {
+	switch {
+	case rate.Pool > 0 && !isSettled(c.Epoch):
+		return fmt.Sprintf("at most %.4g", rate.Effective())
+	case rate.Lowered():
 		return fmt.Sprintf("about %.4g", rate.Effective())
 	}
 	return number(rate.PerUnit)

@@ -30,6 +30,9 @@ func TestEachClassShowsTheRateThatItsPoolLeaves(t *testing.T) {
 	s.must(e, err)
 	s.x.record.summaries.Add(1, withSmallClass(e))
 	s.expect("/epochs/1", http.StatusOK, "256 about 0.5556", "Class gpu: The reward pool of 100000")
+	if got := (classRow{Epoch: &pb.Epoch{Params: &pb.Params{RewardPerUnit: 10, RewardPool: 100}}}).PerUnit(); got != "at most 10" {
+		t.Errorf("an open epoch with no peak yet shows %s", got)
+	}
 }
 
 func TestEscalatedClaimsAreCountedAsTheirListIs(t *testing.T) {
