@@ -10,6 +10,7 @@ Model testers found these on real processes.
 | It promised more than the whole pool. | The peak lacked the host's own score. | That is added. | `TestAForecastPromisesNoMoreThanThePool` |
 | A restarted runner was killed again and again. | A request's clock ran while a trial had the copy. | Trials, votes, blocks and work all take a copy first. The first request has 6 s. | `TestARequestIsNotTimedWhileATrialHasTheCopy` |
 | An outvoted runner did all the work. | Only votes asked. | The host drops it, and any outputs that it has not claimed. | `TestAnOutvotedRunnerDoesNoWork` |
+| A restart forgave such a runner, if it had latency. | It lost the race for votes before it got the stored units. | It gets them all the same. | `TestARestartDoesNotForgiveARunnerThatIsTooSlowForVotes` |
 | A repaired runner was dropped. | It was blamed for saved outputs. | It answers only for this process's units. | `TestARepairedRunnerIsNotBlamedForSavedOutputs` |
 
 The part of a phase that now goes to work, for one copy of 50,000 units a second in virtual time:

@@ -22,4 +22,4 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 The four layers that retry a post remain. Only the race waits on a silent server, so only it got the deadline.
 
-**Cost.** If all of many servers are silent, a client dials three quarters of them, where it dialled three. Near a deadline it dials all. A keeper that pauses for 1.5 s gets two handshakes from each relay.
+**Cost.** With 1,000 hosts and all ten relays starved to 2% from just before the seal, no pay was lost. But a host made 4.3 connections in place of 3.2, and the longest wait was 15 s in place of 9 (one run each). If all of many servers are silent, a client dials three quarters of them, where it dialled three. Near a deadline it dials all. A keeper that pauses for 1.5 s gets two handshakes from each relay.

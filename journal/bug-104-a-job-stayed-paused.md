@@ -8,6 +8,8 @@ A model tester found these on real processes.
 | With a hung `TMPDIR` no hook ran, and no alert fired. | Each hook waited for a file there. The host never missed a report. | The hook goes without the file after a second. A report that is 15 s overdue counts as a failure. | `TestAProgramRunsThoughTheTemporaryFolderHangs`, `TestAGuardThatSaysNothingAfterAPauseCountsAsFailing` |
 | A stopped host's guard gave up after eight tries. | It could not tell whether a new host had paused the job. | A guard holds a shared lock on the host's folder while its host runs. One with no host goes on until it sees another's lock. | `TestAGuardWithNoHostGoesOnUntilAnotherTakesOver` |
 
+A second tester restarted the host while a pause was still to land, and the old guard gave way. Now a guard that finds another at its start takes over the repeats (`TestAGuardThatRelievesAnotherRepeatsTheResume`).
+
 Letting the first hook finish would keep the job paused for as long as that hangs. A file in memory would grow with the output of a job that a hook starts.
 
-**Cost.** A guard can outlive its host by an hour, or for as long as the resume fails. A late pause lasts for up to a minute. One that lands after an hour, or after a new host has started, lasts until the next work ends.
+**Cost.** A guard can outlive its host by an hour, or for as long as the resume fails. A late pause lasts for up to a minute. One that lands after an hour, or after the guard has been killed, lasts until the next work ends.

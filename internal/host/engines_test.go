@@ -129,3 +129,20 @@ func TestARepairedRunnerIsNotBlamedForSavedOutputs(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartDoesNotForgiveARunnerThatIsTooSlowForVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, played := moduleRecord(t, unseenModule(), 3), memdisk.New(), wrongRunner()
+		e, own := r.until(working), r.net.Hosts[0]
+		// It gets its trial right, which is short for a slow runner.
+		first, wrong := puzzle.NewJob(own.Network, e.GetNumber(), e.GetChallenge(), own.Public()), played.wrongSample
+		played.wrongSample = func(job puzzle.Job, unit uint64) bool { return job == first && wrong(job, unit) }
+		played.slow.Store(true)
+		r.startFrom(1, honest)
+		h := r.start(0, honest, played.install, onDisk(dir))
+		r.settle()
+		h.stop()
+		r.start(0, honest, played.install, onDisk(dir))
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}

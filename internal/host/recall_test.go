@@ -24,7 +24,8 @@ func TestAHostThatRestartsInAnOutageWorksOn(t *testing.T) {
 			if full := uint64(unitsPerMs * e.GetParams().GetWorkMs()); pace < full*98/100 {
 				t.Errorf("after an outage from %v on, its pace is %d of %d", beginsAfter, pace, full)
 			}
-			if _, _, err := loadChallenge(dir); err == nil {
+			synctest.Wait()
+			if saved, _, _ := loadChallenge(dir); saved.GetEpoch().GetNumber() == e.GetNumber() {
 				t.Error("the challenge is still saved after the settlement")
 			}
 		})

@@ -40,7 +40,11 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 		return err
 	}
 	runner.recordOn(m).earlier.Store(new(slices.Clone(stored)))
-	runner.retry(ctx, m)
+	var ask Ask
+	if now := runner.programFor(m); now != nil {
+		ask = now.ask
+	}
+	runner.retry(ctx, m, ask)
 	ofEngine, ofRunner := m.Miss(), &runner.recordOn(m).miss
 	for ended := false; ; {
 		engineMissed, runnerMissed := ofEngine.noted.Wait(), ofRunner.noted.Wait()
@@ -66,20 +70,19 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 	}
 }
 
-// retry confirms the units that earlier processes stored. That outvotes whatever still gets one wrong.
-func (r *Runner) retry(ctx context.Context, m Module) {
+// retry confirms the units that earlier processes stored. That outvotes whatever still gets one wrong. With no runner, ask is nil.
+func (r *Runner) retry(ctx context.Context, m Module, ask Ask) {
 	earlier := r.recordOn(m).earlier.Load()
 	if earlier == nil {
 		return
 	}
 	for _, unit := range *earlier {
 		right, err := confirm(ctx, m, unit)
-		now := r.programFor(m)
-		if err != nil || now == nil {
+		if err != nil || ask == nil {
 			continue // a unit with no result outvotes nothing
 		}
 		var answer [1]puzzle.Output
-		_, err = now.ask(ctx, []puzzle.Unit{unit}, answer[:])
+		_, err = ask(ctx, []puzzle.Unit{unit}, answer[:])
 		if err == nil && answer[0] != right {
 			r.Outvote(m, unit)
 		}

@@ -108,18 +108,20 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 	if err == nil && r.passed.Load() != t {
 		err = r.try(ctx, m, ask, module)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		r.passed.Store(t)
+		admitted := &program{ctx: ctx, ask: ask, module: module}
+		r.admitted.Store(t, admitted)
+		context.AfterFunc(ctx, func() { r.admitted.CompareAndDelete(t, admitted) })
 	}
-	r.passed.Store(t)
-	admitted := &program{ctx: ctx, ask: ask, module: module}
-	r.admitted.Store(t, admitted)
-	context.AfterFunc(ctx, func() { r.admitted.CompareAndDelete(t, admitted) })
-	r.retry(ctx, m)
+	// One that is too slow for samples may still do a host's work.
+	if err == nil || errors.Is(err, ErrSlower) {
+		r.retry(ctx, m, ask)
+	}
 	if r.Outvoted(m) {
 		return ErrOutvoted
 	}
-	return nil
+	return err
 }
 
 // try asks a program for all the trial's units, in a race with the module.

@@ -62,6 +62,9 @@ type guard struct {
 // It resumes the job first of all too, since the last guard may have been killed.
 func Guard(ctx context.Context, before, after Hook, post Post, requests io.Reader, reports io.Writer) {
 	g := &guard{before: before, after: after, post: post, reports: make(chan report, waitingReports)}
+	if post.Inherited() {
+		g.repeatUntil = time.Now().Add(lateLanding)
+	}
 	ended := make(chan struct{})
 	defer close(ended)
 	go g.write(reports, ended)

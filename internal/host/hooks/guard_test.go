@@ -52,8 +52,9 @@ func startRig(t *testing.T) *rig {
 	return r
 }
 
-func (*rig) Leave()        {}
-func (r *rig) Taken() bool { return r.taken.Load() }
+func (*rig) Inherited() bool { return false }
+func (*rig) Leave()          {}
+func (r *rig) Taken() bool   { return r.taken.Load() }
 
 func (r *rig) suffer(trouble Hook) { r.trouble.Store(&trouble) }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -114,6 +115,32 @@ func TestAGuardThatHasLeftSeesTheNext(t *testing.T) {
 	for start := time.Now(); !post.Taken(); time.Sleep(10 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			t.Fatal("it was not seen")
+		}
+	}
+}
+
+// The earlier guard may have been waiting for a pause to land.
+func TestAGuardThatRelievesAnotherRepeatsTheResume(t *testing.T) {
+	path := makePipe(t)
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer time.AfterFunc(time.Minute, func() { _ = pipe.Close() }).Stop()
+	earlier := PostAt(filepath.Dir(path))
+	defer earlier.Leave()
+	guard := exec.CommandContext(t.Context(), os.Args[0], guardArgument, path)
+	if _, err := guard.StdinPipe(); err != nil {
+		t.Fatal(err)
+	}
+	if err := guard.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = guard.Wait(), pipe.Close() })
+	said := bufio.NewReader(pipe)
+	for range 2 {
+		if line, err := said.ReadString('\n'); !strings.HasPrefix(line, "after") {
+			t.Fatalf("a hook said %q: %v", line, err)
 		}
 	}
 }

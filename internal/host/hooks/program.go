@@ -15,7 +15,7 @@ import (
 // shownOutput is how many of a failed program's last bytes go into its error.
 const shownOutput = 512
 
-// diskPatience is how long a hook waits for the temporary folder, which only keeps its last words.
+// diskPatience is how long a guard waits for a disk. The hooks run without one.
 const diskPatience = time.Second
 
 // Program returns the hook that runs a program with its arguments. If it is cut short, so is its process group.
