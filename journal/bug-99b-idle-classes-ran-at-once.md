@@ -6,8 +6,8 @@
 
 **Cause.** Each class tried its module and its engines in goroutines of its own, outside the workers' bound.
 
-**Fix.** Compilations and trial units of all classes take turns in an eighth of the memory. They do not take workers' places, where a slow module would hold up another class's samples.
+**Fix.** Compilations and trial units of all classes take turns in an eighth of the memory. They do not take workers' places, where a slow module would hold up another class's samples. Busy classes had the same mistake, since each could always have one job. Together they now get half the memory.
 
 **Cost.** With many classes, trials end later. Samples run in two engines until then.
 
-**Tests.** `TestTheTrialsOfAllClassesFitAnEighthOfTheMemory`.
+**Tests.** `TestTheTrialsOfAllClassesFitAnEighthOfTheMemory`, `TestTheJobsOfManyClassesFitTheCrewsMemory`.

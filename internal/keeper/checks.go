@@ -22,7 +22,8 @@ func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 func (k *Keeper) runChecks(ctx context.Context) error {
 	var workers errgroup.Group
 	// A job is chosen only once a worker is free, so that it holds no samples that votes have covered meanwhile.
-	var crew checks.Crew
+	// One class may hold the memory of samples while the others take their shares of as much again.
+	crew := checks.Crew{Memory: 2 * k.memory() / sampleMemoryParts}
 	freed := make(wake.Nudge, 1)
 	for ctx.Err() == nil {
 		applied := k.latest.OnEntry.Wait()

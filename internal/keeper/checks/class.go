@@ -41,6 +41,8 @@ type epoch struct {
 	window time.Duration
 	// workers is how many jobs run at once.
 	workers int
+	// unitMemory is what each holds.
+	unitMemory int64
 	// crewShare is the part of wholeCrew that no other class can keep from this one. crewHeld is what its jobs have, under the Crew's lock.
 	crewShare, crewHeld int64
 	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
@@ -141,6 +143,7 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 		window: millis(params.GetValidationMs()), workers: 1, crewShare: shareOfCrew(view.Summary(), part),
 		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim,
 	}
+	e.unitMemory = load.UnitMemory(params)
 	if config.Workers != nil {
 		e.workers = config.Workers(params)
 	}

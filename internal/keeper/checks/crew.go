@@ -13,8 +13,11 @@ const wholeCrew = 1 << 30
 // Crew counts the jobs under way. Any class may use all idle workers. One unit of a module can hold a worker for minutes,
 // so a class never waits for another's jobs: it may always have its share, and at least one job. The zero value is ready.
 type Crew struct {
-	mu   sync.Mutex
-	busy int64
+	// Memory, if set, bounds what the units of all classes hold together. It comes before any class's share.
+	Memory int64
+
+	mu          sync.Mutex
+	busy, bytes int64
 }
 
 // shareOfCrew goes by claims, so a class is checked as fast as if all others' claims cost what its own do. A trial's claims are free, and count for nothing.
@@ -40,20 +43,24 @@ func (c *Crew) hasRoomFor(e *epoch) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.Memory > 0 && c.bytes > 0 && c.bytes+e.unitMemory > c.Memory {
+		return false
+	}
 	return c.busy+e.oneWorker() <= wholeCrew || e.crewHeld == 0 || e.crewHeld+e.oneWorker() <= e.crewShare
 }
 
-func (c *Crew) take(j *Job) { c.add(j.epoch, j.epoch.oneWorker()) }
+func (c *Crew) take(j *Job) { c.add(j.epoch, 1) }
 
 // Release frees the worker of a job that has ended.
-func (c *Crew) Release(j *Job) { c.add(j.epoch, -j.epoch.oneWorker()) }
+func (c *Crew) Release(j *Job) { c.add(j.epoch, -1) }
 
-func (c *Crew) add(e *epoch, part int64) {
+func (c *Crew) add(e *epoch, jobs int64) {
 	if c == nil {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.busy += part
-	e.crewHeld += part
+	c.busy += jobs * e.oneWorker()
+	c.bytes += jobs * e.unitMemory
+	e.crewHeld += jobs * e.oneWorker()
 }

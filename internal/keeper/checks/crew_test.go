@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,5 +56,47 @@ func TestAClassWhoseJobsHoldEveryWorkerDelaysNoOther(t *testing.T) {
 		if accepted := n.Open().Summary().GetCounts().GetAccepted(); accepted != inMain || most != mainWorkers {
 			t.Errorf("beside a trial (%v), %d workers accepted %d claims; want %d and %d", trial, most, accepted, mainWorkers, inMain)
 		}
+	}
+}
+
+func TestTheJobsOfManyClassesFitTheCrewsMemory(t *testing.T) {
+	const classes, fitting, costKiB = 6, 2, 8
+	n := ledgertest.New(t, ledgertest.Config{Keepers: 1, Weights: make([]uint64, classes), Tune: func(p *pb.Params) { p.SmallBelow = 1 }})
+	for i, h := range n.Hosts {
+		h.Class = fmt.Sprint("class-", i)
+		added := n.SetClass(h.Class, nil, func(p *pb.Params) { p.Puzzle, p.Cost, p.SmallBelow, p.MaxClaims = puzzle.KindArgon2id, costKiB, 1, 100 })
+		if added.Err != nil {
+			t.Fatal(added.Err)
+		}
+	}
+	n.Settle()
+	for _, h := range n.Hosts {
+		h.Claim(score, score)
+	}
+	n.Seal()
+	for _, h := range n.Hosts {
+		h.Open()
+	}
+	p := New(Config{Keeper: 1, Network: n.Operator.Network, Submit: func(c *pb.Command, done func()) {
+		n.Log(c)
+		done()
+	}})
+	now := Moment{Live: []uint64{1}, Crew: &Crew{Memory: fitting * costKiB << 10}}
+	most, sealed := 0, n.Open().Number()
+	for turn := 0; turn < 1000 && n.Open().Number() == sealed; turn++ {
+		var jobs []*Job
+		now.Now += time.Second
+		for job, _ := p.Next(n.Open(), now); job != nil; job, _ = p.Next(n.Open(), now) {
+			jobs = append(jobs, job)
+		}
+		most = max(most, len(jobs))
+		for _, job := range jobs {
+			_, _ = job.Run(t.Context(), func() time.Duration { return now.Now })
+			now.Crew.Release(job)
+		}
+	}
+	n.RunWhile(func() bool { return n.Open().Number() == sealed })
+	if passed := n.Settled.Summary().GetCounts().GetAccepted(); passed != classes || most != fitting {
+		t.Errorf("%d jobs at once accepted %d claims", most, passed)
 	}
 }
