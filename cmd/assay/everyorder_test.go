@@ -185,7 +185,7 @@ func (s *shop) state() string {
 	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
 	noError(s.t, err)
 	text := fmt.Sprint(now.GetNextParams().GetFee(), now.GetEpoch().GetAttempt(), now.GetEpoch().GetHoldEpoch(), len(now.GetNextClasses()),
-		now.GetPayoutDelayMs(), now.GetGrants(), now.GetPaymentsKey(), now.GetRecovery())
+		now.GetPayoutDelayMs(), now.GetGrants(), hex.EncodeToString(now.GetPaymentsKey()), now.GetRecovery())
 	for _, name := range []string{"host-0", "golf", "acme", "acme/m1", "acme/m2"} {
 		a, err := owner.Account(s.t.Context(), s.c.Client, name)
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {

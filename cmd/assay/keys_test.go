@@ -54,7 +54,7 @@ func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
 	expectOn(t, c, debitCommand(), exitBadAnswer, "nor the payments key", payout...)
 	expectOn(t, c, keysCommand(), 0, "may debit now", "payments", public)
 	expectOn(t, c, keysCommand(), 0, "payments  "+public, "list")
-	expectOn(t, c, creditCommand(), exitBadAnswer, "not the operator key", "--id", "b", "host-0", "1", "--operator-key", keyFile)
+	expectOn(t, c, creditCommand(), exitBadAnswer, "lacks the right", "--id", "b", "host-0", "1", "--operator-key", keyFile)
 	expectOn(t, c, debitCommand(), exitBadAnswer, "3999 debited now", payout...)
 
 	// The repeat says the same, though the short row is now covered and the others' accounts are gone.
