@@ -38,11 +38,13 @@ func requestSize(t *timings, copies int, phase, left time.Duration) uint64 {
 	length := min(max(left.Abs()/requestsToSeal, shortestRequest), max(phase/requestsPerPhase, runnerLatency))
 	length = min(max(length, latenciesARequest*most), longestRequest)
 	longest := runnerSlowdown * longestRequest
-	// A request that cannot be back by the seal counts only if that moves.
 	if left > least {
 		spare := max((left-least)/requestsToSeal, most-least)
 		length = min(length, max(left-spare, least+max((left-least)/requestsToSeal, shortestRequest)))
 		longest = min(longest, left)
+	} else {
+		// It counts only if the seal moves, which may be by little. So only a latency that every request has makes it longer.
+		length = min(length, max(-left/requestsToSeal, latenciesARequest*least, shortestRequest))
 	}
 	return min(t.unitsIn(length-least, longest), runner.MaxCount, largestStep/2/uint64(copies))
 }

@@ -118,3 +118,14 @@ func TestARequestIsNotTimedWhileATrialHasTheCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSlowAnswerMakesNoLongRequestJustPastTheSeal(t *testing.T) {
+	var known timings
+	known.add(timing{units: 1, took: runnerLatency}, 1)
+	for units := uint64(16); units <= 1<<16; units *= 16 {
+		known.add(timing{units: units, took: time.Duration(units) * fastUnit}, 1)
+	}
+	if length := time.Duration(requestSize(&known, 1, time.Minute, -2*time.Second)) * fastUnit; length > time.Second {
+		t.Errorf("2 s past the seal, a request takes %v", length)
+	}
+}
