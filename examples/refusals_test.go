@@ -166,7 +166,8 @@ func (r refusals) inWork() *pb.Claim {
 
 func (r refusals) afterSeal(claim *pb.Claim) (*pb.Opening, *pb.Ballot) {
 	e := r.c.RunTo(1, pb.Phase_PHASE_VALIDATION)
-	r.expect("TOO_LATE", &pb.PostClaimRequest{Claim: claim})
+	get(r.c.Client.PostClaim(r.t.Context(), &pb.PostClaimRequest{Claim: claim}))
+	r.expect("TOO_LATE", &pb.PostClaimRequest{Claim: r.member.Signer.Claim(with(claim, func(c *pb.Claim) { c.Score++ }))})
 	nobody := r.stranger.Name
 	r.expect("NOT_FOUND", r.stranger.Opening(e),
 		&pb.GetAccountRequest{Host: nobody}, &pb.GetAccountsRequest{Hosts: []string{nobody}},

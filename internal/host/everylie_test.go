@@ -1,3 +1,6 @@
+// The walk would take minutes under the race detector, which has the lies of onefaulty_test.go.
+//go:build !race
+
 package host
 
 import (
