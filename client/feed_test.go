@@ -196,7 +196,7 @@ func TestAFeedResumesAfterItsOwnCursorsAndNoOthers(t *testing.T) {
 				}
 			}
 			for _, foreign := range []proof.Cursor{{Epoch: 1}, {Epoch: feedEpochs + 2}} {
-				if items, err := followAll(t, c, foreign, 0); len(items) > 0 || !isKeepersRefusal(err) {
+				if items, err := followAll(t, c, foreign, 0); len(items) > 0 || !isKeepersRefusal(err) || pb.ReasonOf(err) == pb.Reason_REASON_TOO_EARLY {
 					t.Error(foreign, "gives", len(items), "items, and", err)
 				}
 			}

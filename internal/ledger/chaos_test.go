@@ -42,7 +42,17 @@ type chaos struct {
 	cheated map[string]uint64
 }
 
-func newChaos(t *testing.T, seed uint64) *chaos {
+// underEachRules plays a test under every version that a network may still run.
+func underEachRules(t *testing.T, test func(t *testing.T, rules uint32)) {
+	for rules := uint32(protocol.Version5); rules <= protocol.Version; rules++ {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			t.Parallel()
+			test(t, rules)
+		})
+	}
+}
+
+func newChaos(t *testing.T, rules uint32, seed uint64) *chaos {
 	c := &chaos{t: t, rng: rand.New(rand.NewPCG(seed, 0)), crowded: seed%10 == 9}
 	hosts := uint32(10)
 	if c.crowded {
@@ -52,7 +62,7 @@ func newChaos(t *testing.T, seed uint64) *chaos {
 	for i := range weights {
 		weights[i] = 1 << c.rng.IntN(8)
 	}
-	c.Net = ledgertest.New(t, ledgertest.Config{Weights: weights, Keepers: 1 + c.rng.IntN(5), Tune: func(p *pb.Params) {
+	c.Net = ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: weights, Keepers: 1 + c.rng.IntN(5), Tune: func(p *pb.Params) {
 		p.WorkMs, p.ValidationMs, p.EscalationMs = 2000, 2000, 2000
 		p.EscalationSlots, p.MaxClaims = oneOf[uint32](c, 0, 128, 512), oneOf(c, hosts/2, hosts)
 	}})

@@ -18,10 +18,15 @@ func beat(n *ledgertest.Net, since int64, keepers ...uint64) {
 }
 
 func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
-	tr := newTrial(t, ledgertest.Config{})
+	wantOutagesAdded(t, protocol.Version5, 6000)
+	wantOutagesAdded(t, protocol.Version, window*3/4)
+}
+
+func wantOutagesAdded(t *testing.T, rules uint32, afterMs int64) {
+	tr := newTrial(t, ledgertest.Config{Rules: rules})
 	accept(t, tr.claimant.Claim(score, score))
 	usual := tr.epoch().Summary().GetSealAt()
-	tr.RunTo(usual - window/4)
+	tr.RunTo(tr.Now + afterMs)
 	for range 10 {
 		tr.Outage(8000)
 		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
@@ -122,15 +127,20 @@ func TestNoWindowClosesWithoutAMajoritysHeartbeats(t *testing.T) {
 }
 
 func TestOneFaultyKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
+	wantTrueWindow(t, protocol.Version5, window/4)
+	wantTrueWindow(t, protocol.Version, window/3)
+}
+
+func wantTrueWindow(t *testing.T, rules uint32, afterMs int64) {
 	const liar = 1
 	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
 		for turn := range len(others) + 1 {
 			for _, outageMs := range []int64{0, window / 2} {
-				n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-				n.Now += window / 3
+				n := ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: []uint64{score}})
+				n.Now += afterMs
 				n.Beat()
 				from := n.Now
-				n.Now += 2 * window / 3
+				n.Now += window - afterMs
 				beat(n, from+outageMs, others[:turn]...)
 				n.LogAs(liar, ledgertest.Heartbeat(from+window/2-outageMs, 1<<62))
 				beat(n, from+outageMs, others[turn:]...)

@@ -24,10 +24,14 @@ type ownedChaos struct {
 
 // The network itself checks at each settlement that every account's lines add up.
 func TestMoneyIsConservedAndOwnersLoseOnlyByOrdersWhateverKeysDo(t *testing.T) {
+	underEachRules(t, playOwners)
+}
+
+func playOwners(t *testing.T, rules uint32) {
 	seen := map[string]int{}
 	for seed := range *seeds / 3 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			m := &ownedChaos{chaos: newChaos(t, seed), seen: seen}
+			m := &ownedChaos{chaos: newChaos(t, rules, seed), seen: seen}
 			m.owners = []*ledgertest.Owner{m.NewOwner("acme", 3*allowance), m.NewOwner("rival", allowance)}
 			m.moreSteps = []func(){m.step}
 			for range 3 {

@@ -19,10 +19,14 @@ import (
 var seeds = flag.Uint64("seeds", 150, "how many seeds of random orders, outages and faults to play")
 
 func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
+	underEachRules(t, playAnyOrder)
+}
+
+func playAnyOrder(t *testing.T, rules uint32) {
 	seen := map[fmt.Stringer]int{}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := newChaos(t, seed)
+			c := newChaos(t, rules, seed)
 			for range 3 {
 				e := c.playEpoch()
 				for i := range c.Hosts {

@@ -81,7 +81,7 @@ func TestAReceiptDoesNotSayWhetherAVoteIsValid(t *testing.T) {
 // The race detector does most of this test's work.
 func TestViewsCanBeReadBesideApply(t *testing.T) {
 	for _, seed := range []uint64{1, 2, 9} {
-		c := newChaos(t, seed)
+		c := newChaos(t, protocol.Version, seed)
 		for range 3 {
 			c.playEpoch()
 		}

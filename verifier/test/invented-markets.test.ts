@@ -54,11 +54,17 @@ test("the audit agrees on invented markets, which set every addition", () => {
     for (const [name, isShownBy] of Object.entries(SITUATIONS)) if (isShownBy(item)) missed.delete(name);
   };
   for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed.size > 0); seed++) {
-    const start =
+    const starts =
       seed % 4 === 0
-        ? { version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }
-        : { version: seed % 4 === 1 ? 5 : 6 };
-    agree({ seed, ...start, pruned: false, keys: true, market: true }, join(folder, String(seed)), note);
+        ? [{ version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }]
+        : [{ version: 5 }, { version: 6 }];
+    for (const start of starts) {
+      agree(
+        { seed, ...start, pruned: false, keys: true, market: true },
+        join(folder, `${seed}-${start.version}`),
+        note,
+      );
+    }
   }
   assert.deepEqual([...missed], []);
 });

@@ -93,7 +93,7 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					switch {
 					case s.Bug == tournament.ValidatorsBug:
 						checkBait(t, r, honest)
-					case s.Name == doublingByABug:
+					case s.Name == doublingByABug && share == half:
 						checkOthersPay(t, r, honest) // its weight is a known issue
 					case s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace:
 						checkHarm(t, r, honest)
