@@ -12,7 +12,7 @@
 
 ## The list
 
-Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before its balance credited 200. Such a file now needs a control total. No second reader has checked the replacements yet.
+Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before its balance credited 200. Such a file now needs a control total. [A second reader](replaced-cases.md#a-second-reading-of-the-changes-since-42241152) has checked the changes to existing tests.
 
 | # | test | now | how, or why not |
 | --- | --- | --- | --- |

@@ -29,3 +29,13 @@ At first nobody could renew or vouch while a takeover waited. A model tester sho
 - A frozen key can sign a succession that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix needs the keepers' signature on every succession, which today's clients do not ask for. It was not tried.
 - A relay still renews its own certificate for a frozen key, and a keeper takes a list of relays from another keeper, which may be faulty.
 - The pause between two changes of keepers still runs on record time.
+
+## A second reading
+
+A model that did not write these arguments checked them by reading. It built none of the fixes below.
+
+None of the three is shown to be beyond a fix.
+
+- **The succession.** Keepers already sign a takeover together, and could sign each logged succession. New clients would demand that, and earlier successions would need it added. Only clients that are never upgraded stay exposed.
+- **The relay** could ask two keepers whether the key is frozen before it renews. A keeper could refuse another's new list while it knows of a freeze, unless a second has that list too.
+- **The pause** could count only running time, as the other delays now do.

@@ -24,3 +24,10 @@ An enrolment counts for two epochs, where it did for 1,440. One from a program o
 
 - **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`).
 - **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. The commands sign none until both exist (`TestNoAddressIsSignedThatCouldOnlyCountLater`). For other programs it needs a date, as an enrolment has. That was not tried.
+
+## A second reading
+
+A model that did not write these arguments checked them by reading. It built none of the fixes below.
+
+- **A key with no right: holds.** The record may know a revoked key, but its thief must not void others' orders either. Such a refusal can speak only for its own signature, never for the ID.
+- **A refused instruction: a fix is left to try,** and the page claims no more. Date it, and let the order that opens the account or sets the delay void earlier ones.

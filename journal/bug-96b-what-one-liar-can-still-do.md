@@ -14,3 +14,12 @@
 | Count only uncommitted pleas, so that a leader cannot use up a follower's ration. | A faulty follower had 300 pleas logged in place of at most 24. |
 
 **It leaks outputs.** A keeper needs them to judge votes, and nothing can keep it from telling what it knows.
+
+## A second reading
+
+A model that did not write these arguments checked them by reading. It built none of the fixes below.
+
+- **Lies about its log: holds.** Two quorums of three among five can share only the liar. Asking the other keepers first would make it rarer, but they may really be cut off.
+- **A plain look-up: holds only for a caller that asks one server.** The Go client and the commands need not be such callers. Left to try: use `Client.Wary` for what is only shown too, and compare lists.
+- **Feigned slowness: a gap.** Followers cannot tell the liar from a slow leader, but a change of leader is safe in both cases and needs no accusation. Left to try: pass the lead on after a few seconds, with no blame, and double that limit whenever the next leader is as slow. It costs a slow network a few elections. Some delay, and some early knowledge of a challenge, must stay.
+- **Leaked outputs: holds.** A keeper could also compute them itself.

@@ -10,10 +10,16 @@ Model testers showed the first three on real processes. The tournament had shown
 
 ## What stays
 
-Nobody but their author has checked these arguments yet.
-
 **An outage near the seal still pays a second key** (`TestKnownIssueAnOutageNearTheSealPaysASecondKey`). Hosts that could not claim need added time. A key that claimed on time and another that claims a little at the end look just like a host that stopped and a slow one. Any rule that pays both of those in full pays the machine twice. [Pacing all by the whole phase](overtime.md) was built, and cost honest hosts their pay.
 
 **A bug that keepers' and validators' fast engine share passes padding,** on units that a claimant can choose (`TestKnownIssueASharedEngineBugPassesPadding`). Only a second engine sees it, so `k` samples in two engines give odds of `r^k`. The stated 3.0e-5 at a tenth of padding needs 110 of the 128. [All 128 were tried](one-engine.md): verdicts took 60 s for 5, and keepers ran over 90% of the samples. So a fix exists, but it ends the use of committees. Such padding loses money on average. The step to version 6 changed the tournament's seeds, and a lucky cartel of 49.9% then reached 57.1% of the weight for a time, against 54.1% by honest play.
 
 **Under a pool, a flood keeps the rate from falling** (`TestKnownIssueAFloodKeepsAPoolsRateUp`). A cap means that more work lowers the rate. The record of a flood that keeps new work out equals that of a network to which none came, so no rule can pay the two differently. [Two other rules were modelled](reward-pool.md), and both still gave over 101% in a growing network.
+
+## A second reading
+
+A model that did not write these arguments checked them by reading. It built none of the fixes below.
+
+- **An outage near the seal: it holds that some gain must stay, but not this much.** Hosts need time to come back and post, not the outage's whole length. In a phase of 60 s, an outage that ends 15 s before the seal adds nothing. The test's ends 10 s before, adds all of its 30 s, and pays 134%. Left to try: move the seal only to 15 s after the outage's end, or as long as hosts need to come back. By arithmetic that case then pays 108%.
+- **A shared engine bug: a fix is possible, and was declined for its cost.** The 60 s are from before [the faster second engine](faster-second-engine.md). There two fast engines took 26 s, where about 11 were expected, and nobody found out why. Left to try: trace that, and measure 110 samples in today's two engines.
+- **A flood under a pool: holds in a growing network,** for any capped rule that reads only the record. Keepers do see full queues, but a rule that cut pay for those would let a flooder cut everybody's. Without growth it is a choice: one modelled rule makes floods lose, and costs honest hosts 3% while half the others are down.

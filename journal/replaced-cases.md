@@ -560,3 +560,50 @@ A model that wrote none of them read every changed or deleted line of a test, ri
 **The product.** The same reader found one bug, in [the cure for thin links](thin-links.md), and no test had it. One keeper's word that a message was still arriving kept the links thin, and that excused its silence.
 After a hiccup of 280 ms at the others, a proof was still unsaved 25 s later, with three keepers or five. Since 2347948e it takes 0.6 s, which is about twice the hiccup.
 By reading alone, it found no lost promise or memory fault in the raw sockets, grown stacks, prefetches, huge pages, receipts with no quorum read, remembered signatures or spare copies.
+
+## A second reading of the changes since 42241152
+
+A model that wrote none of them read each change to an existing test, rig or checker, up to e98d28e6. That covers [the restored tests](bug-108-loosened-tests.md).
+
+**Looser, and now restored.** Each passed on its first run.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| The ledger's random histories and their twin | They moved to rules 6, though a network runs rules 5 until its operator activates those. | The two tests with a twin play every seed under both. |
+| Two tests of added time in `outage_test.go` | Their outages were moved nearer the seal, where rules 6 still add time. | The old outages are played too, under rules 5. |
+| The verifier's invented markets | Two of three seeds went from rules 5 to rules 6. | Each plays both. |
+| The tournament's doubling by an engine's bug | Its weight was checked at no share. | It is checked at every share but 49.9%. |
+| `TestAFeedResumesAfterItsOwnCursorsAndNoOthers` | A foreign cursor could be called too early. | It cannot. |
+
+**Looser, and left so.**
+
+| test | how |
+| --- | --- |
+| That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. Nothing bounds that weight now. |
+| The ledger's other tests | Most run only under rules 6. Four of five simulated schedules start under rules 5. |
+| `TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain` | It replays no address, since under rules 6 an address keeps its account open. |
+| `TestALowerDelayCutsEveryWaitToItselfAndNoFurther` | A granted key debits, since the operator's debit now ends the hold. |
+| P5 beside a faulty keeper | After a run failed, that keeper's acknowledgements to fakes were left out. No promise covers them. Fakes must still fail, and honest hosts are judged as before. |
+| Five sheets of amounts, and one subtotal | They had to be read, and must now be doubted. That is stricter against misreading, and looser against false alarms. |
+| Refoundings in `deploy` and `internal/lab/upgrade` | They give `--ended` in the year 2000, so they never meet the new check of a backup's age. |
+
+**As strict, or stricter.**
+
+- One keeper's refusal ends no call, so that test counts exactly two attempts. Changed exit codes, messages and counts of successions are exact. Two tests no longer name the new key, but still check that it is in force.
+- A repeat of a sealed claim must change nothing, and a late raise is still refused.
+- The customers' schedules, bad days and thefts keep their seeds and gain others. Bits are flipped in 19 sorts of message.
+- The simulation cancels no upgrade in epochs of a minute or more, where it played no upgrade before. Its other new excuses cover only two founders, or a keeper that was ordered out.
+- Tests of takeovers let the log run through the delay. The outage that they had is now a test that nothing ripens.
+- The model of grants keeps spending after a revocation. The twin and the judge follow the new rule for a held ballot's copy.
+- The explorer's test waits for the verdicts before it takes the quorum away. One test of backups creates them first, and keeps its faults.
+- The feed's random orders set `skip_short`, since one is otherwise refused as doubtful. The PostgreSQL test has a harder encoding in place of UTF-8. Both keep their sums.
+- `TestKnownIssueFrozenServersInARow` must now pass. `TestKnownIssueCrowdsHaveTwoPaths` became `TestKnownIssueAllPathsCanEndInOneSite`, which still has 100,000 hosts.
+
+**Cases whose set-up a fix has changed.** The reader ran a copy of the first three on real processes, with only that step changed.
+
+| case | the step | the copy | the project's tests |
+| --- | --- | --- | --- |
+| `entries_of_one_keeper_kill_all_others` | It waits for entries to be logged that are now refused. | It passed, with a peak of 173 MB. At 42241152 four keepers died. | `TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory` has the same entries and a lower limit, but sees only the heap. |
+| `old_grant_undoes_a_later_revocation` | A revoked key's debit exits with 1, not 2. | It passed. | `TestAStalledGrantBringsNoPaymentsKeyBack` wants the grant void. |
+| `stalled_forget_unlists_a_sound_backup` | The stalled try exits with 0, not 3. | It passed, and fails at 42241152. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder` wants the try void. |
+| `refounding_undoes_confirmed_orders` | `init` now wants `--ended`. | The fix's author reports that it passes with that. | Weaker: `TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork` covers more orders, but only checks which must wait. |
