@@ -31,7 +31,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L13 | the baseline of lost pay | not reached | |
 | L14 | a first challenge during a trial | not reached | |
 | L15 | `target.toml` with 60 s of work | not reached | Crowds still lose pay, which is a known issue. |
-| L16 | bad days | restored | They play seeds 1 to 4. |
+| L16 | bad days | restored | They play seeds 1 to 4. In one run of 12, seed 6 failed P8, whose recount of the seal lacked a rule of version 6. |
 | L17 | a lone gray fault while keepers change | restored | `TestKeysKeepToTheirGrantsBesideALoneGrayFault`. The check was wrong: 7 of 80 schedules failed as a removed keeper served nobody. It now demands that. |
 | L18 | flipped bits and a wrong clock | cannot be | Among three keepers, that is a faulty majority. Five have both. |
 | L19 | a crippled keeper under surprise | not reached | |
@@ -42,7 +42,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L24 | tests that ask again | not reached | |
 | L25 | a slow archive | not reached | It would be a test of speed in real time. |
 | L26 | the memory of `deploy`'s relays | replaced earlier | `TestOneLargeCallLeavesRoomForTheOtherConnectionsOfItsAddress`. The old limit counted the heap of other tests. |
-| L27 | the planted censor | in part | CI now plays every faulty build. The run of 4 s is not back. |
+| L27 | the planted censor | restored | A work phase of 4 s is back in the set, and CI plays every faulty build. |
 | L28 | a leader that drops by sender | replaced | `TestOneFaultyLeaderThatDropsProposalsBySenderHoldsNoneBack` has the old fault and limit. Pleas get the posts logged, so it demands no deposing. |
 | L29 | a host confined to a lying relay | left | Its reader found it as strict. |
 | L30 | the check of heartbeats | not reached | |

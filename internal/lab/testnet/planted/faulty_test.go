@@ -48,6 +48,10 @@ timing = { work = "18s", validation = "16s", escalation = "8s" }
 	shortEpoch = `epochs = 1
 timing = { work = "2s", validation = "12s", escalation = "6s" }
 `
+	// The work phase ends just as a leader is deposed.
+	briefEpoch = `epochs = 1
+timing = { work = "4s", validation = "12s", escalation = "6s" }
+`
 	// A host's margin before the seal is a twentieth of so short a phase.
 	mostLostInAShortEpoch = 0.1
 	// Keeper 5 needs a snapshot, and epoch 1's files.
@@ -79,6 +83,7 @@ var faultyRuns = []faultyRun{
 	{fault: "forger", scenario: oneEpoch, leads: true, shows: skipped, leavesEvidence: true},
 	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
 	{fault: "censor", scenario: oneEpoch, leads: true, shows: deposed},
+	{fault: "censor", scenario: briefEpoch, leads: true, shows: deposed},
 	{fault: "censor", scenario: shortEpoch, leads: true, shows: deposed},
 	{fault: "false acknowledger", scenario: oneEpoch, shows: left},
 	{fault: "false acknowledger", scenario: oneEpoch, leads: true, shows: left},
@@ -95,10 +100,7 @@ func (f faultyRun) name() string {
 	if strings.HasPrefix(f.scenario, throughRelays) {
 		name += " behind relays"
 	}
-	if f.scenario == shortEpoch {
-		name += " in a short epoch"
-	}
-	return name
+	return name + map[string]string{shortEpoch: " in a short epoch", briefEpoch: " in an epoch of 4 s"}[f.scenario]
 }
 
 // The whole set takes some minutes:
