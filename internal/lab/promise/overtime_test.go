@@ -21,7 +21,7 @@ func TestAClaimBetweenTwoOutagesCountsAtOneTime(t *testing.T) {
 		workMs, sealAt := p.summary.GetParams().GetWorkMs(), p.summary.GetSealAt()
 		firstSeal := sealAt - secondMs - graceMs
 		workAt := firstSeal - workMs - outageMs
-		p.summary.WorkAt, p.summary.Version = workAt, protocol.Version
+		p.summary.WorkAt, p.summary.Version = workAt, protocol.Version5 // later rules add no time for the first outage
 		before := &pb.Checkpoint{Stamp: workAt, Roster: &pb.Roster{Keepers: []*pb.Keeper{{Id: 1}}}}
 		log := []*pb.ExportResponse{{Item: &pb.ExportResponse_Before{Before: before}}}
 		add := func(stamp int64, command *pb.Command) {

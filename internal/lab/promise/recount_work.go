@@ -3,6 +3,7 @@ package promise
 import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // workClock works out where seal_at stood during the work phase.
@@ -15,6 +16,8 @@ type workClock struct {
 	atLeast   bool
 	// movedAt is the last stamp at which seal_at may have moved.
 	movedAt int64
+	// An outage adds no time if it ends at least spareMs before the seal. That is 0 before rules 6, when all do.
+	spareMs int64
 }
 
 func newWorkClock(e *pb.Epoch, log *history.Log) workClock {
@@ -28,6 +31,10 @@ func newWorkClock(e *pb.Epoch, log *history.Log) workClock {
 	}
 	w := workClock{workAt: workAt, servedUntil: workAt, seal: milestone{due: e.GetWorkAt() + workMs}, safeUntil: earliestStart + workMs}
 	w.atLeast = workAt > w.safeUntil
+	if protocol.RulesOf(e) >= protocol.Version6 {
+		const leastSpareMs = 10_000
+		w.spareMs = max(workMs/4, leastSpareMs)
+	}
 	if e.GetAttempt() > 0 {
 		w.atLeast, w.seal.graceUsed = true, mostGraceMs // an earlier attempt may have used it up
 	}
@@ -41,7 +48,8 @@ func (w *workClock) serve(s span, stamp int64) {
 	if s.since > w.servedUntil || w.servedUntil == w.workAt {
 		w.movedAt = stamp
 	}
-	if s.since > w.servedUntil {
+	spared := w.spareMs > 0 && w.servedUntil > w.workAt && w.seal.due-s.since >= w.spareMs
+	if s.since > w.servedUntil && !spared {
 		w.atLeast = w.atLeast || w.servedUntil == w.workAt && s.since > w.safeUntil
 		w.seal.due += w.seal.makeUpFor(span{w.servedUntil, s.since}, w.workAt)
 	}
