@@ -32,19 +32,20 @@ type following struct {
 
 // isQuorum reports whether some keepers are a majority of the voters. This keeper may lag behind a
 // change of those, so it also counts by the roster in force, and by its configuration until it has caught up.
-func (n *Node) isQuorum(has func(id uint64) bool) bool {
+func (n *Node) isQuorum(leader uint64, has func(id uint64) bool) bool {
 	if n.self.standing == wiped && n.possibleSources() <= 1 {
 		return true
 	}
 	return most(n.voters(), has) || most(n.roster, has) || most(union(n.voters(), n.roster), has) ||
-		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(has)
+		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(leader, has)
 }
 
 // isLaterQuorum counts by changes of keepers that this one has missed. The operator's signature does not show that the last of
 // them came into force. But it drops at most one keeper, so a majority that needs no newcomer is half of the roster before it too.
-func (n *Node) isLaterQuorum(has func(id uint64) bool) bool {
-	isKnown := func(id uint64) bool { return has(id) && n.isVoter(id) }
-	return n.cfg.LaterVoters != nil && !n.quorumLive() && most(n.cfg.LaterVoters(), isKnown)
+// A newcomer counts only as the leader, since then there may be nobody to second it. See journal/bug-90b-a-missed-removal.md.
+func (n *Node) isLaterQuorum(leader uint64, has func(id uint64) bool) bool {
+	counts := func(id uint64) bool { return has(id) && (n.isVoter(id) || id == leader) }
+	return n.cfg.LaterVoters != nil && !n.quorumLive() && most(n.cfg.LaterVoters(), counts)
 }
 
 // possibleSources counts the configured keepers that may have a record. There is only one when a lone keeper is joined by others.
@@ -58,7 +59,7 @@ func (n *Node) possibleSources() (count int) {
 }
 
 func (n *Node) isSoleVoter(id uint64) bool {
-	return n.isQuorum(func(other uint64) bool { return other == id })
+	return n.isQuorum(id, func(other uint64) bool { return other == id })
 }
 
 func union(a, b []uint64) []uint64 {
@@ -77,14 +78,14 @@ func (n *Node) follow(from *link, m Message) bool {
 		return false
 	}
 	votes := slices.DeleteFunc(m.votes, func(vote signed) bool { return !n.verify(topicVote, claimed, vote) })
-	elected := n.isQuorum(func(id uint64) bool { return hasSigner(votes, id) })
+	elected := n.isQuorum(from.id, func(id uint64) bool { return hasSigner(votes, id) })
 	seconded := slices.ContainsFunc(n.links, func(l *link) bool { return l != from && l.report.follows == claimed })
 	if !elected && !seconded { // guard: leader-was-elected
 		return false
 	}
 	n.following = following{leadership: claimed, acked: map[uint64]uint64{}}
 	n.following.conduct.offers = offers{byHash: map[digest]*offered{}}
-	neededOurs := elected && !n.isQuorum(func(id uint64) bool { return id != n.cfg.ID && hasSigner(votes, id) })
+	neededOurs := elected && !n.isQuorum(from.id, func(id uint64) bool { return id != n.cfg.ID && hasSigner(votes, id) })
 	if neededOurs && n.election.votedFor == claimed {
 		n.following.elected = n.election.votedAt
 	}
@@ -140,7 +141,7 @@ func (n *Node) countAck(ack signed) {
 func (n *Node) prove(index uint64) {
 	f := &n.following
 	holds := func(id uint64) bool { return id == n.cfg.ID || id == f.leader || f.acked[id] >= index }
-	if at, _ := n.chain.at(index); index > f.proven && at.term == f.term && n.isQuorum(holds) {
+	if at, _ := n.chain.at(index); index > f.proven && at.term == f.term && n.isQuorum(f.leader, holds) {
 		f.proven = index
 	}
 }

@@ -72,28 +72,69 @@ func TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged(t *testing.T) {
 	c, pair := running(t, 5), []uint64{4, 5}
 	k := c.keepers[4]
 	k.cfg.LaterVoters = func() []uint64 { return pair }
-	if k.isQuorum(func(id uint64) bool { return slices.Contains(pair, id) }) {
+	if k.isQuorum(5, func(id uint64) bool { return slices.Contains(pair, id) }) {
 		t.Error("two keepers of five are a quorum")
 	}
 }
 
-func TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt(t *testing.T) {
-	c, ordered := running(t, 3), []uint64{2, 3, 4}
-	c.ids, c.keepers[4] = idsUpTo(4), &member{}
-	c.wipe(4)
-	joining := c.roster.order(Members{Voters: idsUpTo(3), Joining: []uint64{4}})
-	c.until("keeper 4 to join", func() bool { return must(c.keepers[1].ChangeMembers(joining)) })
+// withSuccessor returns keepers beside which one more is filled, and has no vote yet.
+func withSuccessor(t *testing.T, count int) *cluster {
+	c, successor := running(t, count), uint64(count+1)
+	c.ids, c.keepers[successor] = idsUpTo(count+1), &member{}
+	c.wipe(successor)
+	joining := c.roster.order(Members{Voters: idsUpTo(count), Joining: []uint64{successor}})
+	c.until("the successor to join", func() bool { return must(c.keepers[1].ChangeMembers(joining)) })
 	c.settle()
-	victim, liar := c.keepers[3], c.keepers[4]
-	victim.cfg.LaterVoters = func() []uint64 { return ordered }
-	c.partition([]uint64{3, 4})
-	liar.raft.ApplyConfChange(memberChange(pb.ConfChangeAddNode, 4))
-	liar.addMembership(liar.applied, liar.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, 1)))
-	c.propose(1, "x")
-	c.until("the liar to lead", func() bool { return c.leads(4) })
-	c.expectStuck(3)
-	c.stop(4)
-	c.expectSurvival()
+	return c
+}
+
+func (c *cluster) showRoster(ordered []uint64, to ...uint64) {
+	for _, id := range to {
+		c.keepers[id].cfg.LaterVoters = func() []uint64 { return ordered }
+	}
+}
+
+func TestKeepersThatMissedAReplacementFollowTheSuccessor(t *testing.T) {
+	for count, missing := range map[int][]uint64{3: {3}, 5: {4, 5}} {
+		c := withSuccessor(t, count)
+		c.partition(missing)
+		c.run(2 * time.Second)
+		wanted := c.roster.order(Members{Voters: c.ids[1:]})
+		c.until("keeper 1 to be replaced", func() bool {
+			for _, id := range c.ids {
+				must(c.keepers[id].ChangeMembers(wanted))
+			}
+			return wanted.ReachedIn(c.keepers[2].Status())
+		})
+		c.propose(2, "x")
+		c.stop(idsUpTo(count - len(missing))...)
+		c.run(5 * time.Second) // so that it needs a new election
+		c.showRoster(wanted.Voters, missing...)
+		c.expectSurvival()
+	}
+}
+
+func TestOneFaultyLeaderGainsNoQuorumByASuccessorThatHasNoVote(t *testing.T) {
+	c := withSuccessor(t, 5)
+	c.halts = map[uint64]error{} // lets the liar apply its own entries
+	c.showRoster([]uint64{1, 2, 3, 4, 6}, 2, 6)
+	c.partition([]uint64{1, 2, 6})
+	c.keepers[1].feignReplacement(5, 6)
+	c.commit(3)
+	c.propose(3, "x")
+	if !c.leads(1) {
+		t.Fatal("the liar does not lead")
+	}
+	c.expectStuck(2)
+	c.stop(1)
+	if c.expectSurvival(); len(c.halts) > 0 {
+		t.Errorf("keepers halted: %v", c.halts)
+	}
+}
+
+func (n *Node) feignReplacement(leaver, successor uint64) {
+	n.raft.ApplyConfChange(memberChange(pb.ConfChangeAddNode, successor))
+	n.addMembership(n.applied, n.raft.ApplyConfChange(memberChange(pb.ConfChangeRemoveNode, leaver)))
 }
 
 func TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects(t *testing.T) {
