@@ -614,6 +614,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 99 | [Idle classes took every keeper past its memory](bug-99b-idle-classes-ran-at-once.md) |
 | 99 | [One item of the feed took all keepers past their memory](bug-99c-the-feed-loaded-whole-epochs.md) |
 | 99 | [One failed call made a refill fill the disk](bug-99d-a-refill-gave-its-bucket-up.md) |
+| 99 | [A refill waited for its bucket though the disk had room](bug-99g-a-refill-waited-though-it-had-room.md) |
 | 105 | [The newest epoch needed the bucket for its export](bug-105d-kept-epochs-needed-the-bucket.md) |
 | 88 | [An archive's rows were decoded with no bound](bug-88r-rows-were-decoded-unbounded.md) |
 | 99 | [An owner's orders were counted, but not their size](bug-99e-owners-orders-had-no-bound-in-size.md) |

@@ -8,6 +8,6 @@
 
 **Fix.** It tries again after a pause. Once as many epochs wait as `--keep-epochs`, or 64 if that is more, it copies no further.
 
-**Cost.** A refill of a longer history does not end while its own bucket is down, even if the disk has room.
+**Cost.** A refill of a longer history does not end while its own bucket is down, even if the disk has room. That was a regression, so [free space has replaced the count](bug-99g-a-refill-waited-though-it-had-room.md).
 
 **Tests.** `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp`.

@@ -17,11 +17,21 @@ import (
 // A refill leaves a bucket that has failed alone for bucketPause, and for as long as the failure took.
 const bucketPause = 250 * time.Millisecond
 
+// While epochs wait for the bucket, a refill leaves a share of the volume free for the keeper's other files, up to mostSpare.
+// It also leaves room for the epochs that its streams are copying, even if they are twice as large as any before.
+const (
+	spareShare  = 10
+	mostSpare   = 4 << 30
+	spareEpochs = 2 * fillStreams
+)
+
 // backlog has the old epochs that a refill has copied to the disk, and has still to move.
 type backlog struct {
 	mu      sync.Mutex
 	epochs  []uint64
 	retryAt time.Time
+	// largest is the size of the largest epoch that was copied.
+	largest uint64
 
 	claiming singleflight.Group
 	// claimed belongs to the one call in claiming.
@@ -49,25 +59,56 @@ func (b *backlog) take() (number uint64, waiting int) {
 	return number, len(b.epochs)
 }
 
-// moveFilled keeps a refill from needing room for the whole archive. It waits while too many epochs wait for the bucket.
-// The mover takes those that are left at the end.
+// reserve returns how much of a volume must stay free, now that an epoch of this size has been copied.
+func (b *backlog) reserve(volume, epoch uint64) uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.largest = max(b.largest, epoch)
+	return min(volume/spareShare, mostSpare) + spareEpochs*b.largest
+}
+
+// moveFilled keeps a refill from needing room for the whole archive. It waits for the bucket only while the disk is short.
+// The mover takes the epochs that are left at the end.
 func (m *Mender) moveFilled(ctx context.Context, from *donors, filled uint64) error {
-	if filled >= from.firstKept {
+	if m.Shelf == nil {
 		return nil
 	}
-	from.toMove.add(filled, 0)
+	size := m.sizeOf(filled)
+	if short := m.isShort(from.toMove, size); filled < from.firstKept {
+		from.toMove.add(filled, 0)
+	} else if !short {
+		return nil
+	}
 	for ctx.Err() == nil {
 		number, waiting := from.toMove.take()
 		switch {
 		case number > 0:
 			m.moveOrPutBack(from, number)
-		case uint64(waiting) < max(mostReturned, m.KeepEpochs):
+		case waiting == 0 || !m.isShort(from.toMove, size):
 			return nil
 		default:
 			wake.Sleep(ctx, bucketPause, nil)
 		}
 	}
 	return ctx.Err()
+}
+
+// isShort is false for a volume that does not tell its size.
+func (m *Mender) isShort(b *backlog, epoch uint64) bool {
+	space, err := m.Shelf.Space()
+	return err == nil && space.Size > 0 && space.Free < b.reserve(space.Size, epoch)
+}
+
+// sizeOf sums those of an epoch's files that can be read.
+func (m *Mender) sizeOf(number uint64) (sum uint64) {
+	for _, part := range filledParts {
+		if file, err := m.Shelf.Open(archive.File{Epoch: number, Part: part}.Name()); err == nil {
+			size, _ := file.Size()
+			sum += uint64(size)
+			_ = file.Close() // nothing was written
+		}
+	}
+	return sum
 }
 
 func (m *Mender) moveOrPutBack(from *donors, number uint64) {

@@ -16,6 +16,9 @@ import (
 // fillStreams is how many files are copied at once, to hide round trips.
 const fillStreams = 8
 
+// filledParts is in the order of copying: proofs and openings are checked against the record, and the index completes an epoch.
+var filledParts = []archive.Part{archive.Record, archive.Proofs, archive.Openings, archive.Index}
+
 // Fill makes the archive hold the epochs that lead to another keeper's snapshot, and no others in their place.
 // It must not run beside the keeper's own archiving. After a failure, the next call resumes where this one stopped.
 //
@@ -101,8 +104,7 @@ func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint
 // copyEpoch asks only one keeper for openings and proofs. The log need not wait for those, and keepOpenings asks the rest.
 // It stops at a file on which no two keepers agree, since a replay needs the later epochs.
 func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, withOpenings bool) error {
-	// Proofs and openings are checked against the record, and the index completes an epoch.
-	for _, part := range []archive.Part{archive.Record, archive.Proofs, archive.Openings, archive.Index} {
+	for _, part := range filledParts {
 		f := archive.File{Epoch: number, Part: part}
 		has, err := m.Archive.Exists(f)
 		switch {

@@ -4,6 +4,7 @@ package shelving_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -262,6 +263,28 @@ func TestRecordsLeaveTheDiskOnceNoKeptEpochNeedsThem(t *testing.T) {
 	})
 }
 
+// measured is a folder that tells its volume's space.
+type measured struct {
+	disk.FS
+	space func() disk.Space
+}
+
+func (m measured) Space() (disk.Space, error) { return m.space(), nil }
+
+func TestARefillWithRoomEndsThoughItsBucketIsDown(t *testing.T) {
+	withHistory(t, 90, 0, func(t *testing.T, a *archives) {
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		k.end = &pb.Checkpoint{Epoch: 1}
+		k.Shelf.FS = measured{k.disk, func() disk.Space { return disk.Space{Size: 1 << 40, Free: 5 << 30} }}
+		k.server.Fail(buckettest.Down)
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer stop()
+		if err := k.Mender.Fill(ctx, 2, a.end); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T) {
 	const count, room = 90, 75
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
@@ -275,6 +298,9 @@ func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T)
 			}
 			return epochs
 		}
+		k.Shelf.FS = measured{k.disk, func() disk.Space {
+			return disk.Space{Size: room << 20, Free: uint64(max(room-onDisk(), 0)) << 20}
+		}}
 		k.server.Fail(buckettest.Down)
 		filled := make(chan error)
 		go func() { filled <- k.Mender.Fill(t.Context(), 2, a.end) }()

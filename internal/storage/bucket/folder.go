@@ -70,6 +70,8 @@ func (f *folder) Remove(name string) error {
 
 func (f *folder) Edit(string) (disk.File, error) { return nil, errors.ErrUnsupported }
 
+func (f *folder) Space() (disk.Space, error) { return disk.Space{}, errors.ErrUnsupported }
+
 func (f *folder) Sync() error { return nil }
 
 func (f *folder) Sub(name string) (disk.FS, error) { return f.Within(name).Folder(f.scratch), nil }

@@ -33,6 +33,8 @@ type FS interface {
 	Sync() error
 	// Sub returns a subfolder, creating it durably if it is missing.
 	Sub(name string) (FS, error)
+	// Space measures the folder's volume, or fails if it cannot.
+	Space() (Space, error)
 	// Path names a file for an error message.
 	Path(name string) string
 }

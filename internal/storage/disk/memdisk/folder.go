@@ -1,6 +1,7 @@
 package memdisk
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -58,6 +59,8 @@ type view struct {
 }
 
 func (v view) Path(name string) string { return v.path + "/" + name }
+
+func (view) Space() (disk.Space, error) { return disk.Space{}, errors.ErrUnsupported }
 
 func (v view) Sub(name string) (disk.FS, error) { return view{v.disk, v.Path(name)}, nil }
 
