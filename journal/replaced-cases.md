@@ -563,7 +563,7 @@ By reading alone, it found no lost promise or memory fault in the raw sockets, g
 
 ## A second reading of the changes since 42241152
 
-A model that wrote none of them read each change to an existing test, rig or checker, up to e98d28e6. That covers [the restored tests](bug-108-loosened-tests.md).
+A model that wrote none of them read each change to an existing test, rig or checker, up to baf4e61c. That covers [the restored tests](bug-108-loosened-tests.md).
 
 **Looser, and now restored.** Each passed on its first run.
 
@@ -579,6 +579,8 @@ A model that wrote none of them read each change to an existing test, rig or che
 
 | test | how |
 | --- | --- |
+| `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt` | **It passed, and is now a known issue.** [The fix of a stall](bug-90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
+| `TestAColdStartCostsOnlyTheTimeToConnect` | It is new, and looser than the test that it stands for. Its limit was chosen after the loss was seen. |
 | That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. Nothing bounds that weight now. |
 | The ledger's other tests | Most run only under rules 6. Four of five simulated schedules start under rules 5. |
 | `TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain` | It replays no address, since under rules 6 an address keeps its account open. |
@@ -590,6 +592,9 @@ A model that wrote none of them read each change to an existing test, rig or che
 **As strict, or stricter.**
 
 - One keeper's refusal ends no call, so that test counts exactly two attempts. Changed exit codes, messages and counts of successions are exact. Two tests no longer name the new key, but still check that it is in force.
+- The judge spares early outages just as rules 6 do, so its hand-made log of two outages now names rules 5.
+- The refill beside a failing bucket has a disk that reports the room that the test assumed, and the same checks.
+- A module's order is counted exactly for each keeper. A leader that drops by sender has the old limit. Two hosts that an upgrade stops until the deadline lose exactly their fifth.
 - A repeat of a sealed claim must change nothing, and a late raise is still refused.
 - The customers' schedules, bad days and thefts keep their seeds and gain others. Bits are flipped in 19 sorts of message.
 - The simulation cancels no upgrade in epochs of a minute or more, where it played no upgrade before. Its other new excuses cover only two founders, or a keeper that was ordered out.
