@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func flipBit(path string) {
@@ -105,4 +106,38 @@ func TestAGapJoinsNoOtherHistoryAndReplacesNoEntries(t *testing.T) {
 	if _, err := m.backUp(logged, without(t, other, archive.File{Epoch: 2, Part: archive.Record})); err == nil || len(booksIn(t, logged).GetOrders()) != 1 {
 		t.Errorf("the debit is gone, or the copy passes: %v", err)
 	}
+}
+
+func TestKnownIssueAFlippedDigitListsASecondBackup(t *testing.T) {
+	t.Parallel()
+	m, ctx, dir := newMarket(t), t.Context(), t.TempDir()
+	m.settle(1)
+	data := m.debit("paid")
+	s := m.streamTo(dir, data)
+	get(0, s.CopyEpochs(ctx, listing()))
+	was := get(s.Append(ctx, m.logOf(data)))
+	path := filepath.Join(dir, entriesFolder, idFile)
+	digits := get(os.ReadFile(path))
+	digits[1] ^= 1
+	get(0, os.WriteFile(path, digits, 0o600))
+
+	get(0, s.CopyEpochs(ctx, listing(was)))
+	word := get(s.Append(ctx, m.logOf(data)))
+	knownbug.Want(t, word.GetId() == was.GetId(), "backup %d is reported as backup %d", was.GetId(), word.GetId())
+}
+
+func TestKnownIssueABackupStopsInALostEpoch(t *testing.T) {
+	t.Parallel()
+	const lost, last = 2, 4
+	m, ctx, dir := newMarket(t), t.Context(), t.TempDir()
+	m.settle(lost - 1)
+	data := m.debit("paid")
+	s := m.streamTo(dir, data)
+	get(0, s.CopyEpochs(ctx, listing()))
+	was := get(s.Append(ctx, m.logOf(data)))
+
+	data = without(t, m.settle(last), archive.File{Epoch: lost, Part: archive.Record})
+	err := m.streamTo(dir, data).CopyEpochs(ctx, listing(was))
+	reached := booksIn(t, dir).GetEpoch()
+	knownbug.Want(t, reached == last+1, "the books are those of epoch %d, with %d settled (%v)", reached, last, err)
 }
