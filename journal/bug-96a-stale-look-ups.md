@@ -14,7 +14,7 @@
 | Go by the commits in beats. | They are up to 200 ms old. |
 | Always wait for three followers. | Reads would stop with two keepers down. |
 
-**Cost.** Up to six more small messages for a round of reads among five keepers. A read takes the round trip to the second nearest other follower, and under load to the farthest, or one commit. Among three keepers, or with one of five down, a follower that falls silent holds reads once for 1 s. A model tester delayed one of three keepers by 450 ms each way, on one machine: the median look-up at the near follower rose from 0.03 s to 0.87 s, and one client made 8 credits in a row in 16 s instead of 56. None of this was timed on real machines.
+**Cost.** Up to six more small messages for a round of reads among five keepers. A read takes up to two round trips to the second nearest other follower, and under load to the farthest, or one commit. Among three keepers, or with one of five down, a follower that falls silent holds reads once for 1 s. A model tester delayed one of three keepers by 450 ms each way, on one machine: the median look-up at the near follower rose from 0.03 s to 0.87 s, and one client made 8 credits in a row in 16 s instead of 56. None of this was timed on real machines.
 
 **What stays.** A follower that hears none of the sound keepers which hold an entry, for over 1 s, can still be misled (`TestKnownIssueALeaderMakesLookUpsStale`). It sees just what it would if those were down, and then it must serve.
 
