@@ -596,6 +596,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 91 | [A relay refused a claim that it had got sealed](bug-91a-a-sealed-claim-was-too-late.md) |
 | 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
 | 87, 92 | [Commands said that a stolen key was out, and it was not](bug-87k-commands-left-a-stolen-key-working.md) |
+| 87, 91 | [An interrupted order undid a later key command](bug-87t-an-interrupted-order-undid-a-key-command.md) |
 | 98 | [A debit took funds that too few keepers could confirm](bug-98k-a-debit-that-nobody-could-confirm.md) |
 | 81 | [One keeper's refusal was believed](bug-81b-one-keepers-refusal.md) |
 | 92 | [Two owners' commands exited with 0 for what they had not done](bug-92b-owners-commands-did-less.md) |

@@ -63,6 +63,9 @@ func revokeCommand(f *operating) *cobra.Command {
 				keys = append(keys, key)
 			}
 			unknown, err := o.Revoke(cmd.Context(), keys...)
+			if errors.Is(err, operator.ErrNotByGrant) {
+				return exitError{exitBadAnswer, err}
+			}
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -188,6 +189,9 @@ func resendOwnerOrder(cmd *cobra.Command, c *client.Client, network []byte, orde
 	refusal := sendOwnerOrder(cmd, c, order)
 	if refusal == nil || exitCode(refusal) != exitBadInput {
 		return refusal
+	}
+	if order.GetToken() != nil && !bytes.Equal(network, protocol.NetworkID(c.Network())) {
+		return errNeverCounted // a token ends with its network
 	}
 	counted, err := owner.HasCounted(cmd.Context(), c, network, order)
 	if counted {

@@ -33,7 +33,12 @@ With --draft-for, --countersign takes a public key, and both keys sign with "ass
 		}
 		order := d.Appoint(key.Public, appoint.delay, countersigner.Public)
 		if protocol.RepeatsAppointment(d.Recovery(), order.GetRecovery()) {
-			return nil, alreadyDone{errors.New("that key is appointed already")}
+			// Some order must use the nonce, since another appointment may be on its way.
+			if d.Recovery() != nil {
+				cmd.PrintErrln("That key is appointed already, so this order only voids earlier ones.")
+				return d.Void(), nil
+			}
+			order.Recovery.Countersigner = nil
 		}
 		if countersigner.Private != nil {
 			owner.Sign(order, protocol.Signer{Network: protocol.NetworkID(network), Key: countersigner.Private})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,6 +35,9 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 	return order.GetGrants(), err
 }
 
+// ErrNotByGrant means that a key has a power which no revocation ends.
+var ErrNotByGrant = errors.New("it is the operator's key or a recovery key, which only `assay keys replace` or `assay keys recovery` ends")
+
 // Revoke takes all rights from keys, and voids any grant to them that is on its way.
 // It returns those that never had a grant, and so may be mistyped.
 func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []signing.Key, _ error) {
@@ -42,6 +47,12 @@ func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []si
 	}
 	if err != nil {
 		return nil, err
+	}
+	for _, key := range keys {
+		r := now.GetRecovery()
+		if o.With(key).IsOperatorBy(now.GetRoster().GetSuccessions()) || bytes.Equal(key.Public, r.GetKey().GetKey()) || bytes.Equal(key.Public, r.GetNext().GetKey()) {
+			return nil, fmt.Errorf("the keys have no grant now, but %x keeps its power: %w", key.Public, ErrNotByGrant)
+		}
 	}
 	unknown = withoutRights(keys, now.GetGrants(), now.GetPaymentsKey())
 	if len(unknown) == 0 {
@@ -73,6 +84,13 @@ func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Ke
 		order.Grants = append(order.Grants, grant)
 	}
 	slices.SortFunc(order.Grants, func(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
+	if slices.Contains(terms.GetRights(), pb.Right_RIGHT_DEBIT) {
+		// SetPaymentsKey cannot name a key whose grant is on its way. It voids the order because that restates the payments key.
+		order.PaymentsKey = []byte{}
+		if protocol.FindGrant(order.GetGrants(), nil, now.GetPaymentsKey()) == nil {
+			order.PaymentsKey = append(order.PaymentsKey, now.GetPaymentsKey()...)
+		}
+	}
 	_, err = o.give(ctx, now, order, keys...)
 	return err
 }

@@ -26,7 +26,11 @@ func (o Operator) Appoint(ctx context.Context, key signing.Key, delay time.Durat
 		step.Appoint = &pb.RecoveryKey{Key: key.Public, DelayMs: delay.Milliseconds(), Appointer: o.Key().Public}
 	}
 	if protocol.RepeatsAppointment(now.GetRecovery(), step) {
-		return now.GetRecovery(), nil
+		if now.GetRecovery() != nil {
+			return now.GetRecovery(), nil
+		}
+		// With no key in force it starts no wait, and it voids any appointment that is on its way.
+		step.Countersigner = nil
 	}
 	if _, err := o.give(ctx, now, &pb.Order{Recovery: step}, key, countersigner); err != nil {
 		return nil, err

@@ -40,6 +40,13 @@ func (d Drafter) about(machine []byte) *pb.OwnerOrder {
 	}
 }
 
+// Void drafts an order that only uses up the nonce. It revokes a token that no command makes: one with the owner's own key.
+func (d Drafter) Void() *pb.OwnerOrder {
+	order := d.about(nil)
+	order.Token = &pb.Token{Key: d.owner.GetKey()}
+	return order
+}
+
 // keyOf is KeyOf, but also takes the name that Adopt was given, without the owner's before it. It refuses a text that fits two machines.
 func (d Drafter) keyOf(ctx context.Context, machine string) ([]byte, error) {
 	short, err := d.ownMachine(ctx, d.owner.GetName()+"/"+machine)
