@@ -148,5 +148,7 @@ func TestAKeptTokenEndsWithItsNetwork(t *testing.T) {
 	expectOn(t, old, creditCommand(), 0, "", "--id", "a", "--name", "acme", owner, "100000")
 	expectLostAnswer(t, old, ownerCommand(), token...)
 	old.Play()
-	expectOn(t, keepertest.New(t, keepertest.Options{From: backupOf(t, old)}), ownerCommand(), exitBadInput, "give a new file", token...)
+	books := backupOf(t, old)
+	endTokens(books)
+	expectOn(t, keepertest.New(t, keepertest.Options{From: books}), ownerCommand(), exitBadInput, "give a new file", token...)
 }
