@@ -34,7 +34,7 @@ func (h *Host) keepChallenge(answer *pb.WatchResponse) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case dir == nil:
+	case dir == nil, e.GetRevision() < h.view.Load().epoch.GetRevision(): // another call's answer has overtaken it
 	case works && (h.kept == nil || !protocol.SameWork(h.kept, e)):
 		h.kept = e
 		date := time.Now()

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAHostThatRestartsInAnOutageWorksOn(t *testing.T) {
@@ -62,5 +63,14 @@ func TestAStaleOrDamagedChallengeCostsNothing(t *testing.T) {
 				t.Errorf("it was refused %d times", refusals)
 			}
 		})
+	}
+}
+
+func TestAnOvertakenAnswerSavesNoChallenge(t *testing.T) {
+	h := &Host{config: Config{Dir: memdisk.New()}}
+	h.view.Store(&view{epoch: &pb.Epoch{Revision: 2}})
+	h.keepChallenge(&pb.WatchResponse{Epoch: &pb.Epoch{Revision: 1, Phase: pb.Phase_PHASE_WORK}})
+	if h.kept != nil {
+		t.Errorf("it keeps %v", h.kept)
 	}
 }
