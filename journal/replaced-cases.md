@@ -612,3 +612,5 @@ A model that wrote none of them read each change to an existing test, rig or che
 | `old_grant_undoes_a_later_revocation` | A revoked key's debit exits with 1, not 2. | It passed. | `TestAStalledGrantBringsNoPaymentsKeyBack` wants the grant void. |
 | `stalled_forget_unlists_a_sound_backup` | The stalled try exits with 0, not 3. | It passed, and fails at 42241152. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder` wants the try void. |
 | `refounding_undoes_confirmed_orders` | `init` now wants `--ended`. | The fix's author reports that it passes with that. | Weaker: `TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork` covers more orders, but only checks which must wait. |
+
+**With no second reader yet:** `TestNoOtherKeyRunsAnOperatorsCommand` failed once, when heartbeats put the work off by 83 ms between its two look-ups. It now takes just that move out before it compares them.

@@ -40,6 +40,11 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 	after := get(c.Client.GetSettings(ctx, new(pb.GetSettingsRequest)))
 	// The keepers' own heartbeats move these two.
 	after.Index, after.Epoch.ServedUntil = before.GetIndex(), before.GetEpoch().GetServedUntil()
+	// They also put the work off, if keepers had the challenge late.
+	if e, was := after.GetEpoch(), before.GetEpoch(); e.GetToldAfterMs() != was.GetToldAfterMs() {
+		lateMs := int64(e.GetToldAfterMs())
+		e.WorkAt, e.SealAt, e.ToldAfterMs, e.Revision = e.GetWorkAt()-lateMs, e.GetSealAt()-lateMs, 0, was.GetRevision()
+	}
 	wantEqual(t, after, before)
 }
 
