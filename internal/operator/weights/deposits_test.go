@@ -52,3 +52,10 @@ func TestAFleetsFileLosesNoMistitledColumn(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFleetsTotalsRowIsNoMachine(t *testing.T) {
+	for label, want := range map[string]string{"Total": `line 4: "Total" looks like a totals row`, "Summe:": "totals row", "acme/total": "", "total-7": ""} {
+		_, _, err := ReadFleetFile(saved(t, "machine,allowance\nm1,7\nm2,5\n"+label+",12\n"))
+		expectError(t, label, err, want)
+	}
+}

@@ -37,6 +37,9 @@ func parseFleetRow(r record) (FleetRow, error) {
 	if row.Machine == "" || r.allowance+r.newKey == "" {
 		return row, errors.New("it needs a machine, and an allowance or a new key")
 	}
+	if totalsLabel.MatchString(row.Machine) {
+		return row, fmt.Errorf("%q looks like a totals row: delete it, or give the machine's key or its name with the owner's", row.Machine)
+	}
 	if r.allowance == "" {
 		return row, nil
 	}
