@@ -44,13 +44,17 @@ func (c *Core) InMemory(number uint64) ledger.Record {
 	return nil
 }
 
+// InBucket reports whether reading an epoch needs the bucket.
+func (c *Core) InBucket(number uint64) bool {
+	return c.InMemory(number) == nil && c.store.Moved(number)
+}
+
 // LoggedBallot returns what a settled epoch knows of the ballot with a hash, or nil if it has none.
 func (c *Core) LoggedBallot(number uint64, hash [32]byte) (court.LoggedBallot, error) {
 	if view, ok := c.InMemory(number).(ledger.Details); ok {
 		return view.LoggedBallot(hash), nil
 	}
-	// No post waits for the bucket.
-	if number > c.Archived() || c.store.Moved(number) {
+	if number > c.Archived() {
 		return nil, nil
 	}
 	return c.store.LoggedBallot(number, hash)

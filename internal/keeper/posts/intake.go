@@ -50,6 +50,7 @@ type Core interface {
 	Submit(command ledger.Verified, done func(ledger.Result))
 	Queued() (left func())
 	Refused()
+	InBucket(epoch uint64) bool
 	LoggedBallot(epoch uint64, hash [32]byte) (court.LoggedBallot, error)
 }
 
@@ -77,6 +78,7 @@ type Intake struct {
 	underWay admit.Quota[poster]
 	// readers bounds the ballots of settled epochs that are looked up at once.
 	readers *admit.Gate
+	distant *distantBallots
 	// unbacked is the last entry for whose backup a post waited in vain. Repeats do not wait for it again.
 	unbacked atomic.Uint64
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
@@ -91,7 +93,7 @@ type poster struct {
 
 // New returns an intake, which takes posts while Run runs.
 func New(config Config) *Intake {
-	return &Intake{Config: config, queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders)}
+	return &Intake{Config: config, queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders), distant: newDistantBallots()}
 }
 
 // Waiting returns how many posts wait for their turn at the log.

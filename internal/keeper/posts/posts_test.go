@@ -22,6 +22,8 @@ type instantCore struct {
 	refused   int
 }
 
+func (*instantCore) InBucket(uint64) bool { return false }
+
 func (*instantCore) LoggedBallot(uint64, [32]byte) (court.LoggedBallot, error) { return nil, nil }
 
 func (*instantCore) Queued() func() { return func() {} }

@@ -35,14 +35,10 @@ func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
 	if !bytes.Equal(b.GetSigner(), s.Core.View().Account(hex.EncodeToString(b.GetValidator())).GetSigner()) {
 		return p.result
 	}
-	if err := s.readers.Enter(ctx, serve.SourceOf(ctx)); err != nil {
-		return ledger.Result{Err: err}
-	}
-	defer s.readers.Leave()
 	hash := protocol.BallotHash(protocol.NetworkID(s.Network), b)
-	logged, err := s.Core.LoggedBallot(b.GetEpoch(), [32]byte(hash))
+	logged, err := s.loggedBallot(ctx, b.GetEpoch(), [32]byte(hash))
 	if err != nil {
-		return ledger.Result{Err: s.Health.HaltIfCorrupt(err)}
+		return ledger.Result{Err: err}
 	}
 	if logged == nil {
 		return p.result
@@ -51,4 +47,23 @@ func (s *Intake) answerIfSettled(ctx context.Context, p *post) ledger.Result {
 		return ledger.Result{Err: err}
 	}
 	return ledger.Result{Receipt: court.ReceiptOf(b, hash, logged)}
+}
+
+// loggedBallot returns what a settled epoch knows of the ballot with a hash, or nil if it has none.
+func (s *Intake) loggedBallot(ctx context.Context, epoch uint64, hash [32]byte) (court.LoggedBallot, error) {
+	read := func() (court.LoggedBallot, error) {
+		logged, err := s.Core.LoggedBallot(epoch, hash)
+		if err != nil {
+			return nil, s.Health.HaltIfCorrupt(err)
+		}
+		return logged, nil
+	}
+	if s.Core.InBucket(epoch) {
+		return s.distant.take(hash, read)
+	}
+	if err := s.readers.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+		return nil, err
+	}
+	defer s.readers.Leave()
+	return read()
 }

@@ -40,7 +40,7 @@ func readInTurn[T any](ctx context.Context, s *Service, read func(reach) (T, err
 	return health.UnlessLagging(s.Health, func() (T, error) {
 		defer func() { leave() }()
 		answer, err := read(func(epoch uint64) error {
-			if s.Core.InMemory(epoch) != nil || !s.Core.Store().Moved(epoch) {
+			if !s.Core.InBucket(epoch) {
 				return nil
 			}
 			return changeTurns()
