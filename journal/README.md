@@ -651,4 +651,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 83 | [A pause and a repeated retirement did not wait for the backup](bug-83e-a-pause-and-a-repeat-did-not-wait.md) |
 | 109 | [A sound backup in a bucket could not be verified](bug-109k-verify-failed-on-a-sound-bucket.md) |
 | 108 | [Tests had been loosened](bug-108-loosened-tests.md) |
+| 110 | [Pages disagreed, and promises had become weaker](bug-110-docs-that-disagreed.md) |
 | all | [The testers of version 6, and what the fixes cost](testers-of-version-6.md) |

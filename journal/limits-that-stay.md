@@ -55,6 +55,20 @@ Each needs a theft, a lying keeper or an attacker with over half the weight, whi
 The case stops at the midpoint, where nothing is lost yet: an opening after it costs its host nothing. What such hosts did lose was [bug 27d](bug-27d-overload.md), whose fix has tests of its own.
 So we count the miss as a limit of capacity, and it has no test that is expected to fail. The run has never been profiled, so some of its time may be waste. Nor has it been played to its end since keepers began to report a backlog.
 
+## The limits set aside at 42241152
+
+These K numbers are that list's.
+
+| limit | why no fix is possible |
+| --- | --- |
+| A thief with a host's key gets its funds unless the host watches during the delay, and one with the operator's key can end holds (K32). | A thief whose victim is silent sends just what the holder would send. Only a second secret tells them apart, and both have one: an owner, and a recovery key. |
+| Whoever fills most keepers' queues adds 40 minutes, and then costs hosts pay (K35). | The epoch either waits for ever, which lets anyone stop it, or goes on without posts that never arrived. Nothing acknowledged is lost. |
+| Starved keepers make the next epoch late (K40). One missing vote or slow class delays the settlement (K41). | They cost time, and neither data nor a right answer. |
+| Fakes displace newcomers, and leases lift a cartel's share (K51). | Before it is opened a fake is like any claim, so a list of bounded length must leave someone out unseen. The host is refunded. A leased machine cannot vote, so its slots either go to the others or stay silent. Only the operator leases, and `AssayMuchExcused` fires at a third. |
+| Lost or rolled-back disks, a false fsync and faulty hardware (K54). | The first table has each. |
+| A hypervisor that stops the leader's clocks lets a late vote count (K54). | The leader reads exactly what it would read had no time passed. To its followers the entry looks like one that was stamped in time and held up by a slow disk or link, which they must take. The vote is a member's own and is checked like any other, so it makes no verdict false. |
+| A majority of old shares computes every seed (K54). | A fix exists, in the second table. It takes a thief on most keepers, who could read the present shares too, so it is outside every promise. |
+
 ## Neither loss nor a wrong answer
 
 The memory that the record itself needs (K28), the time of statements under a year of fakes (K33, still never timed), slow recovery in one run
