@@ -53,7 +53,7 @@ groups:
       - alert: AssayWeightUnbacked
         expr: assay:unbacked_weight_ratio > 0.05
         labels: {severity: page}
-        annotations: {summary: "Over 5% of the weight had no accepted work behind it at the last settlement."}
+        annotations: {summary: "Over 5% of a class's weight had no accepted work behind it at the last settlement."}
       - alert: AssayModuleFails
         expr: assay:module_fails == 1
         labels: {severity: page}

@@ -136,7 +136,7 @@ func (f *hostFlags) open() (*machine, error) {
 		pool: host.NewPool(f.cores), runner: faster,
 	}
 	if err := m.resumeFollowing(); err != nil {
-		slog.Warn("cannot read the stored keepers and relays, so the network file's are used", "reason", err)
+		slog.Warn("cannot read the stored keepers and relays, so the network file's are used", "reason", err, "advice", mendFolder)
 	}
 	return m, nil
 }

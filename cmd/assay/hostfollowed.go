@@ -91,7 +91,8 @@ func (m *machine) storeFollowed(ctx context.Context, log *slog.Logger) {
 		onlyFromFile := followed.GetRoster() == nil && followed.GetRelays() == m.client.Network().GetRelays()
 		if !proto.Equal(followed, stored) && (!unread || !onlyFromFile) {
 			if err := writeFollowed(m.dir, m.client.Network(), followed); err != nil {
-				log.Warn("cannot store the keepers and relays; after a restart this host may need a new network file", "reason", err)
+				log.Warn("cannot store the keepers and relays; after a restart this host may need a new network file",
+					"reason", err, "advice", mendFolder)
 			} else {
 				stored, unread = followed, false
 			}

@@ -14,6 +14,8 @@ import (
 // lastNetworkFile holds, in a host's folder, the ID of the network that the host was last started on.
 const lastNetworkFile = "network.id"
 
+const mendFolder = "check that the host's user owns its folder, and that the disk works and has room"
+
 func (m *machine) networkLine() string { return hex.EncodeToString(m.signer.Network) + "\n" }
 
 // noteNetwork writes that file in the background, since the disk may hang. It returns a function that waits a while for that.
@@ -22,7 +24,7 @@ func (m *machine) noteNetwork(log *slog.Logger) (await func()) {
 	go func() {
 		defer close(written)
 		if err := disk.WriteFile(m.dir, lastNetworkFile, []byte(m.networkLine())); err != nil {
-			log.Warn("cannot note the network in the host's folder", "reason", err)
+			log.Warn("cannot note the network in the host's folder", "reason", err, "advice", mendFolder)
 		}
 	}()
 	return func() { wake.Sleep(context.Background(), followedPatience, written) }

@@ -56,12 +56,13 @@ type guard struct {
 	reports  chan report
 	// repeatUntil is how long a pause may still land.
 	repeatUntil time.Time
+	patience    time.Duration
 }
 
 // Guard runs the hooks, one at a time, as a host asks. Once the requests or ctx end, it resumes the job and returns.
 // It resumes the job first of all too, since the last guard may have been killed.
 func Guard(ctx context.Context, before, after Hook, post Post, requests io.Reader, reports io.Writer) {
-	g := &guard{before: before, after: after, post: post, reports: make(chan report, waitingReports)}
+	g := &guard{before: before, after: after, post: post, reports: make(chan report, waitingReports), patience: firstPatience}
 	if post.Inherited() {
 		g.repeatUntil = time.Now().Add(lateLanding)
 	}
@@ -154,11 +155,11 @@ func (g *guard) keepPaused() {
 
 // resume runs the hook after the work until it has succeeded for good or another guard has taken over, unless a pause interrupts that.
 func (g *guard) resume() (interrupted bool) {
-	for patience, gap := firstPatience, firstGap; ; gap = min(2*gap, longestGap) {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+	for gap := firstGap; ; gap = min(2*gap, longestGap) {
+		ctx, cancel := context.WithTimeout(context.Background(), g.patience)
 		succeeded := g.run(ctx, g.after, 0)
 		if ctx.Err() != nil {
-			patience = min(2*patience, longestPatience)
+			g.patience = min(2*g.patience, longestPatience)
 		}
 		cancel()
 		g.jobRuns.Store(succeeded)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // rig is a guard whose hooks set a flag. Nothing reads its reports.
@@ -191,4 +193,21 @@ func TestAGuardWithNoHostGoesOnUntilAnotherTakesOver(t *testing.T) {
 			r.want("once it is mended", longestGap, taken)
 		})
 	}
+}
+
+func TestASlowResumeIsCutShortOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const takes = firstPatience + time.Second
+		r := startRig(t)
+		for number, wait := range []time.Duration{time.Hour, takes} {
+			r.suffer(forTries(0, fail))
+			r.pause(number + 1)
+			r.suffer(func(ctx context.Context) error {
+				wake.Sleep(ctx, takes, nil)
+				return ctx.Err()
+			})
+			fmt.Fprintln(r.requests)
+			r.want("after the work", wait, false)
+		}
+	})
 }

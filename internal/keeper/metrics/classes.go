@@ -16,9 +16,8 @@ func collectClasses(to chan<- prometheus.Metric, settled *settlement) {
 	for _, class := range protocol.Classes(settled.Epoch) {
 		e, excused := protocol.InClass(settled.Epoch, class), settled.excused[class]
 		staying, params := e.GetStayingWeight(), e.GetParams()
-		ofValidators := float64(protocol.Validators(e, class)) / float64(max(e.GetCounts().GetValidators(), 1))
-		unbacked += ofValidators * float64(staying-e.GetBackedWeight()-excused.weight) / float64(max(staying, 1))
 		if !params.GetTrial() {
+			unbacked = max(unbacked, float64(staying-e.GetBackedWeight()-excused.weight)/float64(max(staying, 1)))
 			// The ledger converts weights by the same ratios when the cost or the work phase changes.
 			rates[params.GetPuzzle()] += float64(e.GetTotalPace()+excused.pace) * float64(params.GetCost()) / seconds(params.GetWorkMs())
 		}

@@ -22,7 +22,7 @@ var (
 	openCounts    = prometheus.NewDesc("epoch_counts", "The open epoch's running counts.", []string{"of"}, nil)
 	settledCounts = prometheus.NewDesc("settled_counts", "The last settled epoch's counts.", []string{"of"}, nil)
 	unbackedRatio = prometheus.NewDesc("unbacked_weight_ratio",
-		"The share of the weight that had no accepted work behind it at the last settlement.", nil, nil)
+		"The largest share of a class's weight that had no accepted work behind it at the last settlement.", nil, nil)
 	workRate = prometheus.NewDesc("work_rate",
 		"All pace of the last settled epoch, times the cost, for each second of its work phase.", []string{"puzzle"}, nil)
 )

@@ -137,3 +137,10 @@ func TestOnlyTheStoresOwnAnswerSaysThatThereIsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAProfileInTheEnvironmentHidesNoCredentials(t *testing.T) {
+	t.Setenv("AWS_PROFILE", "other")
+	if _, err := bucket.Open(t.Context(), get(buckettest.Place(t.TempDir(), "http://127.0.0.1:1", "assay")), nil); err != nil {
+		t.Error(err)
+	}
+}

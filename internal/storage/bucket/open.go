@@ -99,7 +99,7 @@ func parse(place string) (at, endpoint *url.URL, _ error) {
 func findKeys(file string) (*credentials.Credentials, error) {
 	keys, wanted := credentials.NewEnvAWS(), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or add &credentials=FILE"
 	if file != "" {
-		keys, wanted = credentials.NewFileAWSCredentials(file, ""), file+" must have aws_access_key_id and aws_secret_access_key under [default]"
+		keys, wanted = credentials.NewFileAWSCredentials(file, "default"), file+" must have aws_access_key_id and aws_secret_access_key under [default]"
 	}
 	// The library's errors may quote a line of the file.
 	found, err := keys.GetWithContext(nil)
