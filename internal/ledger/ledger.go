@@ -140,7 +140,8 @@ func (l *Ledger) checkEntry(entry *Reading) *Skip {
 	switch last := l.View(); {
 	case entry.GetStamp() < l.now:
 		return &Skip{Err: malformed("entry %d at %d cannot follow entry %d at %d", entry.GetIndex(), entry.GetStamp(), l.index, l.now)}
-	case entry.signers != nil && entry.signers != last.signers:
+	case entry.signers != nil && (entry.signers != last.signers || isEarlier(entry.GetBatch().GetVersion())):
+		// The keepers may have changed since it was read, or an upgrade may have stopped the epoch.
 		return last.checkBatch(entry.GetBatch())
 	}
 	return entry.skip

@@ -267,3 +267,16 @@ func TestAnUpgradeVoidsTheOrdersThatEarlierRulesRefused(t *testing.T) {
 	credit(t, n, key, 5)
 	wantVoid(t, n, refused)
 }
+
+func TestAnUnsignedBatchAfterTheStopIsSkippedHoweverEarlyItIsRead(t *testing.T) {
+	n, version := underRules1(t)
+	early := n.Open()
+	*version = protocol.Version5
+	for _, step := range []func(){func() { n.Log() }, func() { n.Upgrade(nil) }} {
+		step()
+		entry := &pb.Entry{Index: n.Open().Index() + 1, Stamp: n.Now, Batch: &pb.Batch{Version: protocol.Version4, Keeper: 1}}
+		applied, err := n.ApplyRead(early.Read(entry))
+		must(t, err)
+		equal(t, "it is skipped", applied.Skipped != nil, true)
+	}
+}

@@ -139,7 +139,8 @@ func (c *relayChanger) freeGenerations(answers []relayAnswer, latest *pb.RelayLi
 		used[i] = max(a.used(), latest.GetGeneration())
 	}
 	slices.Sort(used)
-	last = used[c.needed()-1]
+	// One keeper's word may skip no more than one reservation can.
+	last = min(used[c.needed()-1], used[max(len(used)-2, 0)]+protocol.MaxRelays)
 	count := uint64(max(len(setup.UnlistedAddresses(latest, c.Add)), 1))
 	for free := uint64(0); free < count; {
 		if last, err = c.Signer.NextRelayGeneration(&pb.RelayList{Generation: last}); err != nil {

@@ -135,7 +135,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	verified, failures := view.Verifier().VerifyAll(commands)
 	for i, ticket := range worthy {
 		p := ticket.Item
-		if failures[i] == nil && p.result.Changes {
+		if failures[i] == nil && p.result.NeedsEntry() {
 			failures[i] = checkModule(view, p.command.GetOrder())
 		}
 		switch {

@@ -10,9 +10,12 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 // instantCore applies each command as it is submitted.
@@ -138,5 +141,25 @@ func TestACopyOfASealedClaimIsNotTooLateUnderRules5(t *testing.T) {
 		if err := s.answer(t.Context(), &post{command: command, result: n.Post(command)}).Err; pb.ReasonOf(err) != want {
 			t.Errorf("a score of %d gives %v", command.GetClaim().GetScore(), err)
 		}
+	}
+}
+
+// A credit that is logged first would have the rules carry such an order out.
+func TestAnOrderThatIsLoggedToBeRefusedHasItsModuleChecked(t *testing.T) {
+	core := &instantCore{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})}
+	s, module, params := New(Config{Network: core.Network, Core: core, Submitted: func() {}}), wasmtest.ImportsFiles(), protocol.DefaultParams()
+	params.Puzzle = puzzle.ModuleKind(module)
+	order := core.Operator.Order(&pb.Order{
+		Id: "short", Epoch: 1, SeenIndex: core.View().Index(), Params: params, Module: module,
+		Transfers: []*pb.Transfer{{Host: core.Hosts[0].Public(), Debit: 1 << 60}},
+	})
+	go s.queue.Work(t.Context(), verifyBatch, s.take)
+	p := s.newPost(core.View(), &pb.Command{Kind: &pb.Command_Order{Order: order}})
+	p.group = &group{done: make(chan struct{})}
+	p.group.left.Store(1)
+	s.queue.Push(p, 1, p.class, serve.SourceOf(t.Context()))
+	<-p.group.done
+	if core.submitted.Load() > 0 || pb.ReasonOf(p.result.Err) != pb.Reason_REASON_MALFORMED {
+		t.Errorf("%d were submitted, with the result %v", core.submitted.Load(), p.result.Err)
 	}
 }

@@ -1,0 +1,39 @@
+# Bug 111: the leads of version 5's testers
+
+The testers, who are models, listed what they suspected and had no time to show. Each test below failed before its fix.
+
+## Leads that were bugs
+
+| lead | cause | fix | test |
+| --- | --- | --- | --- |
+| At an upgrade, a faulty keeper's unsigned old batch just after the stop was applied by keepers that had read ahead, and skipped by the others. | A verdict from reading ahead was renewed only for a change of keepers. | A batch of an earlier version is always judged at its turn. | `TestAnUnsignedBatchAfterTheStopIsSkippedHoweverEarlyItIsRead` |
+| An invalid module could be ordered. | An order that was logged only to be refused skipped the check, though a credit just before it would have it carried out. | Every order that is logged has its module checked. | `TestAnOrderThatIsLoggedToBeRefusedHasItsModuleChecked` |
+| With two keepers down, a third could use up the key's lists of relays. | A reservation is not signed in the answer, and a bare majority's highest was taken. | One keeper's word skips at most 1,000 generations. | `TestOneKeeperOfABareMajorityUsesUpNoGenerations` |
+| A small class could be wholly cut off with no alert. | The unbacked weight was a mean over classes. | It is the worst class's. `AssayWorkFell` still adds up classes with one puzzle, so that hosts can move between them. | `TestALargeClassHidesNoSmallOneThatIsCutOff` |
+| An `--after-work` of over 15 s was killed once in every epoch. | Its patience began anew. | The guard keeps it. | `TestASlowResumeIsCutShortOnlyOnce` |
+| `AWS_PROFILE` hid a bucket's credentials. | The library reads it unless a profile is named. | `default` is named, as the docs say. | `TestAProfileInTheEnvironmentHidesNoCredentials` |
+| Three warnings about the host's folder had no `advice`. | | They have. | none |
+
+## Leads that another fix removed
+
+By reading the present code.
+
+| lead | now |
+| --- | --- |
+| `host pause` exited with 2 though it was carried out. | It looks again after `TOO_LATE`. |
+| A refusal quoted a grant's whole list of rights. | It quotes two. |
+| The image had no certificate authorities. | It has the build stage's. |
+| `relays add` took its quorum, and `debit --receipt` a past order, from one keeper. | Two must agree on `GetSettings`. |
+| A sound keeper was named faulty as one keeper became two. | Bug 100. |
+
+## Leads that do no harm
+
+By reading, too.
+
+| lead | why |
+| --- | --- |
+| A faulty keeper accuses an unbonded sample of a fake, so that no bond burns. | The fake is rejected, and costs what leaving it unopened would. |
+| `assay watch` goes blind once all keepers are replaced. | It says so at every round, and following a keeper's roster would let that keeper choose its witnesses. |
+| `class retire` needs no `--force` once leases have faded all weight. | No weight is then lost, which is what the flag guards. |
+| The first newcomer to an emptied `main` holds all its committees. | It holds all the weight, which `security.md` states. |
+| A store needs `Content-MD5`, answers 403 for a missing key, takes minutes to finish a file of over 1 GiB, or is in another region than the URL says. | Each fails the upload, raises `AssayBucketFailing`, and leaves the epoch on the disk. None was played: only SeaweedFS is at hand. |
