@@ -11,4 +11,14 @@ Model testers found the first three on real processes. The last was a known limi
 
 **Cost.** A first run audits a delay's worth of epochs. With no folder, each sum that is held at a refounding alerts until a row with an empty ID confirms it.
 
-**Open.** An auditor that lags by half the delay at a refounding can take a new hold for an ended one. No fix was tried.
+## A lagging auditor
+
+**How it showed.** A model's reading found that an auditor which lagged by half the delay at a refounding could take a false credit's hold for one that it had seen, and that had ended.
+
+**Cause.** It knew a hold again by its amount and wait, whatever time had passed.
+
+**Fix.** It keeps its last checkpoint's stamp and delay. The end of the new network's first epoch bounds the time that it missed. A hold counts as seen only if, in that time, the old one cannot have ended or a new one cannot have aged so far.
+
+**Test.** `TestNoLagLetsAnEndedHoldHideANewOne` tries each wait, lag and age, with and without a false credit. It fails without the bound.
+
+**Cost.** The outage counts as missed time. If that passes half the delay, or version 5 took the last look, honest holds can alert too. A row with an empty ID confirms each.

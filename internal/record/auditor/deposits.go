@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -66,7 +67,7 @@ func (m matching) after(epoch *signedCredits) matching {
 	if epoch.before.GetEpoch() == 1 {
 		m.Unseen = m.Seen.newOrders(epoch.before)
 		if len(m.Unseen) > 0 {
-			m.Unmatched = append(m.Unmatched, m.Seen.newCredits(epoch.before)...)
+			m.Unmatched = append(m.Unmatched, m.Seen.newCredits(epoch.before, cmp.Or(epoch.after.GetStamp(), math.MaxInt64))...)
 		}
 		// An auditor that never saw the earlier network cannot tell recent orders from old ones, whose deposits could cover a false sum.
 		if m.Seen.Due.IsZero() {

@@ -16,7 +16,6 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -119,11 +118,11 @@ func TestAnAlertKeepsAheadOfItsHoldWhenTheDelayChanges(t *testing.T) {
 }
 
 func TestAnInheritedHoldIsCoveredByMachinesDepositsButNotByAHoldThatHasEnded(t *testing.T) {
-	before := seen{Held: map[string][]*pb.Held{"01": {{Amount: 9, WaitMs: 5}}}}
-	credits := before.newCredits(&pb.Checkpoint{Accounts: []*pb.Account{
+	before := seen{Held: map[string][]*pb.Held{"01": {{Amount: 9, WaitMs: 5}}}, PayoutDelayMs: 10}
+	credits := before.newCredits(&pb.Checkpoint{PayoutDelayMs: 10, Accounts: []*pb.Account{
 		{Key: []byte{1}, Payee: &pb.Payee{Held: []*pb.Held{{Amount: 9, WaitMs: 6}}}},
 		{Key: []byte{2}, Owner: []byte{1}},
-	}})
+	}}, 0)
 	if len(credits) != 1 {
 		t.Fatalf("the new credits are %v", credits)
 	}
@@ -187,9 +186,29 @@ func TestOldDepositsCoverNoInheritedSumForAnAuditorWithNoFolder(t *testing.T) {
 	m.wantAlerts(delay/2, 90)
 }
 
-func TestKnownIssueALaggingAuditorTakesANewHoldForAnEndedOne(t *testing.T) {
-	// The hold that was seen has ended. The false one is as large, and has aged since the auditor last looked.
-	before := seen{Held: map[string][]*pb.Held{"01": {{Amount: 9, WaitMs: 5}}}}
-	credits := before.newCredits(&pb.Checkpoint{Accounts: []*pb.Account{{Key: []byte{1}, Payee: &pb.Payee{Held: []*pb.Held{{Amount: 9, WaitMs: 5}}}}}})
-	knownbug.Want(t, len(credits) == 1, "after a refounding, the new credits are %v", credits)
+func TestNoLagLetsAnEndedHoldHideANewOne(t *testing.T) {
+	const delayMs, amount, lookedAt = 10, 9, 1000
+	holding := func(waits ...int) *pb.Checkpoint {
+		payee := new(pb.Payee)
+		for _, wait := range waits {
+			if wait > 0 {
+				payee.Held = append(payee.Held, &pb.Held{Amount: amount, WaitMs: uint64(wait)})
+			}
+		}
+		return &pb.Checkpoint{Stamp: lookedAt, PayoutDelayMs: delayMs, Accounts: []*pb.Account{{Key: []byte{1}, Payee: payee}}}
+	}
+	for wait := 1; wait <= delayMs; wait++ {
+		before := seenIn(holding(wait))
+		for lag := range 2 * delayMs {
+			ended := int64(lookedAt + lag)
+			if credits := before.newCredits(holding(wait-lag), ended); len(credits) > 0 {
+				t.Errorf("a seen hold with a wait of %d alerts after a lag of %d", wait, lag)
+			}
+			for age := range min(lag+1, delayMs) {
+				if credits := before.newCredits(holding(wait-lag, delayMs-age), ended); len(credits) != 1 || credits[0].Amount != amount {
+					t.Errorf("with a wait of %d, a lag of %d and a false credit of age %d, the new ones are %v", wait, lag, age, credits)
+				}
+			}
+		}
+	}
 }

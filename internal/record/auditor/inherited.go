@@ -20,10 +20,13 @@ type seen struct {
 	Held map[string][]*pb.Held `json:"held"`
 	// Due is the earliest time by which the bank must confirm a later credit.
 	Due time.Time `json:"due"`
+	// Stamp and PayoutDelayMs are the checkpoint's. Version 5 kept neither, so each hold that it saw may have ended.
+	Stamp         int64  `json:"stamp"`
+	PayoutDelayMs uint64 `json:"payout_delay_ms"`
 }
 
 func seenIn(c *pb.Checkpoint) seen {
-	s := seen{Held: map[string][]*pb.Held{}, Due: dueAfter(c.GetStamp(), c.GetPayoutDelayMs())}
+	s := seen{Held: map[string][]*pb.Held{}, Due: dueAfter(c.GetStamp(), c.GetPayoutDelayMs()), Stamp: c.GetStamp(), PayoutDelayMs: c.GetPayoutDelayMs()}
 	if orders := c.GetOrders(); len(orders) > 0 {
 		s.LastOrder = orders[len(orders)-1].GetId()
 	}
@@ -47,8 +50,9 @@ func (s seen) newOrders(genesis *pb.Checkpoint) map[string]bool {
 	return ids
 }
 
-// newCredits returns a credit with no order for each account that holds a sum which was not seen.
-func (s seen) newCredits(genesis *pb.Checkpoint) (credits []credit) {
+// newCredits returns a credit with no order for each account that holds a sum which was not seen. The old network had ended by the given stamp.
+func (s seen) newCredits(genesis *pb.Checkpoint, endedBy int64) (credits []credit) {
+	missed := unseenTime{ms: uint64(max(endedBy-s.Stamp, 0)), delayMs: min(s.PayoutDelayMs, genesis.GetPayoutDelayMs())}
 	machines := map[string][]string{}
 	for _, a := range genesis.GetAccounts() {
 		if owner := string(a.GetOwner()); owner != "" {
@@ -57,20 +61,29 @@ func (s seen) newCredits(genesis *pb.Checkpoint) (credits []credit) {
 	}
 	for _, a := range genesis.GetAccounts() {
 		key := hex.EncodeToString(a.GetKey())
-		if amount := newlyHeld(s.Held[key], a.GetPayee().GetHeld()); amount > 0 {
+		if amount := missed.newlyHeld(s.Held[key], a.GetPayee().GetHeld()); amount > 0 {
 			credits = append(credits, credit{deposit: deposit{Key: key, Amount: amount}, Due: s.Due, Machines: machines[string(a.GetKey())]})
 		}
 	}
 	return credits
 }
 
-// newlyHeld returns what is held beyond the earlier holds that still stand. A hold's amount only grows, and
-// one is known again only if its wait has not, so a hold that has ended hides no new one.
-func newlyHeld(earlier, now []*pb.Held) uint64 {
+// unseenTime is the longest that the old network can have run unseen, with the payout delay of that time.
+type unseenTime struct{ ms, delayMs uint64 }
+
+// shows reports whether a hold proves that an earlier one still stands. A hold's amount only grows, and its wait only
+// falls. But so much time may have passed that the earlier one has ended, and a new one has aged to look like it.
+func (u unseenTime) shows(h, earlier *pb.Held) bool {
+	mayHaveEnded, mayBeNew := min(earlier.GetWaitMs(), u.delayMs) <= u.ms, h.GetWaitMs()+u.ms >= u.delayMs
+	return h.GetAmount() >= earlier.GetAmount() && h.GetWaitMs() <= earlier.GetWaitMs() && (!mayHaveEnded || !mayBeNew)
+}
+
+// newlyHeld returns what is held beyond the earlier holds that are sure to stand.
+func (u unseenTime) newlyHeld(earlier, now []*pb.Held) uint64 {
 	sum := protocol.HeldCredits(&pb.Payee{Held: now})
 	for _, old := range slices.Backward(earlier) {
 		for i, h := range slices.Backward(now) {
-			if h.GetAmount() >= old.GetAmount() && h.GetWaitMs() <= old.GetWaitMs() {
+			if u.shows(h, old) {
 				sum -= min(sum, old.GetAmount())
 				now = now[:i]
 				break
