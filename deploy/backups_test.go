@@ -66,13 +66,13 @@ type faultyBackup struct {
 
 var errBackupDown = errors.New("the backup's disk is gone")
 
-func (b faultyBackup) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+func (b faultyBackup) Append(ctx context.Context, log backups.Log, listed backups.Listed) (*pb.Backup, error) {
 	b.hangs.RLock()
 	defer b.hangs.RUnlock()
 	if b.down.Load() {
 		return nil, errBackupDown
 	}
-	return b.Target.Append(ctx, log)
+	return b.Target.Append(ctx, log, listed)
 }
 
 func (b faultyBackup) CopyEpochs(ctx context.Context, listed backups.Listed) error {
@@ -276,11 +276,11 @@ type boastingBackup struct {
 	id  *atomic.Uint64
 }
 
-func (b boastingBackup) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+func (b boastingBackup) Append(ctx context.Context, log backups.Log, listed backups.Listed) (*pb.Backup, error) {
 	if id := b.id.Load(); id != 0 {
 		return &pb.Backup{Id: id, Index: log.End}, nil
 	}
-	word, err := b.Target.Append(ctx, log)
+	word, err := b.Target.Append(ctx, log, listed)
 	b.fed.CompareAndSwap(false, err == nil)
 	return word, err
 }

@@ -643,7 +643,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 109 | [Examples stopped, and answers misled](bug-109a-misleading-answers.md) |
 | 94 | [One lost old file ended backups, refills and refounding](bug-94c-one-lost-file-ended-backups.md) |
 | 94 | [What rotted in a backup stayed so](bug-94d-rot-in-a-backup-stayed.md) |
-| 94 | [Two kinds of damage still block payments](bug-94e-damage-that-still-blocks-payments.md) |
+| 94 | [Two more kinds of damage blocked payments](bug-94e-damage-that-still-blocks-payments.md) |
 | 98 | [Keepers without their mount confirmed too much, or too little](bug-98b-keepers-without-their-mount.md) |
 | 103 | [Running hosts lost pay at the seal, in an outage and on leaving](bug-103-running-hosts-lost-pay.md) |
 | 109 | [A removed pool still barred old hosts](bug-109h-a-removed-pool-barred-old-hosts.md) |

@@ -41,9 +41,14 @@ func (v *View) BackupLacking(index uint64) *pb.Backup {
 // WantsBackup reports whether a keeper's word on a backup would change the list.
 func (v *View) WantsBackup(word *pb.Backup) bool { return !v.Upgrading() && v.isNews(word) }
 
+// IsOrder reports whether a command is of a kind whose answer may wait for the backups.
+func IsOrder(cmd *pb.Command) bool {
+	return cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil || cmd.GetInstruction() != nil || cmd.GetEnrolment() != nil || cmd.GetGoodbye().GetPauseUntil() > 0
+}
+
 // noteIfOrder is called for each command that has changed the ledger, as a final refusal does too.
 func (l *Ledger) noteIfOrder(cmd *pb.Command) {
-	if cmd.GetOrder() != nil || cmd.GetOwnerOrder() != nil || cmd.GetInstruction() != nil || cmd.GetEnrolment() != nil || cmd.GetGoodbye().GetPauseUntil() > 0 {
+	if IsOrder(cmd) {
 		l.orderIndex = l.index
 	}
 }

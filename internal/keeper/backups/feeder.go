@@ -135,7 +135,7 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		// The start is read first, so that it is never past the end.
 		log := Log{Start: f.Core.LastArchived(), Entries: f.Replica.Entries}
 		log.End = f.Core.View().Index()
-		word, err := f.Target.Append(ctx, log)
+		word, err := f.Target.Append(ctx, log, f.listed)
 		f.note(&f.streaming, err)
 		if err == nil || epochs.IsForeign(err) {
 			f.parted.Store(err != nil)

@@ -25,7 +25,7 @@ type complainer struct {
 	archived, reported atomic.Bool
 }
 
-func (*complainer) Append(context.Context, backups.Log) (*pb.Backup, error) {
+func (*complainer) Append(context.Context, backups.Log, backups.Listed) (*pb.Backup, error) {
 	return nil, errors.ErrUnsupported
 }
 

@@ -27,7 +27,7 @@ var ErrGap = errors.New("the backup goes on without an old epoch")
 // Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
 type Target interface {
 	// Append stores the entries that the backup lacks. It returns how far the backup durably reaches, with no gap since the genesis.
-	Append(ctx context.Context, log Log) (*pb.Backup, error)
+	Append(ctx context.Context, log Log, listed Listed) (*pb.Backup, error)
 	// CopyEpochs stores the archived epochs that the backup lacks. It starts a backup if there is none, but never in the place of a listed one.
 	CopyEpochs(ctx context.Context, listed Listed) error
 }

@@ -50,7 +50,7 @@ func (b *sharedBackup) feed(p *process) {
 	own := backups.Log{Start: p.core.LastArchived(), End: p.core.View().Index(), Entries: p.Entries}
 	if own.Start.GetIndex() > b.start.GetIndex() && b.w.chance(0.5) {
 		b.start = own.Start
-		_ = b.log.Prune(ctx, b.start.GetIndex()) // the power may be off
+		_ = b.log.Prune(ctx, 0, b.start.GetIndex()) // the power may be off
 	}
 	word, err := b.log.Append(ctx, b.start, own)
 	if epochs.IsForeign(err) {

@@ -49,6 +49,8 @@ type Backup struct {
 	rotten fileSet
 	// gaps names the lost epochs that the last copy has passed over.
 	gaps error
+	// gapsEnd is the index from which it went on. The pieces before that are all that is left of those epochs, and stay.
+	gapsEnd uint64
 	// unlocked is set if another process has the lock. Files may then only be added.
 	unlocked bool
 }

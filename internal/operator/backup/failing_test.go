@@ -34,7 +34,7 @@ func TestWhicheverCallToTheStoreFailsABackupKeepsAllThatWasConfirmed(t *testing.
 	stream := func(url, data string) error {
 		s := m.streamTo(url, data)
 		_ = s.CopyEpochs(ctx, listing()) // a feeder appends all the same
-		_, err := s.Append(ctx, m.logOf(data))
+		_, err := s.Append(ctx, m.logOf(data), listing())
 		return err
 	}
 	verify := func(url, data string) error {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,11 +67,7 @@ func idFedAt(data string, at place) (uint64, error) {
 	if fed == 0 || err != nil {
 		return 0, errors.Join(damage, err)
 	}
-	entries, err := at.sub(entriesFolder)
-	if err != nil {
-		return 0, err
-	}
-	return fed, putID(context.Background(), folderStore{entries}, fed)
+	return fed, putIDAt(at, fed)
 }
 
 // checkNotAway fails if a place that has no ID has held a backup that is still listed.
@@ -107,7 +102,11 @@ func CheckInPlace(location, data string, listed []*pb.Backup, toVerify bool) err
 	if err != nil {
 		return err
 	}
-	if _, err := idFedAt(data, at); !errors.Is(err, fs.ErrNotExist) {
+	id, err := idFedAt(data, at)
+	if err == nil {
+		_, err = mendDigit(at, id, listed)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	fed, err := fedAt(data, at)

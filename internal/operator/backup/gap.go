@@ -1,11 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // isLost reports whether an error says that neither the backup nor the keeper has a sound copy of a file.
@@ -15,19 +19,21 @@ func (u update) isLost(err error) bool {
 }
 
 // passGap is given the checkpoint before an epoch that is lost, and returns the next from which the copy can go on.
-// It fails with the loss if there is none yet, or if the backup's log has entries that only the lost epoch could replace.
+// It fails with the loss if there is none yet, or if the backup's log has an order that the keeper's history may lack.
 func (u update) passGap(ctx context.Context, before *pb.Checkpoint, held fileSet, loss error) (*pb.Checkpoint, error) {
 	lost := before.GetEpoch()
 	if lost > u.Epoch {
-		if pieces, err := u.log.spansAfter(ctx, before.GetIndex()); err != nil || len(pieces) > 0 {
-			return nil, errors.Join(loss, err)
-		}
 		if err := u.checkKeeperPassed(before); err != nil {
 			return nil, err
 		}
 	}
 	for number := u.firstLacking(held, lost+1); number <= u.last+1; number = u.firstLacking(held, number+1) {
 		start, err := u.startOf(number, held)
+		if err == nil && start != nil && lost > u.Epoch {
+			if err := u.log.checkLeadsTo(ctx, before, start); err != nil {
+				return nil, errors.Join(loss, err)
+			}
+		}
 		// This epoch comes first, so that the backup never ends at one whose checkpoint is lost.
 		if err == nil && start != nil && number <= u.last {
 			_, _, err = u.copyEpoch(ctx, start, held)
@@ -48,6 +54,42 @@ func (u update) checkKeeperPassed(end *pb.Checkpoint) error {
 		return nil
 	}
 	return u.storeOf(u.from.archive).CheckEnd(end)
+}
+
+// checkLeadsTo fails unless a later checkpoint is known to have each order that the log has between two.
+// That one names its own last entry, the last that this backup was said to have, and the operator's orders.
+func (l *Log) checkLeadsTo(ctx context.Context, before, later *pb.Checkpoint) error {
+	word, err := l.ownEntryIn(ctx, later.GetBackups())
+	if err != nil {
+		return err
+	}
+	stamps := map[uint64]int64{word.GetIndex(): word.GetStamp(), later.GetIndex(): later.GetStamp()}
+	contents := map[string][]byte{}
+	for _, past := range later.GetOrders() {
+		contents[past.GetId()] = past.GetContentHash()
+	}
+	var doubt error
+	err = l.Read(ctx, before, func(e replica.Entry) error {
+		for _, c := range ordersIn(e) {
+			if o := c.GetOrder(); o == nil || !bytes.Equal(contents[o.GetId()], protocol.OrderContentHash(o)) {
+				doubt = fmt.Errorf("nothing shows that the keeper's history has %q, which the backup has in entry %d", describeOrder(c), e.Index)
+			}
+		}
+		if stamp, known := stamps[e.Index]; known {
+			if stamp != e.Stamp {
+				return l.ofAnotherHistory("")
+			}
+			doubt = nil
+		}
+		if e.Index >= later.GetIndex() {
+			return errEnough
+		}
+		return nil
+	})
+	if err == nil || errors.Is(err, errEnough) {
+		return doubt
+	}
+	return err
 }
 
 // startOf returns the checkpoint before an epoch, or nil if neither the backup nor that epoch's own record has it.

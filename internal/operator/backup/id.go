@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const (
@@ -48,6 +49,55 @@ func parseID(path string, text []byte) (uint64, error) {
 		return 0, &disk.CorruptError{Path: path, Reason: "it holds no backup's ID"}
 	}
 	return id, nil
+}
+
+// findListed returns the listed backup that an ID names, or nil. The file has no checksum, which version 5 could not read. But IDs
+// are random, so two differ in just one digit once in ten million times, and the list itself shows which digit has rotted.
+func findListed(id uint64, listed []*pb.Backup) (near *pb.Backup) {
+	for _, b := range listed {
+		differing := 0
+		for x, y := id, b.GetId(); x != y; x, y = x/10, y/10 {
+			if x%10 != y%10 {
+				differing++
+			}
+		}
+		if differing == 0 {
+			return b
+		}
+		if differing == 1 && hasWorked(b) {
+			near = b
+		}
+	}
+	return near
+}
+
+// ownEntryIn returns what a list says of the backup whose log this is. It is nil if the ID is missing, damaged or not listed.
+func (l *Log) ownEntryIn(ctx context.Context, listed []*pb.Backup) (*pb.Backup, error) {
+	id, err := readID(ctx, l.store)
+	if err == nil {
+		return findListed(id, listed), nil
+	}
+	if !isFailedRead(err) {
+		err = nil
+	}
+	return nil, err
+}
+
+// mendDigit is given the ID that a place holds. If a digit of that has rotted, it writes and returns the listed one.
+func mendDigit(at place, id uint64, listed []*pb.Backup) (uint64, error) {
+	b := findListed(id, listed)
+	if b == nil || b.GetId() == id {
+		return id, nil
+	}
+	return b.GetId(), putIDAt(at, b.GetId())
+}
+
+func putIDAt(at place, id uint64) error {
+	entries, err := at.sub(entriesFolder)
+	if err != nil {
+		return err
+	}
+	return putID(context.Background(), folderStore{entries}, id)
 }
 
 // giveID gives a backup a random ID, unless it has one. Keepers that do so at once all write the same.

@@ -238,11 +238,11 @@ func (l *Log) lastWithin(ctx context.Context, within span) (piece, error) {
 	return piece{}, nil
 }
 
-// Prune deletes the pieces that have nothing after an index, and what is left of the agreement on the ID.
-func (l *Log) Prune(ctx context.Context, through uint64) error {
+// Prune deletes the pieces that lie wholly between two indexes, and what is left of the agreement on the ID.
+func (l *Log) Prune(ctx context.Context, after, through uint64) error {
 	names, err := l.store.List(ctx)
 	for _, name := range names {
-		if s, ok := spanOf(name); ok && s.last <= through || isSpentProposal(name, names) {
+		if s, ok := spanOf(name); ok && s.after >= after && s.last <= through || isSpentProposal(name, names) {
 			err = errors.Join(err, l.store.Delete(ctx, name))
 		}
 	}

@@ -27,7 +27,7 @@ func TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite(t *testing.T) {
 		unmount()
 		return entries(from, to)
 	}
-	word := get(s.Append(t.Context(), log))
+	word := get(s.Append(t.Context(), log, listing()))
 	wantError(t, "no longer holds", s.CopyEpochs(t.Context(), listing(word)))
 	if orders, stray := booksIn(t, volume).GetOrders(), get(os.ReadDir(mount)); len(orders) != 1 || len(stray) > 0 {
 		t.Errorf("the volume has the orders %v, and the mount point has %v", orders, stray)

@@ -48,11 +48,11 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if replayed.Earlier() != nil {
 		return b.earlierBooks(ctx, replayed)
 	}
-	id, err := readID(ctx, b.log.store)
-	if isFailedRead(err) {
+	listed, err := b.log.ownEntryIn(ctx, replayed.View().Backups())
+	if err != nil {
 		return Books{}, err
 	}
-	return Books{Checkpoint: replayed.Books(), Awaited: err == nil && replayed.View().Backup(id) != nil, Doubtful: b.tail.orderIDs()}, nil
+	return Books{Checkpoint: replayed.Books(), Awaited: listed != nil, Doubtful: b.tail.orderIDs()}, nil
 }
 
 // isFailedRead reports whether a store or volume did not say what a file holds, or that it is missing. Another try may do.

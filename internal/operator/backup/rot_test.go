@@ -7,10 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func flipBit(path string) {
@@ -35,8 +39,8 @@ func TestAFeederMendsWhatRotsInItsBackup(t *testing.T) {
 		dir := t.TempDir()
 		s := m.streamTo(dir, data)
 		get(0, s.CopyEpochs(ctx, listing()))
-		get(s.Append(ctx, m.logOf(data)))
-		was := get(s.Append(ctx, m.logOf(data)))
+		get(s.Append(ctx, m.logOf(data), listing()))
+		was := get(s.Append(ctx, m.logOf(data), listing()))
 		if path := get(filepath.Glob(filepath.Join(dir, pattern)))[0]; filepath.Dir(pattern) == "archive" {
 			get(0, os.Truncate(path, 100)) // a copy reads only parts of these
 		} else {
@@ -44,7 +48,7 @@ func TestAFeederMendsWhatRotsInItsBackup(t *testing.T) {
 		}
 		s.scrubbed = time.Time{}
 		err := s.CopyEpochs(ctx, listing(was))
-		word, appendErr := s.Append(ctx, m.logOf(data))
+		word, appendErr := s.Append(ctx, m.logOf(data), listing())
 		if err := errors.Join(err, appendErr); err != nil || word.GetId() != was.GetId() {
 			t.Fatalf("after %s rotted, it is backup %d (%v)", pattern, word.GetId(), err)
 		}
@@ -108,25 +112,38 @@ func TestAGapJoinsNoOtherHistoryAndReplacesNoEntries(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAFlippedDigitListsASecondBackup(t *testing.T) {
+func TestAFlippedDigitMakesNoSecondBackup(t *testing.T) {
 	t.Parallel()
 	m, ctx, dir := newMarket(t), t.Context(), t.TempDir()
-	m.settle(1)
 	data := m.debit("paid")
-	s := m.streamTo(dir, data)
+	s, noteless := m.streamTo(dir, data), m.streamTo(dir, copyOf(t, data))
 	get(0, s.CopyEpochs(ctx, listing()))
-	was := get(s.Append(ctx, m.logOf(data)))
-	path := filepath.Join(dir, entriesFolder, idFile)
-	digits := get(os.ReadFile(path))
-	digits[1] ^= 1
-	get(0, os.WriteFile(path, digits, 0o600))
-
-	get(0, s.CopyEpochs(ctx, listing(was)))
-	word := get(s.Append(ctx, m.logOf(data)))
-	knownbug.Want(t, word.GetId() == was.GetId(), "backup %d is reported as backup %d", was.GetId(), word.GetId())
+	was := get(s.Append(ctx, m.logOf(data), listing()))
+	flip := func() {
+		path := filepath.Join(dir, entriesFolder, idFile)
+		digits := get(os.ReadFile(path))
+		digits[1] ^= 1
+		get(0, os.WriteFile(path, digits, 0o600))
+	}
+	for _, s := range []*Stream{s, noteless} {
+		flip()
+		get(0, s.CopyEpochs(ctx, listing(was)))
+		if word := get(s.Append(ctx, m.logOf(data), listing(was))); word.GetId() != was.GetId() {
+			t.Fatalf("backup %d is reported as backup %d", was.GetId(), word.GetId())
+		}
+	}
+	flip()
+	rotten := &pb.Backup{Id: get(idAt(inFolder(dir)))}
+	if findListed(rotten.GetId(), []*pb.Backup{was, rotten}) != rotten || findListed(123456789, []*pb.Backup{{Id: 123456700}}) != nil {
+		t.Error("a listed ID, or one with two other digits, is taken for rot")
+	}
+	get(0, CheckInPlace(dir, data, []*pb.Backup{was}, true))
+	if id := get(idAt(inFolder(dir))); id != was.GetId() {
+		t.Errorf("a check leaves the ID %d", id)
+	}
 }
 
-func TestKnownIssueABackupStopsInALostEpoch(t *testing.T) {
+func TestABackupWhoseLogEndsInALostEpochGoesOnAndKeepsThatLog(t *testing.T) {
 	t.Parallel()
 	const lost, last = 2, 4
 	m, ctx, dir := newMarket(t), t.Context(), t.TempDir()
@@ -134,10 +151,41 @@ func TestKnownIssueABackupStopsInALostEpoch(t *testing.T) {
 	data := m.debit("paid")
 	s := m.streamTo(dir, data)
 	get(0, s.CopyEpochs(ctx, listing()))
-	was := get(s.Append(ctx, m.logOf(data)))
+	was := get(s.Append(ctx, m.logOf(data), listing()))
+	salvaged := get(Open(copyOf(t, dir)))
+	defer salvaged.Close()
 
 	data = without(t, m.settle(last), archive.File{Epoch: lost, Part: archive.Record})
-	err := m.streamTo(dir, data).CopyEpochs(ctx, listing(was))
-	reached := booksIn(t, dir).GetEpoch()
-	knownbug.Want(t, reached == last+1, "the books are those of epoch %d, with %d settled (%v)", reached, last, err)
+	for range 2 {
+		err := m.streamTo(dir, data).CopyEpochs(ctx, listing(was))
+		if reached := booksIn(t, dir).GetEpoch(); reached != last+1 || !errors.Is(err, backups.ErrGap) {
+			t.Fatalf("the books are those of epoch %d, with %d settled (%v)", reached, last, err)
+		}
+	}
+	if len(get(filepath.Glob(filepath.Join(dir, "entries/*.entries")))) == 0 {
+		t.Error("what was left of the lost epoch is deleted")
+	}
+	get(s.Append(ctx, m.logOf(data), listing(was)))
+	if err := salvaged.Salvage(ctx, data, 1); err != nil || salvaged.Epoch != last {
+		t.Errorf("a survivor brings it to epoch %d (%v)", salvaged.Epoch, err)
+	}
+}
+
+func TestOnlyAnEntryOfBothHistoriesVouchesForAnOwnersOrderInALostEpoch(t *testing.T) {
+	t.Parallel()
+	ctx, log := t.Context(), LogIn(memdisk.New(), nil)
+	order := get(proto.Marshal(&pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_OwnerOrder{OwnerOrder: &pb.OwnerOrder{Nonce: 1}}}}}))
+	p := piece{entries: []replica.Entry{{Index: 1, Stamp: 10}, {Index: 2, Stamp: 20, Data: order}, {Index: 3, Stamp: 30}}}
+	get(0, errors.Join(putID(ctx, log.store, leastID), log.store.Put(ctx, p.span().name(), p.encode(nil))))
+	for word, vouches := range map[*pb.Backup]bool{
+		{Id: leastID, Index: 2, Stamp: 20}: true,
+		{Id: leastID, Index: 3, Stamp: 30}: true,
+		{Id: leastID, Index: 1, Stamp: 10}: false,
+		{Id: leastID, Index: 3, Stamp: 31}: false,
+		{Id: mostID, Index: 3, Stamp: 30}:  false,
+	} {
+		if err := log.checkLeadsTo(ctx, nil, &pb.Checkpoint{Index: 9, Backups: []*pb.Backup{word}}); (err == nil) != vouches {
+			t.Errorf("with the word {%v}, it gives %v", word, err)
+		}
+	}
 }

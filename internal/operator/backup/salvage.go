@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
-	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -27,17 +25,8 @@ func (t tail) outranks(other tail) bool {
 
 func (t tail) orderIDs() (ids []string) {
 	for _, e := range t.entries {
-		for _, command := range ledger.DecodeEntry(e.Index, e.Stamp, e.Data).GetBatch().GetCommands() {
-			switch {
-			case command.GetOrder() != nil:
-				ids = append(ids, command.GetOrder().GetId())
-			case command.GetOwnerOrder() != nil:
-				ids = append(ids, fmt.Sprintf("order %d of owner %x", command.GetOwnerOrder().GetNonce(), command.GetOwnerOrder().GetOwner()))
-			case command.GetInstruction() != nil:
-				ids = append(ids, fmt.Sprintf("an instruction of host %x", command.GetInstruction().GetHost()))
-			case command.GetEnrolment() != nil:
-				ids = append(ids, fmt.Sprintf("the enrolment of host %x", command.GetEnrolment().GetHost()))
-			}
+		for _, c := range ordersIn(e) {
+			ids = append(ids, describeOrder(c))
 		}
 	}
 	return ids

@@ -126,22 +126,40 @@ func (s *Stream) checkMayCreate(ctx context.Context, at place, listed backups.Li
 }
 
 // Append implements [backups.Target]. It finds out anew each time what the place holds, since it may have been swapped or emptied.
-func (s *Stream) Append(ctx context.Context, log backups.Log) (*pb.Backup, error) {
+func (s *Stream) Append(ctx context.Context, log backups.Log, listed backups.Listed) (*pb.Backup, error) {
 	at, id, release, err := s.pinBackup()
 	if err != nil {
 		return nil, err
 	}
-	word, err := s.appendTo(ctx, at, id, log)
+	if err := s.identify(ctx, at, id, listed); err != nil {
+		return nil, errors.Join(err, release())
+	}
+	word, err := s.appendTo(ctx, at, log)
 	return word, errors.Join(err, release())
 }
 
-func (s *Stream) appendTo(ctx context.Context, at place, id uint64, log backups.Log) (*pb.Backup, error) {
-	if id != s.id {
-		if err := noteFed(s.Data, at, id); err != nil {
-			return nil, err
-		}
-		s.id, s.start = id, nil
+// identify is given the ID that a place holds, and notes which backup is fed. An ID that is new to this keeper may be a rotten one.
+func (s *Stream) identify(ctx context.Context, at place, id uint64, listed backups.Listed) error {
+	if id == s.id {
+		return nil
 	}
+	if fed, _ := fedAt(s.Data, at); fed != id { // a bad note is written again
+		list, err := listed(ctx)
+		if err != nil {
+			return err
+		}
+		if id, err = mendDigit(at, id, list); err != nil {
+			return err
+		}
+	}
+	if err := noteFed(s.Data, at, id); err != nil {
+		return err
+	}
+	s.id, s.start = id, nil
+	return nil
+}
+
+func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.Backup, error) {
 	if err := s.findStart(at); err != nil {
 		return nil, err
 	}
@@ -160,8 +178,8 @@ func (s *Stream) appendTo(ctx context.Context, at place, id uint64, log backups.
 	}
 	// A bucket cannot be held open, and a folder that is can still be emptied.
 	word.Id, err = idAt(at)
-	if err == nil && word.GetId() != id {
-		err = fmt.Errorf("backup %d took the place of backup %d in %s during a write", word.GetId(), id, at.path(""))
+	if err == nil && word.GetId() != s.id {
+		err = fmt.Errorf("backup %d took the place of backup %d in %s during a write", word.GetId(), s.id, at.path(""))
 	}
 	return word, err
 }

@@ -67,7 +67,7 @@ func TestAWriteGoesToTheBackupWhoseIDWasRead(t *testing.T) {
 		unmount()
 		return entries(from, to)
 	}
-	word := get(s.Append(t.Context(), log))
+	word := get(s.Append(t.Context(), log, listing()))
 	b := get(Open(volume))
 	defer b.Close()
 	if end := get(b.log.reach(t.Context(), markAt(m.Genesis))); end.index == 0 || end.index != word.GetIndex() {
@@ -98,7 +98,7 @@ func TestABackupInABucketIsNotKnownByItsURL(t *testing.T) {
 	begin := func(url string, listed ...*pb.Backup) *pb.Backup {
 		s := m.streamTo(url, data)
 		get(0, s.CopyEpochs(t.Context(), listing(listed...)))
-		return get(s.Append(t.Context(), m.logOf(data)))
+		return get(s.Append(t.Context(), m.logOf(data), listing()))
 	}
 	moved := begin(url)
 	begin(bucketServedBy(t, new(buckettest.Server).ServeHTTP), moved)
@@ -252,7 +252,7 @@ func TestStreamingLosesNothingWhicheverCallToTheStoreFails(t *testing.T) {
 	begun := new(buckettest.Server)
 	store.Store(begun)
 	get(0, m.streamTo(url, first).CopyEpochs(ctx, listing()))
-	confirmed := get(m.streamTo(url, first).Append(ctx, firstLog))
+	confirmed := get(m.streamTo(url, first).Append(ctx, firstLog, listing()))
 	expect := func(call int64, word *pb.Backup) {
 		b := get(Open(url))
 		if end := get(b.log.reach(ctx, markAt(get(b.Checkpoint())))); end.index < word.GetIndex() || b.Verify(ctx) != nil {
@@ -269,14 +269,14 @@ func TestStreamingLosesNothingWhicheverCallToTheStoreFails(t *testing.T) {
 		carriedOut.Store(rng.IntN(2) == 0)
 		untilFailure.Store(call)
 		_ = s.CopyEpochs(ctx, listing(confirmed)) // it may meet the failure
-		word, err := s.Append(ctx, laterLog)
+		word, err := s.Append(ctx, laterLog, listing())
 		if err != nil {
 			word = confirmed
 		}
 		failed = untilFailure.Swap(0) <= 0
 		expect(call, word)
 		get(0, s.CopyEpochs(ctx, listing(confirmed)))
-		expect(call, get(s.Append(ctx, laterLog)))
+		expect(call, get(s.Append(ctx, laterLog, listing())))
 	}
 }
 
@@ -339,7 +339,7 @@ func TestABucketVerifiesWhileKeepersPruneIt(t *testing.T) {
 		m.settle(epoch)
 		s := m.streamTo(url, m.debit(order))
 		get(0, s.CopyEpochs(t.Context(), listing()))
-		get(s.Append(t.Context(), m.logOf(s.Data)))
+		get(s.Append(t.Context(), m.logOf(s.Data), listing()))
 	}
 	feed(1, "first")
 	b := get(OpenOrCreate(url, "", m.Network, m.Genesis))

@@ -104,7 +104,7 @@ func (u update) addEpochs(ctx context.Context) (skipped, _ error) {
 	if err := errors.Join(u.explain(err), u.commit()); err != nil || u.unlocked {
 		return skipped, err
 	}
-	return skipped, u.log.Prune(ctx, end.GetIndex())
+	return skipped, u.log.Prune(ctx, u.gapsEnd, end.GetIndex())
 }
 
 // addLog stores the entries on the keeper's disk that are known to be committed.
@@ -151,7 +151,7 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 	if err != nil {
 		return nil, nil, err
 	}
-	u.copying, u.gaps = first, nil
+	u.copying, u.gaps, u.gapsEnd = first, nil, 0
 	for number := first; number <= u.last; number = end.GetEpoch() {
 		if number > max(u.from.last, u.Epoch) {
 			return nil, skipped, fmt.Errorf("%w: the network has settled epoch %d, which this keeper lacks; start it, or back up another", ErrIncomplete, u.last)
@@ -161,7 +161,7 @@ func (u update) copyEpochs(ctx context.Context) (end *pb.Checkpoint, skipped, _ 
 		if u.isLost(err) {
 			u.gaps = errors.Join(u.gaps, fmt.Errorf("%w: %w", backups.ErrGap, err))
 			if end, err = u.passGap(ctx, end, held, err); err == nil {
-				u.copying = end.GetEpoch()
+				u.copying, u.gapsEnd = end.GetEpoch(), end.GetIndex()
 				continue
 			}
 		}
