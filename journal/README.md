@@ -442,6 +442,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 86c | [Orders of an upgraded epoch had no sums](bug-86c-upgraded-orders-had-no-sums.md) |
 | 88a | [One message killed keepers or hosts](bug-88a-small-messages-decoded-large.md) |
 | 88b | [Tiny proofs used up a keeper's open files](bug-88b-proofs-used-up-open-files.md) |
+| 88c | [One keeper filled the others' disks](bug-88c-one-keeper-filled-disks.md) |
 | 90a | [A vouched majority could not pass on an old snapshot](bug-90a-an-old-snapshot-had-no-cosigner.md) |
 | 90b | [A keeper that missed a removal refused its leader](bug-90b-a-missed-removal.md) |
 | 90c | [A successor never heard of the keeper that it replaced](bug-90c-a-successor-never-filled.md) |

@@ -13,6 +13,6 @@ A model that read the fix had two leads, and both were right.
 - Up to 18 entries were read ahead, each with 16 MiB of room. One that needs over 4 MiB is now read in its turn (`TestOneFaultyKeepersHeavyEntriesAreDecodedOneAtATime`).
 - A keeper drops a heavy entry that an earlier release has logged, and the leader kept its whole log for that keeper, for ever. Any follower could have had it do so. It now keeps nothing from before its previous snapshot, so that keeper is refilled within two epochs (`TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot`). Until then it counts as down.
 
-Still open: a keeper can fill the others' disks (`TestKnownIssueOneKeeperFillsDisks`). No fix has been tried. One would ration, by sender, the bytes that change nothing, and have followers depose a leader that logs more. Sound keepers repeat batches under overload, so the ration needs figures from a large network first. The rows of archive files from other keepers are not yet decoded within a room.
+[Floods of the disk](bug-88c-one-keeper-filled-disks.md) and [the rows of archive files](bug-88r-rows-were-decoded-unbounded.md) have their own pages.
 
 **Tests.** `TestNoListOfAnyMessageOutgrowsItsRoom`, `TestTheLargestSoundMessagesFit`, `TestAMessageOfEmptyEntriesIsNotDecoded`, `TestASignedAnswerOfEmptyPartsIsNotDecoded`. The case `entries_of_one_keeper_kill_all_others` waits for the entries to be logged, so it no longer finishes. A model that did not write `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` found that less strict: it sends one small batch, and bounds no memory. `TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory` replaces it: eight unsigned entries of 8 MiB, each seen to be refused, then an order, within 1 GiB for five keepers together.

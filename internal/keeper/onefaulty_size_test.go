@@ -14,16 +14,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // loggedBytes returns the size of the leader's log, once all that the faulty keeper has proposed is in it or dropped.
-func (f *oneFaulty) loggedBytes() (size int) {
+func (f *oneFaulty) loggedBytes(round uint32) (size int) {
 	// A proposal of this size takes the same way as the larger ones before it.
-	last := f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Clean: make([]byte, 200<<10)}))
+	last := f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: round, Clean: make([]byte, 8<<10)}))
 	f.propose(last)
 	f.Until("the last proposal is logged", func() (logged bool) {
 		stored, _ := f.runners.Load(f.Leader().GetKeeper())
@@ -100,12 +99,14 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneKeeperFillsDisks(t *testing.T) {
+func TestOneFaultyKeepersRulingsStopAtItsRation(t *testing.T) {
 	f := newOneFaulty(t)
-	const batches, batchBytes = 8, 1 << 20
+	const batches, batchBytes, rationBytes = 11, 7 << 20, 64 << 20
 	for i := range uint32(batches) {
 		f.propose(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
+		// Less than a batch is left of the ration in the end, and time would take minutes to make up for that.
+		if size := f.loggedBytes(i); size > rationBytes+batchBytes/2 {
+			t.Fatalf("the log took %d bytes of one keeper's malformed rulings", size)
+		}
 	}
-	size := f.loggedBytes()
-	knownbug.WantByChance(t, size < batches*batchBytes, "the log took %d bytes of one keeper's malformed rulings", size)
 }

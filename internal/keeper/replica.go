@@ -39,6 +39,8 @@ func (m machine) Members() replica.Members {
 	return members.Wanted(view.Roster(), view.NextRoster())
 }
 
+func (m machine) Useful() int { return m.core.Useful() }
+
 // replicaKeys signs the replica's statements with the keeper's key in the roster.
 type replicaKeys struct{ *Keeper }
 

@@ -54,7 +54,7 @@ func (n *Node) takeEntries(a Message, marks []mark) bool {
 			return false
 		}
 		before, _ := n.chain.at(e.GetIndex() - 1)
-		if !n.acceptStamps(before.stamp, m.GetEntries()[i:]) {
+		if !n.acceptBytes(m.GetEntries()[i:], a.acks) || !n.acceptStamps(before.stamp, m.GetEntries()[i:]) {
 			return false
 		}
 		if held && ours.term == e.GetTerm() {

@@ -103,7 +103,7 @@ func (n *Node) sendCopies(proposal *pb.Entry, hash digest) {
 
 func (n *Node) takeCopy(from *link, c proposalCopy) {
 	if n.role == raft.StateLeader {
-		n.hold(&n.intake.copied, copyName{from.id, from.incarnation, c.number, c.hash}, &pb.Entry{Data: c.data})
+		n.holdRationed(from, &n.intake.copied, copyName{from.id, from.incarnation, c.number, c.hash}, &pb.Entry{Data: c.data})
 		return
 	}
 	n.keepCopy(from, c)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,6 +40,21 @@ func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }
 	c.insist(3*time.Minute, small, 4, 5)
 	knownbug.Want(t, len(c.keepers[2].deposed()) == 0, "two followers could not reach the leader for three minutes, and deposed it")
+}
+
+// Its entries are no part of the record, and it alone has ever held them.
+func TestKnownIssueANeededLeaderForgesABacklog(t *testing.T) {
+	c := naming(t, 3)
+	c.partition([]uint64{1})
+	c.stop(3)
+	for i := range 15 {
+		c.propose(1, large(fmt.Sprint("junk ", i)))
+	}
+	c.run(3 * time.Second)
+	c.nearlyUseUpRations(2)
+	c.sides = nil
+	c.run(5 * time.Second)
+	knownbug.Want(t, c.junkBytesOn(2) <= 4*leftBytes, "keeper 2 took %d bytes", c.junkBytesOn(2))
 }
 
 func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {

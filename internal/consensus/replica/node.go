@@ -97,6 +97,9 @@ type Node struct {
 	applied uint64
 	stamp   int64 // no earlier than any stamp in the log
 
+	// refilled counts the bytes by which each keeper's ration has been refilled.
+	refilled int64
+
 	chain     chain
 	following following
 	ceiling   ceiling
@@ -209,6 +212,7 @@ func (n *Node) Output() (Output, error) {
 func (n *Node) Tick() {
 	n.input(func() {
 		n.ticks++
+		n.refilled += refillBytes
 		n.self.heardTick = n.ticks
 		if n.writes.tick(n.ticks); n.ticks-n.writes.writtenTick > deadDiskTicks {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
@@ -341,6 +345,7 @@ func (n *Node) Written(writes []Write) {
 func (n *Node) Applied(b Batch) {
 	n.input(func() {
 		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
+		n.refilled += usefulRefill * int64(*b.useful)
 		n.applyMembers(b)
 		for _, m := range b.local {
 			n.step(m)
@@ -460,7 +465,7 @@ func (n *Node) queueApply(m *pb.Message) {
 }
 
 func (n *Node) queueBatch(b Batch) {
-	b.wanted = new(Members)
+	b.wanted, b.useful = new(Members), new(int)
 	n.out.Batches = append(n.out.Batches, b)
 }
 

@@ -68,7 +68,7 @@ func (n *Node) takePlea(from *link, m Message) {
 	if size > maxPleaBytes { // guard: ration-pleas
 		return
 	}
-	if n.self.standing == current && n.isMember(from.id) && !n.hasPlea(p.hash) {
+	if n.self.standing == current && n.isMember(from.id) && !n.hasPlea(p.hash) && n.charge(&from.reputation.proposed, pleaWeight*int64(p.size())) {
 		n.pleas = append(n.pleas, p)
 		n.proposePlea(p)
 	}

@@ -99,7 +99,7 @@ func (n *Node) route(from *link, message Message) {
 	switch m.GetType() {
 	case pb.MsgProp:
 		if leading {
-			n.hold(&n.intake.small, copyName{}, m.GetEntries()...)
+			n.holdRationed(from, &n.intake.small, copyName{}, m.GetEntries()...)
 		}
 	case pb.MsgReadIndex:
 		if leading && n.self.standing == current {

@@ -7,7 +7,7 @@
 //
 // One keeper may also be faulty in any way, so the others check what it sends: its shape (shape.go),
 // its term (terms.go), a leader's election and commits (follow.go), entries (chain.go, appends.go),
-// stamps (ceiling.go), reads (confirm.go) and snapshots (cosign.go). They take up each other's proposals that it
+// stamps (ceiling.go), volume (ration.go), reads (confirm.go) and snapshots (cosign.go). They take up each other's proposals that it
 // leaves out (pleas.go), depose such a leader (depose.go), and halt if it has had two histories committed (forks.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
@@ -64,6 +64,9 @@ type Machine interface {
 	// Members returns who is to keep the record, by the state alone. The log's members
 	// change only towards them. It is called after each entry, from the same goroutine as Apply.
 	Members() Members
+	// Useful returns how many bytes of the last entry the state needed. No keeper may be able to
+	// make up such bytes without bound. It is called after each Apply, from the same goroutine.
+	Useful() int
 }
 
 // Status is one keeper's view of the record.

@@ -39,6 +39,15 @@ func (r *roster) order(wanted Members) Members {
 	return wanted
 }
 
+func isJunk(data []byte) bool { return bytes.HasPrefix(data, []byte("junk")) }
+
+func (j *journal) Useful() int {
+	if isJunk(j.last.Data) {
+		return 0
+	}
+	return len(j.last.Data)
+}
+
 func (j *journal) Members() Members {
 	if j.roster == nil || j.roster.Load() == nil {
 		return Members{}

@@ -150,8 +150,9 @@ type Batch struct {
 	local    []*pb.Message
 	// read waits for the entry's Read. It is nil if the entry is not read ahead.
 	read func() any
-	// wanted is where Run leaves the Machine's members.
+	// These are where Run leaves the Machine's members, and the entry's useful bytes.
 	wanted *Members
+	useful *int
 }
 
 // Run gives the batch to the machine. Batches must run in order, and may run
@@ -173,6 +174,7 @@ func (b Batch) Run(machine Machine) error {
 		if err := machine.Apply(entry); err != nil {
 			return fmt.Errorf("applying entry %d: %w", entry.Index, err)
 		}
+		*b.useful = machine.Useful()
 	}
 	*b.wanted = machine.Members()
 	return nil

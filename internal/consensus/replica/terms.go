@@ -18,16 +18,23 @@ const (
 	openTicks = 2 * ticksASecond
 )
 
-// allowance is a token bucket, kept as the tick at which it is full again.
+// allowance is a token bucket, kept as the moment at which it is full again. That is a tick, or for a ration a value of Node.refilled.
 type allowance int64
 
-func (a allowance) has(now, burst, costTicks int64) bool { return int64(a)-now <= (burst-1)*costTicks }
+func (a allowance) has(now, burst, costTicks int64) bool {
+	return a.covers(now, burst*costTicks, costTicks)
+}
+
+func (a allowance) covers(now, size, cost int64) bool { return max(int64(a)-now, 0)+cost <= size }
 
 func (a *allowance) spend(now, costTicks int64) { *a = allowance(max(int64(*a), now) + costTicks) }
 
 // reputation is what a node remembers of another keeper, whichever run of it.
 type reputation struct {
 	candidacies, unseatings allowance
+	// These are its rations as a proposer and as a leader. Before warnTick, no warning says again that it has none left.
+	proposed, appended allowance
+	warnTick           int64
 	// bannedUntilTick is set when it is deposed.
 	bannedUntilTick int64
 	// signedTwoHistories is set once this node has seen the proof.

@@ -85,6 +85,7 @@ type Core struct {
 	// publishing keeps Apply and Archive from replacing state at the same time.
 	publishing sync.Mutex
 	broken     atomic.Bool
+	useful     int
 
 	openings openings
 	outbox   outbox
@@ -172,6 +173,7 @@ func (c *Core) Apply(committed replica.Entry) error {
 		c.broken.Store(true)
 		return err
 	}
+	c.useful = usefulBytes(entry.GetBatch().GetCommands(), applied.Results)
 	if applied.Skipped != nil {
 		c.publish(func(s *state) { s.skipped = append(s.skipped, committed.Index) })
 		c.outbox.abandon(committed.Data)

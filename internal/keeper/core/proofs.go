@@ -25,7 +25,7 @@ func (c *Core) stepProofs(now Moment, view *ledger.View, roundGap time.Duration)
 	if now.Ready() && !c.refill.done.Load() {
 		c.refillAfterStart(now, view)
 	}
-	c.config.Proofs.Expect(c.FirstOpenings(view.Number()-1)-1, view.Number()+1)
+	c.config.Proofs.Expect(c.FirstOpenings(view.Number()-1)-1, view.Number(), int(view.Summary().GetCounts().GetClaims()))
 	c.admitOpenings(c.config.Proofs.Room(now.Now))
 	return c.config.Proofs.Step(now.Now, keepers, roundGap)
 }

@@ -254,6 +254,8 @@ func (p *process) Members() replica.Members {
 	return members.Wanted(p.core.View().Roster(), p.core.View().NextRoster())
 }
 
+func (p *process) Useful() int { return p.core.Useful() }
+
 func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) error {
 	source := p.w.keepers[from-1].process
 	if source == nil || source.paused || p.w.net.cut[from][p.id] {

@@ -32,7 +32,7 @@ func (s *Store) Deliver(from uint64, data []byte) {
 	}
 	switch m.kind {
 	case kindKeep, kindFound:
-		admitted := from == s.config.ID || len(m.body) == 0 || s.window.admit(from, m.epoch)
+		admitted := from == s.config.ID || len(m.body) == 0 || m.kind == kindFound || s.window.admit(from, m.epoch, len(m.body))
 		if admitted && allIntact(m.body) {
 			m.splitOpenings()
 			s.writes.push(delivery{from: from, message: m}, len(data))

@@ -69,6 +69,8 @@ type wanted struct {
 	pauses         retry.Pauses
 	// Each proof that was not found is in lost once every keeper has said that it lacks it, and until then in doubtful.
 	doubtful, lost map[Digest]bool
+	// asked has those that some keeper has been asked for, and none has sent since.
+	asked map[Digest]bool
 }
 
 func (w *wanted) progress() Progress {
@@ -133,7 +135,7 @@ func (f *fetcher) update(epoch uint64, change func(*wanted)) {
 	if at < 0 {
 		at = len(f.epochs)
 		f.epochs = append(f.epochs, &wanted{
-			epoch: epoch, pauses: retry.Doubling(firstRetry, lastRetry), doubtful: map[Digest]bool{}, lost: map[Digest]bool{},
+			epoch: epoch, pauses: retry.Doubling(firstRetry, lastRetry), doubtful: map[Digest]bool{}, lost: map[Digest]bool{}, asked: map[Digest]bool{},
 		})
 	}
 	change(f.epochs[at])
@@ -146,6 +148,24 @@ func (f *fetcher) refillIfKnown(epoch uint64) {
 	for _, w := range f.epochs {
 		w.refill = w.refill || w.epoch == epoch
 	}
+}
+
+// takeAsked returns those of an answer's records that this keeper is waiting for.
+func (f *fetcher) takeAsked(epoch uint64, body []byte) (taken []byte) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	at := slices.IndexFunc(f.epochs, func(w *wanted) bool { return w.epoch == epoch })
+	if at < 0 {
+		return nil
+	}
+	asked := f.epochs[at].asked
+	for _, r := range records(body) {
+		if asked[r.digest()] {
+			delete(asked, r.digest())
+			taken = append(taken, r...)
+		}
+	}
+	return taken
 }
 
 func (f *fetcher) forget(first, last uint64) {
@@ -268,6 +288,7 @@ func (f *fetcher) ask(x *fetch, now time.Duration, sources []uint64) bool {
 	data := newMessage(kind, x.nonce, x.of.epoch, len(x.digests)*len(Digest{}))
 	for _, digest := range x.digests {
 		data = append(data, digest[:]...)
+		x.of.asked[digest] = true
 	}
 	sources = slices.DeleteFunc(sources, func(keeper uint64) bool {
 		return slices.Contains(x.asked, keeper) || f.links.to(keeper).suspect()

@@ -87,7 +87,7 @@ func Open(config Config) (*Store, error) {
 		reads:    queue[func() error]{ready: make(chan struct{}, 1)},
 		archived: archivedProofs{archive: config.Archive},
 	}
-	s.window.far = map[uint64][]uint64{}
+	s.window.stored = map[uint64]map[uint64]int64{}
 	s.links = links{self: config.ID, send: s.send, nonce: config.FirstNonce, byKeeper: map[uint64]*link{}}
 	s.saver.self, s.saver.network, s.saver.links = config.ID, config.Signer.Network, &s.links
 	s.fetcher.self, s.fetcher.links, s.fetcher.files = config.ID, &s.links, s.files

@@ -1,46 +1,70 @@
 package proofs
 
 import (
-	"slices"
+	"cmp"
+	"maps"
 	"sync"
+
+	"kestrelgrid.example/assay/puzzle"
 )
 
-// maxFarEpochs is how many epochs outside the window each other keeper may start a file for.
-// A keeper that is behind so still stores proofs, and a faulty one cannot use up its open files.
-const maxFarEpochs = 16
+const (
+	// maxFarEpochs is how many epochs outside the window each other keeper may start a file for.
+	// A keeper that is behind so still stores proofs, and a faulty one cannot use up its open files.
+	maxFarEpochs = 16
+	// Each other keeper may store spareBytes for all settled epochs, as much for all later ones, and as much for the open one.
+	// For that one it may also store each claim's proof triesAClaim times.
+	spareBytes  = maxUnsavedBytes
+	triesAClaim = 2
+)
 
-// window is the epochs for which this keeper expects proofs.
+// window is the proofs that this keeper expects.
 type window struct {
 	mu          sync.Mutex
-	first, last uint64
-	// far has, by sender, the other epochs that it has sent proofs for.
-	far map[uint64][]uint64
+	first, open uint64
+	claims      int64
+	// stored has the bytes that each sender has stored here, by epoch.
+	stored map[uint64]map[uint64]int64
 }
 
-// Expect names the epochs for which any keeper may send proofs.
-func (s *Store) Expect(first, last uint64) {
+// Expect names the first epoch for which any keeper may send proofs, and the open one with its claims. The last is the next one.
+func (s *Store) Expect(first, open uint64, claims int) {
 	w := &s.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if last > w.last {
-		// The files of those that the window has reached are now expected, or about to be deleted.
-		for sender, far := range w.far {
-			w.far[sender] = slices.DeleteFunc(far, func(epoch uint64) bool { return epoch <= last })
+	if open > w.open {
+		// The files of settled epochs are about to be deleted.
+		for _, byEpoch := range w.stored {
+			maps.DeleteFunc(byEpoch, func(epoch uint64, _ int64) bool { return epoch < open })
 		}
 	}
-	w.first, w.last = first, last
+	w.first, w.open, w.claims = first, open, int64(claims)
 }
 
-// admit reports whether a keeper's proofs of an epoch may be stored.
-func (w *window) admit(sender, epoch uint64) bool {
+func (w *window) isFar(epoch uint64) bool { return epoch < w.first || epoch > w.open+1 }
+
+// admit reports whether a keeper may store some bytes of an epoch's proofs, and counts them if so.
+func (w *window) admit(sender, epoch uint64, bytes int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.first <= epoch && epoch <= w.last || slices.Contains(w.far[sender], epoch) {
-		return true
+	cost, room, far := int64(bytes+pageBytes), int64(spareBytes), 0
+	if epoch == w.open {
+		room += triesAClaim * w.claims * int64(puzzle.Compact.MaxProofSize()+pageBytes)
 	}
-	if len(w.far[sender]) == maxFarEpochs {
+	for other, stored := range w.stored[sender] {
+		if cmp.Compare(other, w.open) == cmp.Compare(epoch, w.open) {
+			room -= stored
+		}
+		if other != epoch && w.isFar(other) {
+			far++
+		}
+	}
+	if cost > room || w.isFar(epoch) && far >= maxFarEpochs {
 		return false
 	}
-	w.far[sender] = append(w.far[sender], epoch)
+	if w.stored[sender] == nil {
+		w.stored[sender] = map[uint64]int64{}
+	}
+	w.stored[sender][epoch] += cost
 	return true
 }

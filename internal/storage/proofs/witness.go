@@ -62,14 +62,16 @@ func (s *Store) checkDeliveries(deliveries []delivery) {
 }
 
 // check signs for a delivery's openings, if it has any. It empties one that is false, which could
-// otherwise take the place of a sound proof.
+// otherwise take the place of a sound proof. Of the answer to a fetch it keeps only what was asked for.
 func (s *Store) check(d *delivery) {
 	openings, paired := pairOpenings(d.message)
 	if !paired || !matchDigests(d.body) || len(openings) > 0 && s.config.VerifyOpenings(openings) != nil {
 		d.body, d.rejected = nil, true
 		return
 	}
-	if len(openings) > 0 {
+	if d.kind == kindFound {
+		d.body = s.fetcher.takeAsked(d.epoch, d.body)
+	} else if len(openings) > 0 {
 		d.signature = s.config.Signer.Witness(s.config.ID, openings).GetSignature()
 	}
 }
