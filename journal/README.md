@@ -650,6 +650,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 109 | [A removed pool still barred old hosts](bug-109h-a-removed-pool-barred-old-hosts.md) |
 | 97 | [Root wrote through a folder that a service had swapped for a link](bug-97k-root-wrote-through-a-swapped-folder.md) |
 | 83 | [A pause and a repeated retirement did not wait for the backup](bug-83e-a-pause-and-a-repeat-did-not-wait.md) |
+| 83 | [An unmount looked like an empty log](bug-83f-an-unmount-looked-like-an-empty-log.md) |
 | 109 | [A sound backup in a bucket could not be verified](bug-109k-verify-failed-on-a-sound-bucket.md) |
 | 108 | [Tests had been loosened](bug-108-loosened-tests.md) |
 | 110 | [Pages disagreed, and promises had become weaker](bug-110-docs-that-disagreed.md) |

@@ -102,7 +102,11 @@ type shop struct {
 }
 
 func newShop(t *testing.T, covered *sync.Map) *shop {
-	s, dir := &shop{t, keepertest.New(t, keepertest.Options{}), map[string]string{}, covered}, t.TempDir()
+	return shopOn(t, keepertest.New(t, keepertest.Options{}), covered)
+}
+
+func shopOn(t *testing.T, c *keepertest.Cluster, covered *sync.Map) *shop {
+	s, dir := &shop{t, c, map[string]string{}, covered}, t.TempDir()
 	for _, file := range strings.Fields("SECRET OWNER GOLF M1 FRESH SPARE TOKEN") {
 		s.words[file] = filepath.Join(dir, file)
 	}

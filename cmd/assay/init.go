@@ -48,8 +48,8 @@ invitation. All secrets are then made here, which suits a network on one machine
 
 With --from-backup, the new network takes over the accounts, weights, settings and
 order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
-where that is longer, and the claims of the open epoch are refunded. A backup that
-payments waited for is refused as an older copy unless it reaches the time in --ended.`,
+where that is longer, and the claims of the open epoch are refunded. If keepers
+streamed to a backup, it is refused as an older copy unless it reaches the time in --ended.`,
 		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -63,6 +63,7 @@ payments waited for is refused as an older copy unless it reaches the time in --
 	flags.StringArrayVar(&f.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
 	flags.StringVar(&f.bucket, "bucket", "", "with --survivor, the `URL` of the bucket that has the old keepers' old epochs")
 	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now)")
+	flags.Uint64Var(&f.lastEntry, "last-entry", 0, "with --survivor, replay the entries that init calls doubtful up to this `index`")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -88,6 +89,9 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	}
 	if f.bucket != "" && len(f.survivors) == 0 {
 		return errors.New("--bucket needs --survivor; new keepers take theirs from `assay keeper --bucket`")
+	}
+	if f.lastEntry > 0 && len(f.survivors) == 0 {
+		return errors.New("--last-entry needs --survivor")
 	}
 	start, report, err := f.start(cmd)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper"
@@ -22,6 +23,8 @@ type remains struct {
 	bucket string
 	// ended is a time after which the network confirmed no order.
 	ended time.Time
+	// lastEntry, if it is not 0, is the last of the survivors' doubtful entries that counts.
+	lastEntry uint64
 }
 
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
@@ -40,11 +43,14 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 			return nil, "", fmt.Errorf("--survivor %s: %w", data, err)
 		}
 	}
+	if r.lastEntry > 0 {
+		b.EndTailAt(r.lastEntry)
+	}
 	books, err := b.Books(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	if err := r.checkReach(books); err != nil {
+	if err := cmp.Or(checkCertain(books.Doubtful), r.checkReach(books)); err != nil {
 		return nil, "", err
 	}
 	report = fmt.Sprintf("This is a new network. It takes over from %q at entry %d, in epoch %d", b.Network.GetName(), books.GetIndex(), books.GetEpoch())
@@ -55,9 +61,6 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 
 	if ended := endTokens(books.Checkpoint); ended > 0 {
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
-	}
-	if len(books.Doubtful) > 0 {
-		report += fmt.Sprintf("CHECK the orders %q. They were replayed from a survivor's last entries, and the old network may have refused them.\n", books.Doubtful)
 	}
 	start = operator.Succeeding(books.Checkpoint)
 	if books.Awaited {
@@ -81,11 +84,24 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 	return start, report, nil
 }
 
-// checkReach refuses an older copy of a backup that payments waited for. Its files are those of a network that ended earlier, so only the time can tell.
+// checkCertain refuses to guess what became of orders.
+func checkCertain(doubts []backup.DoubtfulEntry) error {
+	if len(doubts) == 0 {
+		return nil
+	}
+	var list strings.Builder
+	for _, d := range doubts {
+		fmt.Fprintf(&list, "\n  entry %d: %q", d.Index, d.Orders)
+	}
+	return fmt.Errorf("the survivors do not know whether the old network confirmed these orders, or refused them:%s\n"+
+		"add a --survivor, or give --last-entry the entry before the first order that did not succeed, or else the last of these", &list)
+}
+
+// checkReach refuses an older copy of a backup that keepers streamed to, or one whose end is gone. Its files are those of a network that ended earlier, so only the time can tell.
 func (r remains) checkReach(books backup.Books) error {
 	ended := cmp.Or(r.ended, time.Now())
 	gap := ended.Sub(time.UnixMilli(books.GetStamp()))
-	if !books.Awaited || gap <= backups.LongestLag {
+	if !books.Streamed || gap <= backups.LongestLag {
 		return nil
 	}
 	return fmt.Errorf("the backup's log ends at %s, which is %v before %s, so it may be an older copy that lacks confirmed orders; "+

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,34 +11,95 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// copyBeforeADebit returns a backup that lacks the network's last order, and the data folder of its stopped keeper.
-func copyBeforeADebit(t *testing.T) (folder, data string) {
-	t.Helper()
-	c, data := withDataOnDisk(t, 1)
-	folder = filepath.Join(t.TempDir(), "backup")
-	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, folder)
+// The keepers' clock stands still, so no later entry tells their disks that the debit's is committed.
+func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(_ uint64, config *keeper.Config) {
+		files, err := disk.OS(filepath.Join(filepath.Dir(string(config.Keys)), "data"))
+		noError(t, err)
+		config.Data = files
+	}})
+	leader, folder := c.Leader().GetKeeper(), filepath.Join(t.TempDir(), "backup")
+	one, other := c.Layout.Data(leader), c.Layout.Data(3-leader)
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", one, folder)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "last-debit", "--deposit", "host-0", "7")
+	entry := c.Leader().GetBookedIndex()
 	c.Stop(1)
-	return folder, data
+	c.Stop(2)
+	expect := func(orders int, flags ...string) {
+		t.Helper()
+		layout := setup.Layout(t.TempDir())
+		_, err := outputOf(initCommand(), append(flags, "--survivor", one, "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")...)
+		noError(t, err)
+		if _, genesis, err := (&networkFile{layout.Network()}).readWithGenesis(""); err != nil || len(genesis.GetOrders()) != orders {
+			t.Errorf("with %v it has the orders %v (%v)", flags, genesis.GetOrders(), err)
+		}
+	}
+	for _, survivors := range [][]string{{one}, {one, one}} {
+		_, _, err := remains{backup: folder, survivors: survivors}.succeed(t.Context())
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprintf(`entry %d: ["last-debit"]`, entry)) {
+			t.Errorf("with one disk of two, it says %v", err)
+		}
+	}
+	expect(0, "--last-entry", fmt.Sprint(entry-1))
+	expect(1, "--last-entry", fmt.Sprint(entry))
+	expect(1, "--survivor", other)
 }
 
-func TestARefoundingNamesTheOrdersThatASurvivorDoesNotKnowToBeCommitted(t *testing.T) {
+func TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor(t *testing.T) {
 	t.Parallel()
-	folder, data := copyBeforeADebit(t)
-	if _, report, err := (remains{backup: folder, survivors: []string{data}}).succeed(t.Context()); err != nil || !strings.Contains(report, "last-debit") {
-		t.Errorf("it says %q (%v)", report, err)
+	for _, deleted := range []string{"*.entries", "id"} {
+		snapshot, taken := snapshotBeforeADebit(t)
+		files, err := filepath.Glob(filepath.Join(snapshot, "entries", deleted))
+		noError(t, err)
+		for _, file := range files {
+			noError(t, os.Remove(file))
+		}
+		if _, _, err := (remains{backup: snapshot, ended: taken.Add(time.Minute)}).succeed(t.Context()); err == nil || !strings.Contains(err.Error(), "older copy") {
+			t.Errorf("without %s, it says %v", deleted, err)
+		}
 	}
 }
 
-func TestKnownIssueARefoundingCarriesOutADoubtfulOrder(t *testing.T) {
+// inheritance spells out all that a refounding passes on or names, but for the IDs of orders.
+func inheritance(t *testing.T, c *keepertest.Cluster, folder string) string {
+	t.Helper()
+	start, report, err := remains{backup: folder, ended: time.Unix(1, 0)}.succeed(t.Context())
+	noError(t, err)
+	genesis, err := start.Genesis(c.Genesis.GetRoster(), t.TempDir())
+	noError(t, err)
+	genesis.Orders = nil
+	for _, a := range genesis.GetAccounts() {
+		a.Nonce = 0
+	}
+	_, named, _ := strings.Cut(report, "\n")
+	return genesis.String() + named
+}
+
+func TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed(t *testing.T) {
 	t.Parallel()
-	folder, data := copyBeforeADebit(t)
-	_, report, err := remains{backup: folder, survivors: []string{data}}.succeed(t.Context())
-	knownbug.Want(t, err != nil || !strings.Contains(report, "may have refused"), "it goes on: %s", report)
+	for _, kind := range orderKinds {
+		if kind.command == "hold" || kind.command == "release" {
+			continue // every network begins held
+		}
+		t.Run(kind.command, func(t *testing.T) {
+			t.Parallel()
+			c, folder := withListedBackup(t)
+			s := shopOn(t, c, nil)
+			s.do(kind.before + ";" + kind.unlock)
+			before := inheritance(t, c, folder)
+			s.do(kind.command)
+			if inheritance(t, c, folder) == before {
+				t.Error("a refounding undoes it in silence")
+			}
+		})
+	}
 }
 
 // snapshotBeforeADebit returns a copy of a listed backup that lacks the network's last order, and the record's time when it was taken.
@@ -65,7 +127,7 @@ func TestAnOlderCopyOfTheBackupFoundsNoNetwork(t *testing.T) {
 	if said, err := found(0); err != nil || !strings.Contains(said, "Payments waited") {
 		t.Errorf("if it ended then, init says %q (%v)", said, err)
 	}
-	yesterdays := backup.Books{Awaited: true, Checkpoint: &pb.Checkpoint{Stamp: time.Now().AddDate(0, 0, -1).UnixMilli()}}
+	yesterdays := backup.Books{Streamed: true, Checkpoint: &pb.Checkpoint{Stamp: time.Now().AddDate(0, 0, -1).UnixMilli()}}
 	if (remains{}).checkReach(yesterdays) == nil {
 		t.Error("without --ended, yesterday's copy is taken")
 	}

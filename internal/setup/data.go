@@ -62,6 +62,12 @@ func PlaceOf(b *bucket.Bucket, keeper uint64) *bucket.Bucket {
 	return b.Within(fmt.Sprint("keeper-", keeper))
 }
 
+// KeeperOf returns the ID of the keeper whose data folder this is.
+func KeeperOf(data string) (uint64, error) {
+	found, err := readOwner(data)
+	return found.keeper, err
+}
+
 // ReadArchive returns the archive's folder in a data folder of the network, which a keeper may be using. The keeper's bucket may be nil.
 func ReadArchive(data string, network *pb.Network, keepers *bucket.Bucket) (disk.FS, error) {
 	found, err := readOwner(data)

@@ -41,8 +41,10 @@ type Backup struct {
 	place    place
 	archive  *archive.Archive
 	log      *Log
-	tail     tail
 	lock     io.Closer
+	// tail is the best that Salvage has found, and survivors are the keepers whose logs it has read.
+	tail      tail
+	survivors []uint64
 	// copying is the epoch that an update has got to, or 0. The files of all before it are whole.
 	copying uint64
 	// rotten has the archive's files that were found damaged. One that has been written again is false.

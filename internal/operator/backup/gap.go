@@ -59,10 +59,11 @@ func (u update) checkKeeperPassed(end *pb.Checkpoint) error {
 // checkLeadsTo fails unless a later checkpoint is known to have each order that the log has between two.
 // That one names its own last entry, the last that this backup was said to have, and the operator's orders.
 func (l *Log) checkLeadsTo(ctx context.Context, before, later *pb.Checkpoint) error {
-	word, err := l.ownEntryIn(ctx, later.GetBackups())
-	if err != nil {
+	id, err := readID(ctx, l.store)
+	if isFailedRead(err) {
 		return err
 	}
+	word := findListed(id, later.GetBackups())
 	stamps := map[uint64]int64{word.GetIndex(): word.GetStamp(), later.GetIndex(): later.GetStamp()}
 	contents := map[string][]byte{}
 	for _, past := range later.GetOrders() {

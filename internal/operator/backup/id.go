@@ -71,18 +71,6 @@ func findListed(id uint64, listed []*pb.Backup) (near *pb.Backup) {
 	return near
 }
 
-// ownEntryIn returns what a list says of the backup whose log this is. It is nil if the ID is missing, damaged or not listed.
-func (l *Log) ownEntryIn(ctx context.Context, listed []*pb.Backup) (*pb.Backup, error) {
-	id, err := readID(ctx, l.store)
-	if err == nil {
-		return findListed(id, listed), nil
-	}
-	if !isFailedRead(err) {
-		err = nil
-	}
-	return nil, err
-}
-
 // mendDigit is given the ID that a place holds. If a digit of that has rotted, it writes and returns the listed one.
 func mendDigit(at place, id uint64, listed []*pb.Backup) (uint64, error) {
 	b := findListed(id, listed)

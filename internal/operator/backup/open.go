@@ -82,12 +82,13 @@ func checkUsable(at place) error {
 
 // openLocked calls load once it has the lock.
 func openLocked(at place, load func(*Backup) error) (*Backup, error) {
+	checkUnmoved := watch(at)
 	lock, err := at.lock()
 	if err != nil {
 		return nil, err
 	}
 	b := &Backup{place: at, lock: lock, patience: defaultPatience}
-	if err := load(b); err != nil {
+	if err := errors.Join(load(b), checkUnmoved()); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil

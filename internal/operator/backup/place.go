@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -40,6 +41,21 @@ func placeAt(location, scratch string) (place, error) {
 	}
 	b, err := bucket.Open(context.Background(), location, nil)
 	return inBucket{Bucket: b, scratch: scratch}, err
+}
+
+// watch returns a check that a folder's path still leads to the same one. Once its volume is unmounted, all in it looks empty, and is made anew.
+func watch(at place) func() error {
+	was, err := os.Stat(at.path(""))
+	if err != nil {
+		return func() error { return nil } // it is a bucket, or is yet to be made
+	}
+	return func() error {
+		is, err := os.Stat(at.path(""))
+		if err == nil && !os.SameFile(was, is) {
+			return fmt.Errorf("%s was unmounted or moved while it was opened", at.path(""))
+		}
+		return err
+	}
 }
 
 type inFolder string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -19,11 +20,13 @@ type Books struct {
 	*pb.Checkpoint
 	// Awaited is set if answers to orders were waiting for this backup when its log ended.
 	Awaited bool
+	// Streamed is set if keepers streamed to a backup, be it this one or another.
+	Streamed bool
 	// Unrecalled says why the books lack the earnings and orders' IDs that rules 1 to 3 forgot, if they do.
 	// That is no failure, since a damaged old epoch must not keep the only backup from founding a network.
 	Unrecalled error
-	// Doubtful has the IDs of the orders in a survivor's last entries. The old network may have confirmed those, or refused them.
-	Doubtful []string
+	// Doubtful has the entries whose orders the books may have carried out against a refusal.
+	Doubtful []DoubtfulEntry
 }
 
 // Books replays the log that follows the backup's last epoch.
@@ -32,7 +35,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
-	err = b.readAll(ctx, last, func(e replica.Entry) error {
+	ofTail, err := b.readAll(ctx, last, func(e replica.Entry) error {
 		_, err := replay(replayed, e)
 		return err
 	})
@@ -45,14 +48,23 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
+	doubts := b.doubtsAbout(ofTail, replayed.View().Roster())
 	if replayed.Earlier() != nil {
-		return b.earlierBooks(ctx, replayed)
+		books, err := b.earlierBooks(ctx, replayed)
+		books.Doubtful = doubts
+		return books, err
 	}
-	listed, err := b.log.ownEntryIn(ctx, replayed.View().Backups())
-	if err != nil {
+	id, err := readID(ctx, b.log.store)
+	if isFailedRead(err) {
 		return Books{}, err
 	}
-	return Books{Checkpoint: replayed.Books(), Awaited: listed != nil, Doubtful: b.tail.orderIDs()}, nil
+	listed := replayed.View().Backups()
+	if err == nil && findListed(id, listed) != nil {
+		// Refusals waited for it too, so no tail that continues its log has a refused order.
+		return Books{Checkpoint: replayed.Books(), Awaited: true, Streamed: true}, nil
+	}
+	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(listed, hasWorked)
+	return Books{Checkpoint: replayed.Books(), Streamed: streamed, Doubtful: doubts}, nil
 }
 
 // isFailedRead reports whether a store or volume did not say what a file holds, or that it is missing. Another try may do.
@@ -114,5 +126,5 @@ func (b *Backup) earlierBooks(ctx context.Context, replayed *ledger.Ledger) (Boo
 		a.Earnings += amounts[string(a.GetKey())]
 	}
 	stop.Books.Orders = append(stop.Books.Orders, forgotten.GetOrders()...)
-	return Books{Checkpoint: stop.Books, Unrecalled: err, Doubtful: b.tail.orderIDs()}, ctx.Err()
+	return Books{Checkpoint: stop.Books, Unrecalled: err}, ctx.Err()
 }

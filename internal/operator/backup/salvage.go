@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // tail is what a survivor's disk has beyond the backup's log. A disk learns of a commit only with a later entry, so the
@@ -16,20 +19,13 @@ type tail struct {
 	piece
 	// term and index are those of the disk's last entry.
 	term, index uint64
+	// vouched is set once the operator has said where it ends.
+	vouched bool
 }
 
 // outranks is Raft's rule for elections. Among a majority of disks, the one that outranks the others has every committed entry.
 func (t tail) outranks(other tail) bool {
 	return cmp.Or(cmp.Compare(t.term, other.term), cmp.Compare(t.index, other.index)) > 0
-}
-
-func (t tail) orderIDs() (ids []string) {
-	for _, e := range t.entries {
-		for _, c := range ordersIn(e) {
-			ids = append(ids, describeOrder(c))
-		}
-	}
-	return ids
 }
 
 // Salvage adds what a keeper's data folder has beyond the backup, for Books. The keeper may be behind, and may lack proofs.
@@ -48,10 +44,45 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 		return err
 	}
 	found, err := u.readTail(ctx)
-	if err == nil && found.outranks(b.tail) {
+	if err != nil {
+		return err
+	}
+	if found.outranks(b.tail) {
 		b.tail = found
 	}
+	keeper, err := setup.KeeperOf(data)
+	b.survivors = append(b.survivors, keeper)
 	return err
+}
+
+// EndTailAt takes the operator's word that the survivors' last entries count up to an index, and no further.
+func (b *Backup) EndTailAt(index uint64) {
+	b.tail.entries = slices.DeleteFunc(b.tail.entries, func(e replica.Entry) bool { return e.Index > index })
+	b.tail.vouched = true
+}
+
+// DoubtfulEntry is one of a survivor's last entries. Only lost disks knew whether its orders were confirmed or refused.
+type DoubtfulEntry struct {
+	Index  uint64
+	Orders []string
+}
+
+// doubtsAbout is given the part of the tail that was replayed. A refusal is a committed entry, so the best disk of a majority holds no refused order.
+func (b *Backup) doubtsAbout(replayed []replica.Entry, roster *pb.Roster) (doubts []DoubtfulEntry) {
+	heard := slices.DeleteFunc(setup.IDs(roster.GetKeepers()), func(id uint64) bool { return !slices.Contains(b.survivors, id) })
+	if b.tail.vouched || len(heard) >= protocol.Majority(len(roster.GetKeepers())) {
+		return nil
+	}
+	for _, e := range replayed {
+		var orders []string
+		for _, c := range ordersIn(e) {
+			orders = append(orders, describeOrder(c))
+		}
+		if len(orders) > 0 {
+			doubts = append(doubts, DoubtfulEntry{e.Index, orders})
+		}
+	}
+	return doubts
 }
 
 // readTail returns the zero tail if the keeper's disk ends before the backup's log, or has entries that the backup's replaced.
@@ -77,7 +108,7 @@ func (u update) readTail(ctx context.Context) (tail, error) {
 	if err != nil {
 		return tail{}, err
 	}
-	found := tail{piece{after: end}, peeked.LastTerm, peeked.LastIndex}
+	found := tail{piece: piece{after: end}, term: peeked.LastTerm, index: peeked.LastIndex}
 	for entry, err := range log.Entries(end.index+1, log.End) {
 		if err != nil {
 			return tail{}, err
@@ -87,8 +118,8 @@ func (u update) readTail(ctx context.Context) (tail, error) {
 	return found, nil
 }
 
-// readAll passes on the log's entries after a checkpoint, and then those of the best tail that continue it.
-func (b *Backup) readAll(ctx context.Context, start *pb.Checkpoint, take func(replica.Entry) error) error {
+// readAll passes on the log's entries after a checkpoint, and then those of the best tail that continue it. It returns the latter.
+func (b *Backup) readAll(ctx context.Context, start *pb.Checkpoint, take func(replica.Entry) error) ([]replica.Entry, error) {
 	end := markAt(start)
 	err := b.log.Read(ctx, start, func(e replica.Entry) error {
 		end = markOf(e)
@@ -96,12 +127,12 @@ func (b *Backup) readAll(ctx context.Context, start *pb.Checkpoint, take func(re
 	})
 	rest, continues := b.tail.from(end)
 	if err != nil || !continues {
-		return err
+		return nil, err
 	}
 	for _, e := range rest.entries {
 		if err := take(e); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return rest.entries, nil
 }
