@@ -12,10 +12,17 @@
 
 **A wrong turn.** We first asked for half of the voters that the keeper knows. A model tester showed that this stops a sound majority after two missed removals. It guarded against an order that drops two keepers at once, which no command signs.
 
-**A second wrong turn.** A model tester replaced one of three keepers while another was paused, and then lost the third. The successor led, nobody could second it, and the sound majority never committed. So a newcomer now counts if it is the leader. A faulty voter still gains nothing by one.
+**A second wrong turn.** A model tester replaced one of three keepers while another was paused, and then lost the third. The successor led, nobody could second it, and the sound majority never committed. So a newcomer counted if it was the leader. That brought the fork back for a faulty successor, since the keeper saw the same in both cases.
 
-**What stays.** A faulty successor can fork keepers that are cut off with it, if together they are a majority of the ordered roster (`TestKnownIssueAFaultySuccessorForksAKeeperThatIsCutOff`, once a test that passed). They see the same in both cases, and the sound majority comes first. To close it, a successor would have to store and show the old voters' signed acknowledgements of its promotion.
+**The last fix** gives it something to tell them apart. Each keeper signs its voters whenever they change, and the others store that in the file `attestations`. A leader shows these to a keeper that is behind. A newcomer counts only if a keeper other than the leader has attested its vote: of those two, one is sound. Signed acknowledgements of the promotion were the first idea. They name only a hash of the log, which a keeper that needs a snapshot cannot check.
 
-**Not tried.** A successor that missed its own promotion can second nobody, which may stop a bare majority of five in which another keeper missed it too. A liar might keep a removal that was never logged, while the others make a different change that its victim misses too.
+The same rule mends two more cases, which the new tests found:
 
-**Tests.** `TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects`, `TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged`, `TestKeepersThatMissedAReplacementFollowTheSuccessor`, `TestOneFaultyLeaderGainsNoQuorumByASuccessorThatHasNoVote`, `TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects`.
+- The fork also worked once the roster was in force and the successor had no vote yet. That one was older than this bug.
+- A successor that missed its own promotion stopped a bare majority of five, in which another keeper had missed it too.
+
+**Cost.** One small message between each two keepers at a start or change, and one file. Keepers of 42241152 neither give nor show attestations. If the successor or all who saw its promotion run that release, a keeper that missed it waits for one of those to return.
+
+**What stays.** Once promoted, a successor can do what any faulty voter can. Not tried: a liar might keep a removal that was never logged, while the others make a different change that its victim misses too.
+
+**Tests.** `TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects`, `TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged`, `TestKeepersThatMissedAReplacementFollowTheSuccessor`, `TestOneFaultyLeaderGainsNoQuorumByASuccessorThatHasNoVote`, `TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects`. `TestOneFaultySuccessorForksNoKeeperThatIsCutOff` and `TestASuccessorThatMissedItsOwnPromotionCountsInABareMajority` fail under the earlier counting, and `TestARestartedSuccessorStillShowsThatItVotes` without the file.

@@ -46,6 +46,8 @@ type member struct {
 	paused  bool
 	stalled bool   // its writes never finish
 	out     Output // the latest
+	// stored has its attestations.
+	stored []byte
 
 	// applyMs, if set, says how long an entry takes to apply. The first of unapplied has taken busyMs so far.
 	applyMs   func(Entry) int64
@@ -100,7 +102,7 @@ func (c *cluster) start(ids ...uint64) {
 		k.disk.Crash(nil)
 		k.unapplied = nil
 		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(TickInterval.Milliseconds())
-		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{}))}
+		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{})), Attestations: k.stored}
 		cfg.Clock = func() (int64, int64) { return epochMs + c.nowMs + k.skewMs, c.nowMs }
 		copy(cfg.Seed[:], appendWords(nil, c.rand.Uint64()))
 		k.Node = must(NewNode(cfg))
@@ -123,7 +125,7 @@ func (c *cluster) rollBack(id uint64) {
 }
 
 func (c *cluster) wipe(id uint64) {
-	c.keepers[id].disk = memdisk.New()
+	c.keepers[id].disk, c.keepers[id].stored = memdisk.New(), nil
 	c.start(id)
 }
 
@@ -225,6 +227,9 @@ func (c *cluster) work(id uint64, k *member) {
 		if k.out, err = k.Output(); err != nil {
 			c.halt(id, err)
 			return
+		}
+		if k.out.Attested {
+			k.stored = k.Attestations()
 		}
 		c.compareBatches(id, k.out.Batches)
 		for _, m := range k.out.Messages {

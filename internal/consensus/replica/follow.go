@@ -36,16 +36,14 @@ func (n *Node) isQuorum(leader uint64, has func(id uint64) bool) bool {
 	if n.self.standing == wiped && n.possibleSources() <= 1 {
 		return true
 	}
-	return most(n.voters(), has) || most(n.roster, has) || most(union(n.voters(), n.roster), has) ||
+	return most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) ||
 		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(leader, has)
 }
 
 // isLaterQuorum counts by changes of keepers that this one has missed. The operator's signature does not show that the last of
-// them came into force. But it drops at most one keeper, so a majority that needs no newcomer is half of the roster before it too.
-// A newcomer counts only as the leader, since then there may be nobody to second it. See journal/bug-90b-a-missed-removal.md.
+// them came into force. But it drops at most one keeper, so a majority in which all have had a vote is half of the roster before it too.
 func (n *Node) isLaterQuorum(leader uint64, has func(id uint64) bool) bool {
-	counts := func(id uint64) bool { return has(id) && (n.isVoter(id) || id == leader) }
-	return n.cfg.LaterVoters != nil && !n.quorumLive() && most(n.cfg.LaterVoters(), counts)
+	return n.cfg.LaterVoters != nil && !n.quorumLive() && n.isMajorityOf(n.cfg.LaterVoters(), leader, has)
 }
 
 // possibleSources counts the configured keepers that may have a record. There is only one when a lone keeper is joined by others.

@@ -22,19 +22,6 @@ func TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot(t *testing.T) {
 	knownbug.Want(t, !c.keepers[3].journal.has("forged"), "keeper 3 took it while the keeper that knows better was down")
 }
 
-func TestKnownIssueAFaultySuccessorForksAKeeperThatIsCutOff(t *testing.T) {
-	c := withSuccessor(t, 3)
-	c.halts = map[uint64]error{}
-	c.showRoster(c.ids[1:], 3)
-	c.partition([]uint64{3, 4})
-	c.keepers[4].feignReplacement(1, 4)
-	c.propose(1, "x")
-	c.until("the liar to lead", func() bool { return c.leads(4) })
-	c.propose(4, "forged")
-	c.run(time.Second)
-	knownbug.Want(t, !c.keepers[3].journal.has("forged"), "keeper 3 committed what the majority never saw")
-}
-
 func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
 	c := running(t, 5)
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }

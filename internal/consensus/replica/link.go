@@ -31,6 +31,7 @@ type link struct {
 	wantsWhole keeperSet
 	ceiling    ceiling
 	report     report
+	attesting  attesting
 	history    history
 	inquiry    inquiry
 
@@ -150,7 +151,7 @@ func (n *Node) sendBeat(to *link) {
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
 		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono), probeTick: to.path.probeTick,
-		ceilingMs: n.ceiling.at(mono), report: n.report(),
+		ceilingMs: n.ceiling.at(mono), report: n.report(), lacksAttestation: n.lacksAttestation(to),
 	}})
 }
 
@@ -162,6 +163,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	n.takeCeiling(from, b.ceilingMs, mono)
 	n.followCount(from, b, mono)
 	n.takeReport(from, b.report)
+	n.showAttestations(from, b)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	from.wantsWhole = b.wantsWhole // guard: wants-whole
 	if first {

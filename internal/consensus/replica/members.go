@@ -97,6 +97,7 @@ func (n *Node) applyMembers(b Batch) {
 		return
 	}
 	n.addMembership(b.lastIndex(), n.raft.ApplyConfChange(memberChange(kind, id)))
+	n.attest(n.links...)
 	// This commit index must be durable. Without it, a restart would wait for keepers that have been switched off.
 	n.queueWrite(Write{promise: true})
 	n.cfg.Logger.Info("the keepers changed", "members", n.voters(), "joining", n.learners())

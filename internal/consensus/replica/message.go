@@ -25,6 +25,7 @@ const (
 	kindPlea
 	kindAskExtent
 	kindExtent
+	kindAttestation
 )
 
 const (
@@ -57,6 +58,8 @@ type Message struct {
 	// payloads has a hash for each entry of an append that has come, or one for a snapshot or a plea.
 	payloads []digest
 
+	attestation *attestation
+
 	copy   proposalCopy
 	plea   []byte // a proposal
 	extent extent // a question has only its round
@@ -82,6 +85,8 @@ type beat struct {
 	probeTick  int64 // that of the receiver's latest probe that has come
 	ceilingMs  int64
 	report     report
+	// lacksAttestation is set until the receiver has signed the voters that the sender has.
+	lacksAttestation bool
 }
 
 // age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
@@ -109,6 +114,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
 		&b.count.ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
+		&b.lacksAttestation,
 	}
 }
 
@@ -147,6 +153,8 @@ func (m Message) Encode() ([]byte, error) {
 		return m.encodeCopy(), nil
 	case m.kind == kindRaft:
 		return m.encodeRaft()
+	case m.kind == kindAttestation:
+		return m.attestation.appendTo(m.header(0)), nil
 	case m.kind == kindPlea:
 		return append(m.header(0), frame(formatProposal, 0, m.plea)...), nil
 	case m.kind == kindAskExtent:
@@ -200,7 +208,7 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 	return m, nil
 }
 
-func (m *Message) decodeBody(body []byte) error {
+func (m *Message) decodeBody(body []byte) (err error) {
 	isProposal := len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal
 	switch {
 	case m.kind == kindBeat && len(body) == beatSize:
@@ -215,6 +223,11 @@ func (m *Message) decodeBody(body []byte) error {
 	case m.kind == kindExtent && len(body) == extentSize:
 		m.extent = decodeExtent(body)
 		return nil
+	case m.kind == kindAttestation:
+		var rest []byte
+		if m.attestation, rest, err = cutAttestation(body); len(rest) == 0 {
+			return err
+		}
 	case m.kind == kindPlea && isProposal:
 		m.plea, m.payloads = bytes.Clone(body[prefixSize:]), []digest{payloadHash(body)}
 		return nil

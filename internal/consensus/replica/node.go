@@ -47,6 +47,8 @@ type NodeConfig struct {
 	ProofsStalled func() bool
 	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
 	LaterVoters func() []uint64
+	// Attestations are those that the last run stored, if any.
+	Attestations []byte
 	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
 	Forkers []uint64
 	OnFork  func(keeper uint64, proof string)
@@ -65,6 +67,8 @@ type Output struct {
 	Batches []Batch
 	// Transfer, if any, is Run and then goes to Node.Transferred.
 	Transfer *Transfer
+	// Attested is set if Node.Attestations have changed, and are to be stored. Nothing waits for that.
+	Attested bool
 	// Reads up to ReadsFailed have failed, unless they are up to ReadsDone.
 	// Neither number ever falls.
 	ReadsDone, ReadsFailed uint64
@@ -92,6 +96,8 @@ type Node struct {
 	members []membership // since the last snapshot, oldest first
 	// storedChange is the last committed change of members that the log held at the start.
 	storedChange uint64
+	// attestations has the latest of each other keeper, in the order in which they came.
+	attestations []*attestation
 	// roster has the voters that the Machine wants, as far as it has applied.
 	roster  []uint64
 	applied uint64
@@ -134,7 +140,7 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed))}
+	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed)), attestations: decodeAttestations(cfg.Attestations)}
 	for _, id := range cfg.Members {
 		n.link(id)
 	}
@@ -271,6 +277,8 @@ func (n *Node) Step(m Message) {
 		case kindProbe:
 			from.path.probeTick = max(from.path.probeTick, m.probeTick)
 			from.path.returnedTick = min(m.echoTick, n.ticks)
+		case kindAttestation:
+			n.takeAttestation(from, m.attestation)
 		case kindPlea:
 			n.takePlea(from, m)
 		case kindAskExtent:

@@ -119,7 +119,7 @@ func TestOneFaultyKeepersFlippedBitsHaltNobodyAndForkNothing(t *testing.T) {
 			}
 		})
 	}
-	const sorts = 19 // beats, probes, copies, pleas, two about extents, and the 13 of Raft's that keepers send
+	const sorts = 20 // beats, probes, copies, pleas, attestations, two about extents, and the 13 of Raft's that keepers send
 	if t.Log(flips); len(flips) != sorts {
 		t.Errorf("bits were flipped in %d sorts of message, not %d", len(flips), sorts)
 	}

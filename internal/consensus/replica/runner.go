@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/halt"
 	"kestrelgrid.example/assay/internal/support/uptime"
@@ -25,6 +26,8 @@ const (
 	maxQueuedBytes = 128 << 20
 	// frozenMs without a tick mean that the node itself hangs, as it does on a read of a hung disk.
 	frozenMs = 5000
+
+	attestationsFile = "attestations"
 )
 
 // Config is what a Runner needs.
@@ -36,6 +39,8 @@ type Config struct {
 	// Log is the Runner's to write until Run returns.
 	Log     *wal.Log
 	Machine Machine
+	// Data is the folder in which it keeps what the others have attested.
+	Data disk.FS
 	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
 	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
 	ReadAhead func(Entry) any
@@ -82,6 +87,7 @@ type Runner struct {
 	writes    *queue[Write]
 	batches   *queue[Batch]
 	transfers *queue[*Transfer]
+	attested  wake.Nudge
 }
 
 // view is the node's slowly changing state, published for any goroutine.
@@ -100,13 +106,16 @@ func NewRunner(cfg Config) (*Runner, error) {
 	r := &Runner{
 		cfg: cfg, clock: uptime.Start(), halt: make(chan error, 1), finished: make(chan struct{}),
 		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
-		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](),
+		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](), attested: make(wake.Nudge, 1),
 	}
 	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
 	nodeConfig.Forkers, nodeConfig.OnFork, nodeConfig.LaterVoters = cfg.Forkers, cfg.OnFork, cfg.LaterVoters
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var err error
+	if nodeConfig.Attestations, err = disk.ReadFile(cfg.Data, attestationsFile); err != nil {
+		nodeConfig.Attestations = nil // the other keepers give them again
+	}
 	if r.node, err = NewNode(nodeConfig); err != nil {
 		return nil, err
 	}
@@ -127,6 +136,7 @@ func (r *Runner) Run(parent context.Context) error {
 	group.Go(func() error { return r.proposals.serve(ctx, r.forward) })
 	group.Go(func() error { return r.reads.serve(ctx, r.startRounds) })
 	group.Go(func() error { return r.writes.serve(ctx, r.persist) })
+	group.Go(func() error { return r.storeAttestations(ctx) })
 	ahead := make(chan Batch, batchesAhead)
 	group.Go(func() error { return r.readAhead(ctx, ahead) })
 	group.Go(func() error { return r.apply(ctx, ahead) })
@@ -190,6 +200,23 @@ func (r *Runner) persist(writes []Write) error {
 	return nil
 }
 
+// storeAttestations runs beside the log's writes, so that a keeper that attests without end delays none of them.
+func (r *Runner) storeAttestations(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.attested:
+		}
+		r.mu.Lock()
+		data := r.node.Attestations()
+		r.mu.Unlock()
+		if err := disk.WriteFile(r.cfg.Data, attestationsFile, data); err != nil {
+			return fmt.Errorf("storing who votes: %w", err)
+		}
+	}
+}
+
 // with gives the node an input and hands out the work that results.
 func (r *Runner) with(input func(*Node)) {
 	r.mu.Lock()
@@ -218,6 +245,9 @@ func (r *Runner) flush() error {
 	r.batches.push(out.Batches...)
 	if out.Transfer != nil {
 		r.transfers.push(out.Transfer)
+	}
+	if out.Attested {
+		r.attested.Send()
 	}
 	r.finishRounds(out)
 	for _, m := range out.Messages {

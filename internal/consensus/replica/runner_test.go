@@ -179,6 +179,7 @@ func (f *farm) start(id uint64) {
 	p := &process{journal: &journal{roster: &f.roster, readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
 	log := must(wal.Open(f.disks[id], wal.Options{}))
 	p.Runner = must(NewRunner(Config{
+		Data: memdisk.New(),
 		Keys: replicatest.Keys(id),
 		ID:   id, Members: f.members, Log: log, Machine: p.journal,
 		ReadAhead: func(e Entry) any { return e.Index },
@@ -443,7 +444,7 @@ func TestRunnerWhoseNodeHangsSaysThatItLags(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := memdisk.New()
 		bootstrap(t, dir, idsUpTo(1))
-		r := must(NewRunner(Config{ID: 1, Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(dir, wal.Options{}))}))
+		r := must(NewRunner(Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(dir, wal.Options{}))}))
 		if r.Status().Lagging {
 			t.Error("it lags from the start")
 		}

@@ -30,6 +30,7 @@ const (
 	topicHead     topic = "log-head"     // the signer is that leader, and its chain has this hash at this index
 	topicAck      topic = "log-ack"      // the signer's disk has this hash at this index
 	topicSnapshot topic = "log-snapshot" // the signer's snapshot at this index has this hash; term and leader are zero
+	topicVoters   topic = "log-voters"   // the voters that the signer has applied at this index have this hash; term and leader are zero
 )
 
 // leadership is one term and the keeper that leads it, or stands in it.

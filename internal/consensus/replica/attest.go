@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A roster does not show that its newcomer ever got a vote. So each keeper signs who votes whenever that changes, and
+// the others store that, since the signer may be down when it is needed. A leader shows these attestations to a keeper
+// that has missed the change, which believes any that is not the leader's own. See journal/bug-90b-a-missed-removal.md.
+
+// attestation is a keeper's signed word of who votes, from a committed entry onwards.
+type attestation struct {
+	signed
+	voters []uint64 // sorted
+}
+
+// attesting is what has passed between this node and one run of another keeper.
+type attesting struct {
+	// asked is set once it has asked for an attestation, which earlier releases cannot read.
+	asked bool
+	// voters are those of the last that it gave.
+	voters []uint64
+}
+
+func votersHash(voters []uint64) digest { return sha256.Sum256(appendWords(nil, voters...)) }
+
+func (n *Node) sortedVoters() []uint64 { return slices.Sorted(slices.Values(n.voters())) }
+
+func (n *Node) lacksAttestation(of *link) bool {
+	return !slices.Equal(of.attesting.voters, n.sortedVoters())
+}
+
+// attest signs this node's voters for some keepers.
+func (n *Node) attest(to ...*link) {
+	voters := n.sortedVoters()
+	for _, l := range to {
+		if l.attesting.asked && len(voters) > 0 {
+			own := n.sign(topicVoters, leadership{}, n.members[len(n.members)-1].index, votersHash(voters))
+			n.send(l.id, Message{kind: kindAttestation, attestation: &attestation{own, voters}})
+		}
+	}
+}
+
+// showAttestations answers a beat with those that its sender needs.
+func (n *Node) showAttestations(to *link, b beat) {
+	if b.lacksAttestation {
+		to.attesting.asked = true
+		n.attest(to)
+	}
+	for _, a := range n.attestations {
+		if n.role == raft.StateLeader && a.index > b.report.commit.index && a.keeper != to.id {
+			n.send(to.id, Message{kind: kindAttestation, attestation: a})
+		}
+	}
+}
+
+// takeAttestation keeps the latest of each signer.
+func (n *Node) takeAttestation(from *link, a *attestation) {
+	isSigned := func(a *attestation) bool { return n.verify(topicVoters, leadership{}, a.signed) }
+	isHeld := slices.ContainsFunc(n.attestations, func(held *attestation) bool { return held.signed == a.signed })
+	if !isHeld && !isSigned(a) {
+		return
+	}
+	if a.keeper == from.id {
+		from.attesting.voters = a.voters
+	}
+	sameSigner := func(held *attestation) bool { return held.keeper == a.keeper }
+	// One from the disk may be damaged.
+	isLater := func(held *attestation) bool { return sameSigner(held) && held.index > a.index && isSigned(held) }
+	if !isHeld && !slices.ContainsFunc(n.attestations, isLater) {
+		all := append(slices.DeleteFunc(n.attestations, sameSigner), a)
+		n.attestations, n.out.Attested = all[max(len(all)-MaxMembers, 0):], true
+	}
+}
+
+// isMajorityOf reports whether some keepers are most of a roster, counting only those that are known to have got a vote.
+func (n *Node) isMajorityOf(roster []uint64, leader uint64, has func(id uint64) bool) bool {
+	isAttested := func(id uint64) bool {
+		return slices.ContainsFunc(n.attestations, func(a *attestation) bool {
+			return a.keeper != leader && (n.isVoter(a.keeper) || slices.Contains(roster, a.keeper)) && slices.Contains(a.voters, id)
+		})
+	}
+	return most(roster, func(id uint64) bool { return has(id) && (n.isVoter(id) || isAttested(id)) })
+}
+
+// Attestations returns what the next run of this keeper needs as NodeConfig.Attestations.
+func (n *Node) Attestations() (data []byte) {
+	for _, a := range n.attestations {
+		data = a.appendTo(data)
+	}
+	return data
+}
+
+// decodeAttestations stops at any damage. The other keepers give theirs again to each run.
+func decodeAttestations(data []byte) (all []*attestation) {
+	for {
+		a, rest, err := cutAttestation(data)
+		if err != nil {
+			return all
+		}
+		all, data = append(all, a), rest
+	}
+}
+
+func (a *attestation) appendTo(data []byte) []byte {
+	return appendWords(append(a.signed.appendTo(data), byte(len(a.voters))), a.voters...)
+}
+
+func cutAttestation(data []byte) (a *attestation, rest []byte, err error) {
+	if len(data) <= signedSize || len(data) <= signedSize+8*int(data[signedSize]) {
+		return nil, nil, errors.New("an attestation is cut short")
+	}
+	a, rest = &attestation{signed: decodeSigned(data)}, data[signedSize+1:]
+	for range data[signedSize] {
+		a.voters, rest = append(a.voters, word(rest, 0)), rest[8:]
+	}
+	if a.hash != votersHash(a.voters) {
+		return nil, nil, errors.New("an attestation lists other voters than it signs")
+	}
+	return a, rest, checkMembers(a.voters)
+}
