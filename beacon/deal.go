@@ -49,10 +49,11 @@ func (t terms) dealSize() int {
 // identifies the dealer.
 func (t terms) writeDeal(dealer uint64, p secretPolynomial, signingKey ed25519.PrivateKey) ([]byte, error) {
 	data := binary.BigEndian.AppendUint64(append([]byte{dealVersion}, t.id...), dealer)
-	data = append(data, slices.Concat(p.public().group().Commits...)...)
+	commits := p.public()
+	data = append(data, slices.Concat(commits.group().Commits...)...)
 	for _, id := range t.ids {
-		secret := p.share(id).secret
-		piece, err := encryptTo(t.keepers[id], t.pieceInfo(dealer, id), secret.Marshal())
+		secret, info := p.share(id).secret, t.pieceInfo(dealer, id)
+		piece, err := encryptBySeed(t.keepers[id], info, pieceSeed(p[0], commits, info), secret.Marshal())
 		if err != nil {
 			return nil, fmt.Errorf("encrypt to keeper %d: %w", id, err)
 		}
@@ -111,6 +112,10 @@ func (t terms) openPiece(d deal, id uint64, identity Identity) (fr.Element, erro
 	if err != nil {
 		return fr.Element{}, fmt.Errorf("decrypt keeper %d's piece: %w", id, err)
 	}
+	return d.checkPiece(id, plain)
+}
+
+func (d deal) checkPiece(id uint64, plain []byte) (fr.Element, error) {
 	piece := Share{Index: id}
 	if piece.secret.SetBytesCanonical(plain) != nil || !d.commits.holds(piece) {
 		return fr.Element{}, fmt.Errorf("keeper %d's piece does not match the commitments", id)

@@ -1,12 +1,14 @@
 package beacon
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
 	"errors"
 
 	"github.com/cloudflare/circl/dh/x25519"
+	circl "github.com/cloudflare/circl/hpke"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 )
@@ -74,6 +76,25 @@ func encryptTo(public, info, plaintext []byte) ([]byte, error) {
 		return nil, err
 	}
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info, plaintext)
+}
+
+// encryptBySeed is encryptTo with a given secret in the place of randomness, which the standard library does not offer.
+func encryptBySeed(public, info, seed, plaintext []byte) ([]byte, error) {
+	const kem = circl.KEM_X25519_HKDF_SHA256
+	key, err := kem.Scheme().UnmarshalBinaryPublicKey(public[ed25519.PublicKeySize:])
+	if err != nil {
+		return nil, err
+	}
+	sender, err := circl.NewSuite(kem, circl.KDF_HKDF_SHA256, circl.AEAD_AES128GCM).NewSender(key, info)
+	if err != nil {
+		return nil, err
+	}
+	encapsulated, sealer, err := sender.Setup(bytes.NewReader(seed))
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := sealer.Seal(plaintext, nil)
+	return append(encapsulated, ciphertext...), err
 }
 
 // signedBy reports whether the holder of a public identity signed message.

@@ -448,7 +448,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 90c | [A successor never heard of the keeper that it replaced](bug-90c-a-successor-never-filled.md) |
 | 90d | [One wrong clock stopped a network that had just grown](bug-90d-one-clock-was-a-majority.md) |
 | 90e | [A refill waited for a hung disk at every file](bug-90e-a-hung-disk-was-asked-again.md) |
-| 90f | [A keeper that missed two replacements knows nobody (open)](bug-90f-two-missed-replacements.md) |
+| 90f | [A keeper that missed two replacements knew nobody](bug-90f-two-missed-replacements.md) |
 | 96a | [A faulty leader made look-ups stale](bug-96a-stale-look-ups.md) |
 | 96b | [What one faulty keeper can still do](bug-96b-what-one-liar-can-still-do.md) |
 | 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
@@ -594,6 +594,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 81, 89 | [Commands signed and believed what one keeper said](bug-81-one-keepers-word.md) |
 | 89 | [One keeper's refusal ended a call](bug-89a-one-keepers-refusal-ended-a-call.md) |
 | 89 | [One keeper's false news kept its hosts unpaid](bug-89b-false-news-kept-hosts-unpaid.md) |
+| 89c | [A bad dealer left a sound keeper no share](bug-89c-a-bad-dealer-among-four.md) |
 | 91 | [A relay refused a claim that it had got sealed](bug-91a-a-sealed-claim-was-too-late.md) |
 | 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
 | 87, 92 | [Commands said that a stolen key was out, and it was not](bug-87k-commands-left-a-stolen-key-working.md) |

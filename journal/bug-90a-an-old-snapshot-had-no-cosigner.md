@@ -6,10 +6,12 @@
 
 **Cause.** A snapshot needs a second signature, and releases before version 5 stored none.
 
-**Fix.** A keeper that is vouched for, and whose whole log is from such a release, takes such a snapshot unless a third keeper that it hears knows more. In that one case it trusts the leader as the earlier release did.
+**A first fix.** A keeper that was vouched for, and whose whole log was from such a release, took such a snapshot unless a third keeper that it heard knew more. So while that third keeper was down, a liar could forge the snapshot.
 
-**What stays.** While that third keeper is down, a liar can forge the snapshot (`TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot`). Those releases signed neither entries nor snapshots, so the keeper sees just the same in both cases, and any check that refuses the forgery stops the sound majority for good.
+**Fix.** It now takes the snapshot only once it hears every other keeper, and none knows more. Otherwise its status names those that are missing, and the snapshot's hash. If they are lost for good, `assay vouch --snapshot` names that hash, as a model that read the first fix suggested.
 
-**Tests.** `TestAVouchedMajorityPassesOnASnapshotFromBeforeTheChain`, `TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore`.
+**What no fix can do.** If the leader has the last copy, its word is all there is. Those releases signed neither entries nor snapshots, so the keeper sees just the same with a liar, and any check that refuses the forgery stops a sound majority for good. That takes a lost disk and a faulty leader at once, in the upgrade from version 4. The command does not compare the hash with a backup.
 
-**A second reading,** by a model that did not write this. The argument holds for the keeper alone, with today's vouch. But the operator is already there, and a vouch names only the keeper and its start. Left to try: let it also name the snapshot's hash, which the command first checks against a backup or the stopped keeper's disk. Only if the leader has the last copy is no check possible.
+**Cost.** A second vouch, if a keeper is lost with its keys in that upgrade.
+
+**Tests.** `TestAVouchedMajorityPassesOnASnapshotFromBeforeTheChain`, `TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore`, and `TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperIsDown`, which was the known issue and failed.

@@ -32,6 +32,15 @@ func VouchHash(network []byte, keeper uint64, startID []byte) []byte {
 	return canon.New("vouch").Bytes(network).Uint(keeper).Bytes(startID).Sum()
 }
 
+// SnapshotVouchHash is VouchHash for a vouch that may also name the hash of a snapshot.
+func SnapshotVouchHash(network []byte, keeper uint64, startID, snapshot []byte) []byte {
+	plain := VouchHash(network, keeper, startID)
+	if len(snapshot) == 0 {
+		return plain
+	}
+	return canon.New("vouch-snapshot").Bytes(plain).Bytes(snapshot).Sum()
+}
+
 // LaterRoster reports whether a roster is signed by a later key of the operator's than another, or by the same and has later keepers.
 func LaterRoster(r, than *pb.Roster) bool {
 	return cmp.Or(cmp.Compare(len(r.GetSuccessions()), len(than.GetSuccessions())), cmp.Compare(r.GetGeneration(), than.GetGeneration())) > 0

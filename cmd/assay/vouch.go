@@ -34,6 +34,7 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 	f := operatorFlags(cmd)
 	cmd.Flags().Uint64Var(&id, "keeper", 0, "the keeper's `ID`")
 	force := cmd.Flags().Bool("force", false, "vouch for a disk that ends early, since its keeper stopped early")
+	snapshot := cmd.Flags().BytesHex("snapshot", nil, "also trust the leader's snapshot with this `hash`, if the status asks for that")
 	cobra.CheckErr(cmd.MarkFlagRequired("keeper"))
 	// Only the keeper judges the key: without a quorum it shows no later one, though it may know of it.
 	cmd.RunE = f.runWithAnyKey(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
@@ -57,11 +58,11 @@ Without --force, a disk that ends over 10 s before another keeper's is refused.`
 		if gap, lag := diskLag(status, disks); gap > soundLag && status.GetDiskIndex() > 0 && !*force {
 			return fmt.Errorf("%s. If it did stop then, add --force", lag)
 		}
-		vouch := &pb.Paper{Kind: &pb.Paper_Vouch{Vouch: &pb.KeeperStart{Keeper: id, StartId: status.GetStartId()}}}
+		vouch := &pb.Paper{Kind: &pb.Paper_Vouch{Vouch: &pb.KeeperStart{Keeper: id, StartId: status.GetStartId(), Snapshot: *snapshot}}}
 		if err := o.Sign(cmd.Context(), nil, vouch); err != nil {
 			return err
 		}
-		_, err = target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: vouch.GetSignature(), Successions: c.Successions()})
+		_, err = target.Vouch(cmd.Context(), &pb.VouchRequest{Signature: vouch.GetSignature(), Successions: c.Successions(), Snapshot: *snapshot})
 		if pb.ReasonOf(err) == pb.Reason_REASON_BAD_SIGNATURE {
 			return fmt.Errorf("keeper %d refuses the key, unless it has just restarted: %w", id, f.notOperator(o))
 		}

@@ -1,24 +1,28 @@
 package keeper_test
 
 import (
-	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
+	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestKnownIssueAKeeperThatKnowsNoneOfTheLivingStopsAMajority(t *testing.T) {
+func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
 	t.Parallel()
-	var updated *pb.Network
-	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: func(_ uint64, config *keeper.Config) {
-		config.Network = cmp.Or(updated, config.Network)
-	}})
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	c.Stop(3)
 	c.Leader()
 	c.Change(1, 6)
@@ -32,15 +36,66 @@ func TestKnownIssueAKeeperThatKnowsNoneOfTheLivingStopsAMajority(t *testing.T) {
 		c.Stop(id)
 	}
 	c.Start(3)
-	time.Sleep(5 * time.Second) // it asks for contacts every second
-	live := c.Answer(6).GetLive()
-	knownbug.Want(t, len(live) == 3, "keepers 3, 6 and 7 run, and keeper 6 hears %v", live)
-
-	c.Stop(3)
-	updated = c.Config(7).Network
-	c.Start(3)
-	c.Until("keeper 3 is heard", func() bool { return len(c.Status(6).GetLive()) == 3 })
+	c.Until("keeper 3 is heard", func() bool { return slices.Contains(c.Status(6).GetLive(), 3) })
+	// A keeper that has restarted makes no bare majority without that.
 	signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, 3, c.Answer(3).GetStartId()))
 	get(c.Client.At(3).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
 	c.Leader()
+}
+
+func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {
+	t.Parallel()
+	var settings atomic.Pointer[replica.Config]
+	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(id uint64, config *keeper.Config) {
+		config.NewReplica = func(given replica.Config) (keeper.Replica, error) {
+			if id == 1 {
+				settings.Store(&given)
+			}
+			return replica.NewRunner(given)
+		}
+	}})
+	c.Stop(2)
+	first := c.Genesis.GetRoster()
+	victim := first.GetKeepers()[0]
+	stranger := peer.New(peer.Config{
+		Identity: pkitest.Identity(c.Authority, 9, pkitest.SigningKey(9)), KeyOf: func(uint64) ed25519.PublicKey { return victim.GetKey() },
+	})
+	defer stranger.Close()
+	stranger.SetMembers(map[uint64]string{1: victim.GetPeerAddress()})
+	// Each roster has its generation as the ID of its newcomer.
+	handover := func(id uint64, signer ed25519.PrivateKey, commits [][]byte, shares []beacon.Share) *pb.Handover {
+		newcomer := &pb.Keeper{Id: id, Address: "127.0.0.1:1", PeerAddress: first.GetKeepers()[1].GetPeerAddress(), Key: pkitest.KeyOf(id)}
+		newcomer.Identity = beacon.Identity{}.Public()
+		roster := &pb.Roster{Generation: id, Keepers: []*pb.Keeper{victim, newcomer}}
+		var deals [][]byte
+		for _, share := range shares {
+			deals = append(deals, get(keys.Ceremony(roster, commits).Reshare(share, rand.Reader)))
+		}
+		h := get(keys.NewHandover(roster, commits, deals))
+		h.Roster.Signature = ed25519.Sign(signer, protocol.OrderedRosterHash(c.Operator.Network, h.GetRoster()))
+		return h
+	}
+	shares := []beacon.Share{get(c.Layout.Keys(1).Share(first)), get(c.Layout.Keys(2).Share(first))}
+	other, otherShares, err := beacon.Deal([]uint64{1, 2}, rand.Reader)
+	get(0, err)
+	tooFewDeals := handover(6, c.Operator.Key, first.GetCommits(), shares)
+	tooFewDeals.Deals = tooFewDeals.GetDeals()[:1]
+	shown := []*pb.Handover{
+		tooFewDeals,
+		handover(5, c.Operator.Key, other.Commits, otherShares),
+		handover(4, pkitest.SigningKey(9), first.GetCommits(), shares),
+		handover(3, c.Operator.Key, first.GetCommits(), shares),
+	}
+	c.Until("keeper 1 has no quorum", func() bool { return !c.Answer(1).GetReady() })
+	var later []uint64
+	c.Until("it takes a roster", func() bool {
+		for _, h := range shown {
+			_ = stranger.Introduce(t.Context(), 1, get(proto.Marshal(h))) // the next round tries again
+		}
+		later = settings.Load().LaterVoters()
+		return later != nil
+	})
+	if !slices.Equal(later, []uint64{1, 3}) {
+		t.Errorf("it has taken the roster of keepers %v", later)
+	}
 }

@@ -22,7 +22,7 @@ type Replica interface {
 	Now() int64
 	Status() replica.Status
 	LeaderChanged() <-chan struct{}
-	Vouch(ctx context.Context) error
+	Vouch(ctx context.Context, snapshot []byte) error
 	ChangeMembers(ctx context.Context, wanted replica.Members) error
 }
 

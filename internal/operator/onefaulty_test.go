@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -37,21 +36,6 @@ func removeLast(t *testing.T, ids []uint64) (current, next *pb.Roster, deals [][
 
 func uses(h *pb.Handover, deal []byte) bool {
 	return slices.ContainsFunc(h.GetDeals(), func(used []byte) bool { return bytes.Equal(used, deal) })
-}
-
-func TestKnownIssueABadDealerAmongFourLeavesAKeeperNoShare(t *testing.T) {
-	const dealer, victim = 1, 2
-	current, next, deals := removeLast(t, []uint64{1, 2, 3, 4})
-	handover, err := chooseHandover(current, next, deals, func(k *pb.Keeper, h *pb.Handover) error {
-		if usesBad := uses(h, deals[0]); usesBad && k.GetId() == victim || !usesBad && k.GetId() == dealer {
-			return errBadPiece
-		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Want(t, !uses(handover, deals[0]), "the change uses a deal that keeper %d cannot open", victim)
 }
 
 // Keeper 5 is removed, and each keeper in turn deals pieces that some of the others cannot use.

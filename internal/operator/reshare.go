@@ -70,6 +70,10 @@ func (o Operator) signRoster(ctx context.Context, now *pb.GetSettingsResponse, r
 	return &signedRoster{order: order, signature: step.GetSignature(), prepared: map[uint64][]byte{}}, err
 }
 
+func (s *signedRoster) reshareRequest() *pb.ReshareRequest {
+	return &pb.ReshareRequest{Roster: s.order.GetRoster(), Signature: s.signature, Proposal: s.order}
+}
+
 func (s *signedRoster) showPrepared(network []byte) (err error) {
 	roster := s.order.GetRoster()
 	s.order.Prepared, err = beacon.Group{Commits: roster.GetCommits()}.Combine(protocol.PreparedHash(network, roster), s.prepared)
@@ -106,7 +110,11 @@ func (o Operator) reshare(ctx context.Context, now *pb.GetSettingsResponse, prop
 			if err != nil {
 				return err
 			}
-			return o.prepare(ctx, k, h, signed)
+			err = o.prepare(ctx, k, h, signed)
+			if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED {
+				return errors.Join(err, o.hearComplaint(ctx, k.GetId(), h, signed, proposal))
+			}
+			return err
 		})
 		return err
 	})
@@ -142,9 +150,8 @@ func throughAnElection(ctx context.Context, step func() error) error {
 func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal *signedRoster) ([][]byte, error) {
 	next := proposal.order.GetRoster()
 	dealers := slices.Concat(stayingKeepers(current, next), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
-	request := &pb.ReshareRequest{Roster: next, Signature: proposal.signature, Proposal: proposal.order}
 	deals, failures := setup.AskEach(dealers, func(k *pb.Keeper) ([]byte, error) {
-		answer, err := o.Client.At(k.GetId()).Reshare(ctx, request)
+		answer, err := o.Client.At(k.GetId()).Reshare(ctx, proposal.reshareRequest())
 		if err == nil {
 			_, err = keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
 		}
@@ -163,7 +170,7 @@ func stayingKeepers(current, next *pb.Roster) []*pb.Keeper {
 
 // chooseHandover returns the handover that the most keepers confirm, if those can sign without the others.
 // Only its receiver can check a piece of a deal. So while any rejects its pieces, each dealer in turn is left out.
-// A bad dealer that then complains looks like its own victim, so the last choice leaves out all who have complained, and wins a tie.
+// None is chosen against which a complaint stands. Earlier releases make no complaints, so the last choice leaves out all who have complained, and wins a tie.
 func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
 	staying := stayingKeepers(current, next)
 	var best *pb.Handover
@@ -181,6 +188,7 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 		if err != nil {
 			return nil, err
 		}
+		var bad atomic.Bool
 		confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
 			err := prepare(k, handover)
 			if err != nil {
@@ -189,8 +197,14 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 			if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED {
 				rejected.Store(true)
 			}
+			if errors.Is(err, errBadDeal) {
+				bad.Store(true)
+			}
 			return k.GetId(), err
 		})
+		if bad.Load() {
+			confirmed = nil
+		}
 		if len(confirmed) >= mostConfirmed {
 			best, mostConfirmed, bestFailures = handover, len(confirmed), failures
 		}

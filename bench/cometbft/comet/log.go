@@ -186,7 +186,7 @@ func (l *Log) Arriving(uint64) {}
 func (l *Log) LeaderChanged() <-chan struct{} { return nil }
 
 // Vouch is refused, because CometBFT has no such step.
-func (l *Log) Vouch(context.Context) error { return errors.ErrUnsupported }
+func (l *Log) Vouch(context.Context, []byte) error { return errors.ErrUnsupported }
 
 // ChangeMembers is refused, because the validators are those of the network file.
 func (l *Log) ChangeMembers(context.Context, replica.Members) error { return errors.ErrUnsupported }

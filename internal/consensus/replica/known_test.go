@@ -13,15 +13,6 @@ func TestKnownIssueALeaderMakesLookUpsStale(t *testing.T) {
 	knownbug.Want(t, !stale, "a follower that hears neither of two others reads without an entry that they have committed")
 }
 
-func TestKnownIssueAVouchedKeeperTakesAForgedOldSnapshot(t *testing.T) {
-	c := fromBeforeTheChain(t, map[uint64]string{1: "forged\n", 2: "x\n"})
-	c.start(1, 3)
-	must(0, c.keepers[1].Vouch())
-	must(0, c.keepers[3].Vouch())
-	c.run(10 * time.Second)
-	knownbug.Want(t, !c.keepers[3].journal.has("forged"), "keeper 3 took it while the keeper that knows better was down")
-}
-
 func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
 	c := running(t, 5)
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +54,27 @@ func TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperKnowsMore(t *testi
 	c.run(20 * time.Second)
 	if c.keepers[3].journal.has("forged") {
 		t.Error("keeper 3 took the snapshot")
+	}
+}
+
+func TestOneFaultyLeadersOldSnapshotIsRefusedWhileAThirdKeeperIsDown(t *testing.T) {
+	t.Parallel()
+	for _, state := range []string{"forged\n", "x\n"} {
+		c := fromBeforeTheChain(t, map[uint64]string{1: state, 2: "x\n"})
+		c.start(c.ids...)
+		trueHash := c.keepers[2].snapshots.signed.hash
+		c.stop(2)
+		k := c.keepers[3]
+		must(0, c.keepers[1].Vouch())
+		must(0, k.Vouch())
+		c.run(10 * time.Second)
+		advice := fmt.Sprintf("start keepers [2], or if they are lost, vouch with --snapshot %x", c.keepers[1].snapshots.signed.hash)
+		c.until("the status to name the snapshot", func() bool { return strings.Contains(k.Status().Waiting, advice) })
+		if k.VouchForSnapshot(trueHash[:]); state == "x\n" {
+			c.expectSurvival()
+		} else if c.run(10 * time.Second); k.journal.has("forged") {
+			t.Error("keeper 3 took another snapshot than the operator named")
+		}
 	}
 }
 

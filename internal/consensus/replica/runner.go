@@ -373,13 +373,16 @@ func (r *Runner) LeaderChanged() <-chan struct{} {
 }
 
 // Vouch passes on an operator's word that this keeper's disk is the one it
-// last wrote to. If that is false, acknowledged entries can be lost.
-func (r *Runner) Vouch(ctx context.Context) error {
+// last wrote to. If that is false, acknowledged entries can be lost. For snapshot, which may be nil, see Node.VouchForSnapshot.
+func (r *Runner) Vouch(ctx context.Context, snapshot []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	err := ErrStopped
-	r.with(func(n *Node) { err = n.Vouch() })
+	r.with(func(n *Node) {
+		n.VouchForSnapshot(snapshot)
+		err = n.Vouch()
+	})
 	return err
 }
 

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -20,6 +22,8 @@ type snapshots struct {
 	failure    error // why the last transfer failed
 	// unsigned is a received snapshot that waits for a beat with a second signature.
 	unsigned *Message
+	// vouchedFor is the hash of one that the operator has named.
+	vouchedFor []byte
 
 	// A compaction that waits for its entry to be reported as applied, and then for a second signature.
 	index uint64
@@ -70,11 +74,13 @@ func (n *Node) takeSnapshot(message Message) {
 	if conf := meta.GetConfState(); !slices.Contains(conf.Voters, n.cfg.ID) && !slices.Contains(conf.Learners, n.cfg.ID) {
 		conf.Learners = append(conf.Learners, n.cfg.ID)
 	}
-	switch {
-	case meta.GetIndex() <= n.hard.GetCommit():
+	if meta.GetIndex() <= n.hard.GetCommit() {
 		n.step(m)
-	case !n.believesSnapshot(m, message.payloads[0]): // guard: snapshot-is-cosigned
-		n.snapshots.unsigned, n.snapshots.failure = &message, errNoCosigner
+		return
+	}
+	switch doubt := n.doubtSnapshot(m, message.payloads[0]); {
+	case doubt != nil: // guard: snapshot-is-cosigned
+		n.snapshots.unsigned, n.snapshots.failure = &message, doubt
 	case meta.GetIndex() == bootstrapIndex:
 		n.step(m)
 	case n.snapshots.installing == 0:
@@ -94,21 +100,46 @@ func (n *Node) retakeSnapshot() {
 	}
 }
 
-func (n *Node) believesSnapshot(m *pb.Message, hash digest) bool {
+// doubtSnapshot returns why a snapshot cannot be believed yet, if so.
+func (n *Node) doubtSnapshot(m *pb.Message, hash digest) error {
 	body := bodyOf(m.GetSnapshot())
 	_, cosigned := n.findCosigner(m.GetFrom(), hash, body.signatures)
-	stampIsSigned := body.hash != digest{}
-	trusted := cosigned || n.isSoleVoter(m.GetFrom()) || !stampIsSigned && n.takesOldSnapshotOnVouch(m.GetFrom())
-	return trusted && (stampIsSigned || n.isBelievable(body.stamp))
+	isOld := body.hash == digest{}
+	switch {
+	case cosigned || n.isSoleVoter(m.GetFrom()):
+	case !isOld:
+		return errNoCosigner
+	default:
+		if err := n.checkOldSnapshot(m.GetFrom(), hash); err != nil {
+			return err
+		}
+	}
+	if isOld && !n.isBelievable(body.stamp) { // no signature covers that stamp
+		return errors.New("the leader's snapshot is stamped in the future")
+	}
+	return nil
 }
 
-// takesOldSnapshotOnVouch reports whether the operator's word stands in for the second signature that releases before
-// the chain did not store. It does if this keeper's whole log is from that time too, and no third keeper that it hears knows more.
-func (n *Node) takesOldSnapshotOnVouch(sender uint64) bool {
+// checkOldSnapshot lets the operator's word stand in for the second signature that releases before the chain did not store, if this
+// keeper's whole log is from that time too and no third keeper knows more. While any is not heard, that word must name the snapshot.
+func (n *Node) checkOldSnapshot(sender uint64, hash digest) error {
 	end, _ := n.chain.at(n.chain.last())
 	knowsMore := func(l *link) bool { return l.id != sender && n.live(l) && l.report.snapshot.index > n.hard.GetCommit() }
-	return n.self.standing == vouched && !end.isChained() && !slices.ContainsFunc(n.links, knowsMore)
+	if n.self.standing != vouched || end.isChained() || slices.ContainsFunc(n.links, knowsMore) {
+		return errNoCosigner
+	}
+	absent := slices.DeleteFunc(union(n.voters(), n.cfg.Members), func(id uint64) bool {
+		l := n.link(id)
+		return l == n.self || id == sender || n.live(l) && l.clock.heard
+	})
+	if len(absent) > 0 && !bytes.Equal(hash[:], n.snapshots.vouchedFor) {
+		return fmt.Errorf("%w; start keepers %v, or if they are lost, vouch with --snapshot %x", errNoCosigner, absent, hash)
+	}
+	return nil
 }
+
+// VouchForSnapshot gives the operator's word for the snapshot whose hash the status shows.
+func (n *Node) VouchForSnapshot(hash []byte) { n.snapshots.vouchedFor = hash }
 
 func (n *Node) acceptSnapshot(s *pb.Snapshot) {
 	n.snapshots.installing++

@@ -29,7 +29,7 @@ type Service struct {
 	// StartID names this start of the keeper.
 	StartID []byte
 	// VouchForDisk lets the replica trust its disk.
-	VouchForDisk func(context.Context) error
+	VouchForDisk func(ctx context.Context, snapshot []byte) error
 	// PostOrder returns nil once an order has been carried out, now or earlier.
 	PostOrder func(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error)
 }
@@ -88,7 +88,15 @@ func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.Reshar
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this keeper has no seed share to deal: %v", err)
 	}
-	deal, err := keys.Ceremony(r.GetRoster(), current.GetCommits()).Reshare(share, rand.Reader)
+	ceremony := keys.Ceremony(r.GetRoster(), current.GetCommits())
+	if len(r.GetComplaint()) > 0 {
+		answer, err := ceremony.Answer(share, r.GetComplainant(), r.GetComplaint())
+		if err != nil {
+			return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+		}
+		return &pb.ReshareResponse{Answer: answer}, nil
+	}
+	deal, err := ceremony.Reshare(share, rand.Reader)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
@@ -101,6 +109,13 @@ func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepar
 	next := r.GetHandover().GetRoster()
 	if _, err := s.checkProposal(ctx, next, r.GetSignature()); err != nil {
 		return nil, err
+	}
+	if h := r.GetHandover(); r.GetWantsComplaint() {
+		complaint, err := keys.Ceremony(next, h.GetOldCommits()).Complain(s.Identity.ID(), keys.CeremonyIdentity(s.Identity.Signing), h.GetDeals())
+		if err != nil {
+			return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+		}
+		return &pb.PrepareResponse{Complaint: complaint}, nil
 	}
 	share, err := s.Identity.Open(r.GetHandover())
 	if err != nil {

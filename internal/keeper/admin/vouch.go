@@ -10,11 +10,11 @@ import (
 )
 
 func (s *Service) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchResponse, error) {
-	hash := protocol.VouchHash(protocol.NetworkID(s.Network), s.Identity.ID(), s.StartID)
+	hash := protocol.SnapshotVouchHash(protocol.NetworkID(s.Network), s.Identity.ID(), s.StartID, r.GetSnapshot())
 	if err := s.CheckOperator(ctx, r.GetSuccessions(), hash, r.GetSignature()); err != nil {
 		return nil, err
 	}
-	err := s.VouchForDisk(ctx)
+	err := s.VouchForDisk(ctx, r.GetSnapshot())
 	if errors.Is(err, replica.ErrEmptyDisk) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "%v", err)
 	}

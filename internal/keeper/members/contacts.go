@@ -42,7 +42,7 @@ type Replica interface {
 	Status() replica.Status
 	Barrier(ctx context.Context) error
 	ChangeMembers(ctx context.Context, wanted replica.Members) error
-	Vouch(ctx context.Context) error
+	Vouch(ctx context.Context, snapshot []byte) error
 }
 
 // Config is what a Group needs.
@@ -86,13 +86,15 @@ type Group struct {
 	// roster goes on voting until the log has removed it.
 	known map[uint64]*pb.Keeper
 	// heard are the keepers that others talk to, while this one is not ready.
-	heard   []uint64
+	heard []uint64
+	// shown has, by hash, the rosters that strangers have lately proven.
+	shown   map[string]*pb.Roster
 	current map[uint64]string
 }
 
 // New returns a group that serves the other keepers' questions on peerMux.
 func New(config Config, peerMux *http.ServeMux) *Group {
-	g := &Group{Config: config, known: map[uint64]*pb.Keeper{}}
+	g := &Group{Config: config, known: map[uint64]*pb.Keeper{}, shown: map[string]*pb.Roster{}}
 	// The network file comes first, so that it can give a proxy's address.
 	g.learn(config.Network.GetKeepers())
 	g.learn(config.FirstRoster.GetKeepers())
@@ -247,7 +249,7 @@ func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper, signed *
 	if err := errors.Join(rostersErr, inForceErr, listsErr); err != nil {
 		g.Logger.Debug("not every keeper gave its contacts", "reason", err)
 	}
-	for _, roster := range slices.Concat(rosters, inForce) {
+	for _, roster := range slices.Concat(rosters, inForce, g.shownRosters()) {
 		byPresentKey := protocol.Extends(roster.GetSuccessions(), g.successions())
 		if !byPresentKey || protocol.CheckRoster(g.Network, roster) != nil {
 			continue

@@ -45,7 +45,7 @@ func (g *Group) trustLoneDisk(ctx context.Context) {
 		if err != nil || slices.ContainsFunc(answers, func(awaits *wrapperspb.BoolValue) bool { return !awaits.GetValue() }) {
 			continue
 		}
-		if err := g.Replica.Vouch(ctx); err != nil {
+		if err := g.Replica.Vouch(ctx, nil); err != nil {
 			g.Logger.Warn("cannot trust this keeper's disk", "reason", err)
 			continue
 		}

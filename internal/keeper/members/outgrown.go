@@ -56,16 +56,25 @@ func (g *Group) showRoster(ctx context.Context, to uint64) {
 		if err == nil {
 			err = g.Peers.Introduce(ctx, to, message)
 		}
+		if err == nil && !slices.Contains(status.Live, to) {
+			err = g.showHandover(ctx, to, roster)
+		}
 		if shownOn = 0; err == nil && works {
 			shownOn = connection
 		}
 	}
 }
 
-// Introduced halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
+// Introduced takes what showRoster sends.
+func (g *Group) Introduced(i peer.Introduction) {
+	g.haltIfOutgrown(i)
+	g.takeHandover(i.Message)
+}
+
+// haltIfOutgrown halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
 // A lone keeper's disk has every roster that came into force before another voted, so this one's is old.
 // If its disk is empty, only its network file is old, by which it would refuse for ever those that could fill it.
-func (g *Group) Introduced(i peer.Introduction) {
+func (g *Group) haltIfOutgrown(i peer.Introduction) {
 	status, own := g.Replica.Status(), g.Latest.State().Roster
 	if !g.TrustsLoneDisk || status.Applied < status.Commit || !slices.Equal(status.Members, []uint64{g.ID}) {
 		return

@@ -28,7 +28,7 @@ func blanksOf(d *pb.Draft) (blanks []blank) {
 		case *pb.Paper_Reservation:
 			own.hash = protocol.ReservationHash(network, kind.Reservation)
 		case *pb.Paper_Vouch:
-			own.hash = protocol.VouchHash(network, kind.Vouch.GetKeeper(), kind.Vouch.GetStartId())
+			own.hash = protocol.SnapshotVouchHash(network, kind.Vouch.GetKeeper(), kind.Vouch.GetStartId(), kind.Vouch.GetSnapshot())
 		case *pb.Paper_Renewal:
 			own.hash = protocol.RenewalHash(network, kind.Renewal)
 		case *pb.Paper_Approval:

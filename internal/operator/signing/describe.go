@@ -33,6 +33,9 @@ func Describe(d *pb.Draft) string {
 			w.say("The numbers up to %d are reserved for the next list of relays. That changes no relay.", kind.Reservation)
 		case *pb.Paper_Vouch:
 			w.say("Keeper %d may trust its disk until it restarts. If that is an old copy, verdicts can be lost.", kind.Vouch.GetKeeper())
+			if snapshot := kind.Vouch.GetSnapshot(); len(snapshot) > 0 {
+				w.say("It may replace its whole state with snapshot %x, on its leader's word alone.", snapshot)
+			}
 		case *pb.Paper_Renewal:
 			w.renewal(kind.Renewal)
 		case *pb.Paper_Approval:

@@ -1637,7 +1637,9 @@ type VouchRequest struct {
 	// The operator's, over the keeper's ID and its start_id. It is void once the keeper restarts.
 	Signature []byte `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	// They lead to the key that signed. The keeper may have been down while it was replaced.
-	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	Successions []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	// The hash of a snapshot from before version 5 that the keeper may take on its leader's word, if any. The signature covers it.
+	Snapshot      []byte `protobuf:"bytes,60000,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1682,6 +1684,13 @@ func (x *VouchRequest) GetSignature() []byte {
 func (x *VouchRequest) GetSuccessions() []*Succession {
 	if x != nil {
 		return x.Successions
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -3696,10 +3705,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x123\n" +
 	"\x06status\x18\x03 \x01(\v2\x1b.assay.v1.GetStatusResponseR\x06status\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"d\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x82\x01\n" +
 	"\fVouchRequest\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\x0f\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\x12\x1c\n" +
+	"\bsnapshot\x18\xe0\xd4\x03 \x01(\fR\bsnapshot\"\x0f\n" +
 	"\rVouchResponse\"'\n" +
 	"\x0fGetEpochRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"9\n" +

@@ -484,7 +484,10 @@ type ReshareRequest struct {
 	Roster    *Roster `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
 	Signature []byte  `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The order that puts that roster on the record. The keeper deals only once it has been carried out.
-	Proposal      *Order `protobuf:"bytes,70,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	Proposal *Order `protobuf:"bytes,70,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// With a keeper's complaint of its deal, it answers that and deals nothing.
+	Complainant   uint64 `protobuf:"varint,60000,opt,name=complainant,proto3" json:"complainant,omitempty"`
+	Complaint     []byte `protobuf:"bytes,60001,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,9 +543,25 @@ func (x *ReshareRequest) GetProposal() *Order {
 	return nil
 }
 
+func (x *ReshareRequest) GetComplainant() uint64 {
+	if x != nil {
+		return x.Complainant
+	}
+	return 0
+}
+
+func (x *ReshareRequest) GetComplaint() []byte {
+	if x != nil {
+		return x.Complaint
+	}
+	return nil
+}
+
 type ReshareResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deal          []byte                 `protobuf:"bytes,1,opt,name=deal,proto3" json:"deal,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Deal  []byte                 `protobuf:"bytes,1,opt,name=deal,proto3" json:"deal,omitempty"`
+	// To the complaint.
+	Answer        []byte `protobuf:"bytes,60000,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,12 +603,21 @@ func (x *ReshareResponse) GetDeal() []byte {
 	return nil
 }
 
+func (x *ReshareResponse) GetAnswer() []byte {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
 type PrepareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handover      *Handover              `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
-	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Handover  *Handover              `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// Asks only for a complaint, from a keeper that has refused this handover.
+	WantsComplaint bool `protobuf:"varint,60000,opt,name=wants_complaint,json=wantsComplaint,proto3" json:"wants_complaint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -636,12 +664,20 @@ func (x *PrepareRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *PrepareRequest) GetWantsComplaint() bool {
+	if x != nil {
+		return x.WantsComplaint
+	}
+	return false
+}
+
 type PrepareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed with the new share.
 	Confirmation []byte `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// The new share's part of Order.prepared.
 	Prepared      []byte `protobuf:"bytes,160,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	Complaint     []byte `protobuf:"bytes,60000,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +722,13 @@ func (x *PrepareResponse) GetConfirmation() []byte {
 func (x *PrepareResponse) GetPrepared() []byte {
 	if x != nil {
 		return x.Prepared
+	}
+	return nil
+}
+
+func (x *PrepareResponse) GetComplaint() []byte {
+	if x != nil {
+		return x.Complaint
 	}
 	return nil
 }
@@ -1552,9 +1595,11 @@ func (*Paper_Approval) isPaper_Kind() {}
 
 // One start of one keeper.
 type KeeperStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	StartId       []byte                 `protobuf:"bytes,2,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Keeper  uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	StartId []byte                 `protobuf:"bytes,2,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
+	// As in VouchRequest.
+	Snapshot      []byte `protobuf:"bytes,60000,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,6 +1644,13 @@ func (x *KeeperStart) GetKeeper() uint64 {
 func (x *KeeperStart) GetStartId() []byte {
 	if x != nil {
 		return x.StartId
+	}
+	return nil
+}
+
+func (x *KeeperStart) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
 	}
 	return nil
 }
@@ -1708,19 +1760,24 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
 	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x12%\n" +
-	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\"\x85\x01\n" +
+	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\"\xc9\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
-	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\"%\n" +
+	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\x12\"\n" +
+	"\vcomplainant\x18\xe0\xd4\x03 \x01(\x04R\vcomplainant\x12\x1e\n" +
+	"\tcomplaint\x18\xe1\xd4\x03 \x01(\fR\tcomplaint\"?\n" +
 	"\x0fReshareResponse\x12\x12\n" +
-	"\x04deal\x18\x01 \x01(\fR\x04deal\"^\n" +
+	"\x04deal\x18\x01 \x01(\fR\x04deal\x12\x18\n" +
+	"\x06answer\x18\xe0\xd4\x03 \x01(\fR\x06answer\"\x89\x01\n" +
 	"\x0ePrepareRequest\x12.\n" +
 	"\bhandover\x18\x01 \x01(\v2\x12.assay.v1.HandoverR\bhandover\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"R\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
+	"\x0fwants_complaint\x18\xe0\xd4\x03 \x01(\bR\x0ewantsComplaint\"r\n" +
 	"\x0fPrepareResponse\x12\"\n" +
 	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\x12\x1b\n" +
-	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\"\x18\n" +
+	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\x12\x1e\n" +
+	"\tcomplaint\x18\xe0\xd4\x03 \x01(\fR\tcomplaint\"\x18\n" +
 	"\x16ConfirmTakeoverRequest\"3\n" +
 	"\x17ConfirmTakeoverResponse\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\"\x17\n" +
@@ -1769,10 +1826,11 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\breplaced\x18\t \x01(\v2\x10.assay.v1.ParamsR\breplaced\x12\x1c\n" +
 	"\tsignature\x18\n" +
 	" \x01(\fR\tsignatureB\x06\n" +
-	"\x04kind\"@\n" +
+	"\x04kind\"^\n" +
 	"\vKeeperStart\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x19\n" +
-	"\bstart_id\x18\x02 \x01(\fR\astartId\"T\n" +
+	"\bstart_id\x18\x02 \x01(\fR\astartId\x12\x1c\n" +
+	"\bsnapshot\x18\xe0\xd4\x03 \x01(\fR\bsnapshot\"T\n" +
 	"\x0eDraftSignature\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1c\n" +
