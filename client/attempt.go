@@ -141,7 +141,7 @@ func (a *attempt) requireService() error {
 func (c *Client) raceProbes(ctx context.Context, own lane) (winner *endpoint, unready bool) {
 	var ready atomic.Pointer[endpoint]
 	request := new(pb.GetStatusRequest)
-	_, _ = callHedged(ctx, c.unobserved(), own.endpoint, request, 0, func(ctx context.Context, e *endpoint) (proto.Message, error) {
+	_, _ = callHedged(ctx, c.unobserved(), new(deadline), own.endpoint, request, 0, func(ctx context.Context, e *endpoint) (proto.Message, error) {
 		err := lane{e, e == own.endpoint && own.overHTTP}.probe(ctx)
 		// A keeper holds its calls through a short election, and a relay needs only one keeper for an export.
 		for e == own.endpoint && errors.Is(err, errNotReady) {

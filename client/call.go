@@ -56,17 +56,18 @@ func heldFor(waitMs int64) time.Duration {
 // callHome is call without standbys.
 func callHome[R proto.Message](ctx context.Context, c *Client, request proto.Message, wait time.Duration,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	return callBy(ctx, c, func(e *endpoint) (R, error) {
+	due := c.deadlineOf(request)
+	return callBy(ctx, c, due, func(e *endpoint) (R, error) {
 		if c.asksOnly(e) {
 			return callOnce(ctx, c, e, request, wait, send)
 		}
-		return callHedged(ctx, c, e, request, wait, send)
+		return callHedged(ctx, c, due, e, request, wait, send)
 	})
 }
 
 // callBy is failover for a call with one answer.
-func callBy[R any](ctx context.Context, c *Client, try func(*endpoint) (R, error)) (answer R, _ error) {
-	err := c.failover(ctx, func(e *endpoint) (_ bool, err error) {
+func callBy[R any](ctx context.Context, c *Client, due *deadline, try func(*endpoint) (R, error)) (answer R, _ error) {
+	err := c.failover(ctx, due, func(e *endpoint) (_ bool, err error) {
 		answer, err = try(e)
 		return false, err
 	})
@@ -74,9 +75,9 @@ func callBy[R any](ctx context.Context, c *Client, try func(*endpoint) (R, error
 }
 
 // callHedged sends a request to one endpoint, and to others too if that is late.
-func callHedged[R proto.Message](ctx context.Context, c *Client, e *endpoint, request proto.Message, wait time.Duration,
+func callHedged[R proto.Message](ctx context.Context, c *Client, due *deadline, e *endpoint, request proto.Message, wait time.Duration,
 	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
-	r := race{ctx: ctx, client: c, request: request, send: func(ctx context.Context, e *endpoint) (proto.Message, error) { return send(ctx, e) }}
+	r := race{ctx: ctx, client: c, due: due, request: request, send: func(ctx context.Context, e *endpoint) (proto.Message, error) { return send(ctx, e) }}
 	response, err := r.run(e, wait)
 	if err != nil {
 		return none, err

@@ -66,7 +66,7 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 			})
 			return yielded > before, err
 		}
-		err := c.failover(ctx, resume)
+		err := c.failover(ctx, new(deadline), resume)
 		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {
 			err = c.searchKeepers(resume)
 		}

@@ -30,7 +30,10 @@ func Pause(ctx context.Context, d time.Duration, refusal error) error {
 
 // failures is what a call remembers from its first failure on.
 type failures struct {
+	due      *deadline
 	giveUpAt time.Time
+	// turnEndsAt is when the server that has last refused a post must give way to one that has not been tried.
+	turnEndsAt time.Time
 	// relays is the list that it began with, and searched is closed once the search for a later one, if any, is over.
 	relays   *pb.RelayList
 	searched <-chan struct{}
@@ -49,8 +52,9 @@ type failures struct {
 	overload  overloadStay
 }
 
-func newFailures(patience time.Duration, relays *pb.RelayList) *failures {
+func newFailures(due *deadline, patience time.Duration, relays *pb.RelayList) *failures {
 	return &failures{
+		due:       due,
 		giveUpAt:  time.Now().Add(patience),
 		relays:    relays,
 		refusedBy: map[*endpoint]bool{},
@@ -58,7 +62,8 @@ func newFailures(patience time.Duration, relays *pb.RelayList) *failures {
 	}
 }
 
-func (f *failures) noteTry(closedPort bool) {
+func (f *failures) noteTry(e *endpoint, closedPort bool) {
+	f.due.noteTry(e)
 	f.closedPorts++
 	if !closedPort {
 		f.closedPorts = 0
@@ -73,16 +78,21 @@ func (f *failures) over() bool { return time.Now().After(f.giveUpAt) }
 // by its jitter, or the client would sit out two of them with a keeper that cannot serve.
 func (f *failures) pause(ctx context.Context, least time.Duration, refusal error) error {
 	d, start := max(f.pauses.NextBackOff(), least), time.Now()
-	if err := Pause(ctx, d, refusal); err != nil || d < moveEvery {
-		return err
+	longest := f.due.longestPause()
+	if f.turnEndsAt.After(start) {
+		longest = f.turnEndsAt.Sub(start)
 	}
-	sleep(ctx, moveEvery-time.Since(start))
+	pausing, cancel := context.WithTimeout(ctx, max(longest, least))
+	defer cancel()
+	if Pause(pausing, d, refusal) == nil && d >= moveEvery {
+		sleep(pausing, moveEvery-time.Since(start))
+	}
 	return ctx.Err()
 }
 
 // failover runs try on one endpoint after another until it gives a final answer
 // or patience runs out. Progress, as in a stream, renews the patience.
-func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress bool, err error)) error {
+func (c *Client) failover(ctx context.Context, due *deadline, try func(*endpoint) (progress bool, err error)) error {
 	c.cluster.closed.Store(false)
 	if err := c.confirmRoster(ctx); err != nil {
 		return err
@@ -106,9 +116,9 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			return err
 		}
 		if failed == nil || progress || c.Relays() != failed.relays {
-			failed = newFailures(c.options.Patience, c.Relays())
+			failed = newFailures(due, c.options.Patience, c.Relays())
 		}
-		failed.noteTry(!wasConnected && !e.connected() && time.Since(start) <= hedge.LongestQuiet)
+		failed.noteTry(e, !wasConnected && !e.connected() && time.Since(start) <= hedge.LongestQuiet)
 		atOnce := c.only == 0 && c.reroute(e, wasConnected, err, failed)
 		// Every endpoint gets a try, however short the patience, unless they hang.
 		hangs := time.Since(start) >= hedge.Limit/2 && failed.over()
@@ -116,7 +126,7 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 			failed.unpaused++
 			continue
 		}
-		if failed.over() && !c.awaitsSearch(e, err, failed) {
+		if failed.over() && !c.mayFindServer(e, err, failed) {
 			return err
 		}
 		failed.unpaused = 0
@@ -129,11 +139,13 @@ func (c *Client) failover(ctx context.Context, try func(*endpoint) (progress boo
 	}
 }
 
-// awaitsSearch reports whether a call whose patience is over goes on, as a search for a later list of relays may yet help it.
-func (c *Client) awaitsSearch(e *endpoint, err error, failed *failures) bool {
-	if !c.cluster.mayBeOutdated(e) || pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
-		return false
-	}
+// mayFindServer reports whether a call whose patience is over goes on, for a server that it has not tried or does not know.
+func (c *Client) mayFindServer(e *endpoint, err error, failed *failures) bool {
+	return pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE && (failed.due.searches(c.route) || c.cluster.mayBeOutdated(e) && c.awaitsList(failed))
+}
+
+// awaitsList reports whether a search for a later list of relays may yet help a call.
+func (c *Client) awaitsList(failed *failures) bool {
 	if failed.searched == nil {
 		failed.searched, failed.soughtAt = c.cluster.seek(), time.Now()
 	}
@@ -199,16 +211,20 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 			return true
 		}
 		servesNone := c.route.noteOverload(e)
-		refusesThis := failed.overload.refused(time.Now(), e, min(overloadLimit, c.options.Patience/2))
+		refusesThis := failed.overload.refused(time.Now(), e, min(overloadLimit, c.options.Patience/2, failed.due.longestPause()))
 		if servesNone || refusesThis {
 			c.route.leave(e)
 		}
 		return false
 	case e.connected():
 		failed.refusedBy[e] = true
-		mayLeave := c.route.noteRefusal(e)
-		if mayLeave {
-			c.route.leave(e)
+		since, stay := c.route.noteRefusal(e)
+		if failed.due.searches(c.route) {
+			stay = min(stay, failed.due.turn)
+			failed.turnEndsAt = since.Add(stay)
+		}
+		if time.Since(since) >= stay {
+			failed.due.leave(c.route, e)
 		} else if warm := slices.DeleteFunc(c.route.warm(e), failed.hasRefused); len(warm) > 0 && !failed.triedWarm {
 			failed.triedWarm = true
 			c.route.move(e, warm[0])
@@ -217,7 +233,7 @@ func (c *Client) reroute(e *endpoint, wasConnected bool, err error, failed *fail
 		// A broken connection says little of its keeper, and a dial will show at once if that is down.
 		return true
 	default:
-		c.route.leave(e)
+		failed.due.leave(c.route, e)
 	}
 	return c.route.current() != e
 }

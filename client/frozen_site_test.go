@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -59,16 +61,48 @@ func TestTheLongestWaitOfAPost(t *testing.T) {
 					for _, m := range preferred[:test.servers-1] {
 						m.handshake = 10 * time.Minute
 					}
-					for !c.route.hedges.ReadyAt().After(time.Now()) {
-						c.route.hedges.Take(time.Now())
-					}
-					sealIn(c, left, test.hosts)
-					longest := left*3/4 + time.Second + time.Duration(test.servers)*time.Second/2 + time.Duration(test.hosts)*100*time.Microsecond
-					must[any](t)(nil, claimWithin(t, c, longest))
+					wantLongestWait(t, c, left, test.servers, test.hosts)
 				})
 			})
 		}
 	}
+}
+
+// The same bound holds among servers that are down or out of service too, in any order, and whatever pause they ask for.
+func TestTheLongestWaitOfAPostAmongServersThatFailInAnyWay(t *testing.T) {
+	refusing := func(m *mock) {
+		m.onClaim = func(context.Context) error {
+			return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: 30_000})
+		}
+	}
+	faults := []func(*mock){refusing, func(m *mock) { m.handshake = 10 * time.Minute }, func(m *mock) { m.paused.Store(true) }, (*mock).stop}
+	for _, test := range []struct{ servers, hosts int }{{3, 0}, {5, 4000}, {9, 30_000}, {30, 100_000}} {
+		for _, left := range []time.Duration{4 * time.Second, time.Minute} {
+			for _, seed := range []int{1, 2, 3, 6, 7, 8, 11, 56} {
+				t.Run(fmt.Sprint(test, left, seed), func(t *testing.T) {
+					virtual(t, func(t *testing.T) {
+						c, preferred := clientOfRelays(t, test.servers)
+						must[any](t)(nil, claim(t, c))
+						random := rand.New(rand.NewPCG(uint64(seed), 0))
+						dropConnections(t, c, preferred[:1+seed/len(faults)%3*(test.servers-1)/2])
+						for _, m := range preferred[:test.servers-1] {
+							faults[random.IntN(1+seed%len(faults))](m)
+						}
+						wantLongestWait(t, c, left, test.servers, test.hosts)
+					})
+				})
+			}
+		}
+	}
+}
+
+func wantLongestWait(t *testing.T, c *Client, left time.Duration, servers, hosts int) {
+	for !c.route.hedges.ReadyAt().After(time.Now()) {
+		c.route.hedges.Take(time.Now())
+	}
+	sealIn(c, left, hosts)
+	longest := left*3/4 + time.Second + time.Duration(servers)*time.Second/2 + time.Duration(hosts)*100*time.Microsecond
+	must[any](t)(nil, claimWithin(t, c, longest))
 }
 
 func TestAFrozenSiteOfManyRelaysHoldsACallForSeconds(t *testing.T) {

@@ -176,7 +176,7 @@ func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error 
 	r := d.nextPart(kind)
 	var source *endpoint
 	answer, err := appeal[*pb.GetModuleResponse]{ask: func(ctx context.Context, c *Client) (*pb.GetModuleResponse, error) {
-		return callBy(ctx, c, func(e *endpoint) (*pb.GetModuleResponse, error) {
+		return callBy(ctx, c, new(deadline), func(e *endpoint) (*pb.GetModuleResponse, error) {
 			source = e
 			return callForPart(ctx, c, e, r)
 		})

@@ -19,6 +19,7 @@ import (
 type race struct {
 	ctx     context.Context
 	client  *Client
+	due     *deadline
 	request proto.Message
 	send    func(context.Context, *endpoint) (proto.Message, error)
 	terms   hedge.Terms
@@ -52,6 +53,7 @@ func (r *race) run(e *endpoint, wait time.Duration) (proto.Message, error) {
 	first := &entrant{attempt: a, running: true, Try: hedge.Try{Stage: hedge.Sent, BeganAt: a.start, DueAt: a.start.Add(wait)}}
 	past := c.route.history(e)
 	r.first, r.terms, r.events = first, c.signed.terms(r.request, past), make(chan *entrant)
+	r.terms.Left = r.due.left
 	if wait == 0 {
 		first.DueAt = first.DueAt.Add(-past.owed)
 	}
@@ -80,6 +82,7 @@ func (r *race) exchange(n *entrant) {
 // supervise carries out the steps of the hedge until the race has an outcome.
 func (r *race) supervise(wakeAt time.Time) *entrant {
 	r.open, r.restUntil = []*entrant{r.first}, map[*endpoint]time.Time{}
+	r.due.noteTry(r.first.endpoint)
 	var seeking *time.Timer
 	for moved := r.client.route.changes(); ; {
 		if n := r.awaitEvent(wakeAt, moved); n != nil {
@@ -154,7 +157,7 @@ func (r *race) advance() hedge.Step {
 	for _, i := range s.Send {
 		r.dispatch(r.open[i])
 	}
-	if s.Send != nil || s.AnyLate && r.first.ctx.Err() == nil && r.addEntrant(now, &s) {
+	if s.Send != nil || s.AnyLate && (r.first.ctx.Err() == nil || r.searches()) && r.addEntrant(now, &s) {
 		return r.advance()
 	}
 	s.Reached(now, now.Add(hedge.Limit))
@@ -166,6 +169,8 @@ func (r *race) advance() hedge.Step {
 	}
 	return s
 }
+
+func (r *race) searches() bool { return r.ctx.Err() == nil && r.due.searches(r.client.route) }
 
 // look brings a try up to date with its connection. The first sends its request as soon as it has one.
 func (n *entrant) look(first bool) {
@@ -186,7 +191,11 @@ func (n *entrant) look(first bool) {
 func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 	route := r.client.route
 	home := route.current()
-	for _, e := range slices.Concat([]*endpoint{home}, route.warm(home), route.others(home)) {
+	others := slices.Concat(route.warm(home), route.others(home))
+	if r.searches() {
+		others = slices.DeleteFunc(others, func(e *endpoint) bool { return !r.due.awaits(e) })
+	}
+	for _, e := range slices.Insert(others, 0, home) {
 		entered := slices.ContainsFunc(r.open, func(n *entrant) bool { return n.endpoint == e })
 		// If the last relay has gone, only the keeper that a call names may answer it.
 		if entered || r.client.named != 0 && !e.relay || !s.Reached(now, r.restUntil[e]) {
@@ -221,7 +230,7 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 // Each wave does, but for a lone first server, and unless the request has no time for that.
 func (r *race) mustPay(tokenAt time.Time) bool {
 	search, bounded := r.terms.Search()
-	if bounded && tokenAt.After(r.first.BeganAt.Add(search)) {
+	if bounded && tokenAt.After(r.due.beganAt.Add(search)) {
 		return false
 	}
 	return len(r.open) > 1 || r.open[0] != r.first || r.first.Stage != hedge.Sent
@@ -256,6 +265,7 @@ func (r *race) enter(e *endpoint, paid bool) {
 	}
 	a := r.client.begin(r.ctx, e, r.request, wait)
 	a.hedged = true
+	r.due.noteTry(e)
 	n := &entrant{attempt: a, paid: paid, running: true, Try: hedge.Try{BeganAt: a.start, DueAt: a.start}}
 	r.open = append(r.open, n)
 	limit := r.terms.Redial()
@@ -322,7 +332,8 @@ func (r *race) take(n *entrant) (outcome *entrant) {
 	defer r.conclude(n)
 	// Dials are not waited for once a server has spoken, so that the client sits out an election on one connection.
 	spoke := n == r.first || n.Stage == hedge.Sent && pb.ReasonOf(n.err) == pb.Reason_REASON_UNAVAILABLE
-	if len(r.open) == 0 || spoke && !slices.ContainsFunc(r.open, (*entrant).hasConnection) {
+	awaited := func(other *entrant) bool { return other.hasConnection() || time.Since(other.start) < r.due.turn }
+	if len(r.open) == 0 || spoke && !r.searches() && !slices.ContainsFunc(r.open, awaited) {
 		r.client.route.move(r.first.endpoint, n.endpoint)
 		r.avoidHungDials()
 		r.withdrawOthers()

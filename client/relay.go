@@ -168,7 +168,7 @@ func (r *route) moveIfOnTime(from, to *endpoint, limit time.Duration, due time.T
 func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*pb.StreamFactsResponse) error) error {
 	for ; e.relay; e = c.route.current() {
 		request := &pb.StreamFactsRequest{Cursor: *cursor}
-		response, err := callHedged(ctx, c, e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
+		response, err := callHedged(ctx, c, new(deadline), e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
 			return envelope.Caller(askKeeper).NextFacts(ctx, request)
 		})
 		if err != nil {

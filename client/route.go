@@ -213,15 +213,15 @@ func (r *route) noteAnswer(e *endpoint) {
 	}
 }
 
-// noteRefusal notes that an endpoint cannot serve, and reports whether the client may leave it yet.
-func (r *route) noteRefusal(e *endpoint) (mayLeave bool) {
+// noteRefusal notes that an endpoint cannot serve, and returns since when, and how long the client is to stay.
+func (r *route) noteRefusal(e *endpoint) (since time.Time, stay time.Duration) {
 	r.stranded.Store(false)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.home == e && r.refusedAt.IsZero() {
 		r.refusedAt = time.Now()
 	}
-	return time.Since(r.refusedAt) >= r.stay
+	return r.refusedAt, r.stay
 }
 
 // noteOverload notes that an endpoint has had no room for a call, and reports whether it has served none for a whole stay.

@@ -3,8 +3,6 @@ package client
 import (
 	"fmt"
 	"testing"
-
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // choosePaths lets a sample of clients choose among relays, of which each site has some. It returns
@@ -52,8 +50,11 @@ func TestTheLoneRelayOfASiteIsNotOverrun(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAllPathsCanEndInOneSite(t *testing.T) {
+func TestPathsLeaveTheSiteThoughRelaysShareADomainOrAreNearlyFull(t *testing.T) {
 	unnamed, _ := choosePaths("relay-%d-%d.invalid:7400", 12_000, 2, 2, 2)
 	full, _ := choosePaths("10.0.%d.%d:7400", 100_000, 10, 10, 10)
-	knownbug.Want(t, unnamed+full == 0, "%.2f of the hosts have one site if the addresses show none, and %.2f if relays are nearly full", unnamed, full)
+	fullInTwo, _ := choosePaths("10.0.%d.%d:7400", 100_000, 15, 15)
+	if unnamed+full+fullInTwo > 0 {
+		t.Errorf("%.2f of the hosts have one site if relays share a domain, and %.2f or %.2f if they are nearly full", unnamed, full, fullInTwo)
+	}
 }

@@ -33,13 +33,16 @@ type paths struct {
 func (p *paths) renew(r *route, hosts int) {
 	home := r.current()
 	others := r.others(home)
-	wanted := hedge.Paths(hosts, 1+len(others))
+	wanted, distantFirst := hedge.Paths(hosts, 1+len(others)), distantFrom(home, others)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sound := slices.DeleteFunc(slices.Clone(p.servers), func(e *endpoint) bool { return e.avoided() || !slices.Contains(others, e) })
 	var chosen []*endpoint
-	choices := slices.DeleteFunc(slices.Clone(others[:hedge.Choices(hosts, 1+len(others))-1]), (*endpoint).avoided)
-	for _, e := range slices.Concat(oneOfEachSite(slices.Concat([]*endpoint{home}, sound, choices)), sound, others) {
+	choices := slices.SortedStableFunc(slices.Values(others), distantFirst)[:hedge.Choices(hosts, 1+len(others))-1]
+	choices = slices.Concat(sound, slices.DeleteFunc(choices, (*endpoint).avoided))
+	slices.SortStableFunc(choices, distantFirst)
+	apart := oneOfEachSite(slices.Concat([]*endpoint{home}, choices))
+	for _, e := range slices.Concat(apart, choices[:min(len(choices), 1)], sound, others) {
 		if wanted > 1 && len(chosen) < wanted && !slices.Contains(chosen, e) {
 			e.use()
 			chosen = append(chosen, e)

@@ -38,7 +38,7 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 			return nil
 		}
 		follow := appeal[any]{ask: func(ctx context.Context, c *Client) (any, error) {
-			return nil, c.failover(ctx, func(e *endpoint) (bool, error) {
+			return nil, c.failover(ctx, new(deadline), func(e *endpoint) (bool, error) {
 				request := &pb.StreamFactsRequest{Cursor: cursor}
 				if e.relay {
 					err := c.pollFacts(ctx, e, &cursor, take)

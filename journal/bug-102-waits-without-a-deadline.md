@@ -1,6 +1,6 @@
 # Bug 102: a frozen site or dropped connections cost hosts an epoch
 
-Model testers showed these on real processes.
+Model testers showed the first five on real processes. Each test fails without its fix.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -9,6 +9,8 @@ Model testers showed these on real processes.
 | After an outage, hosts heard the challenge up to 11 s late. | A call did nothing while a search for relays slept. | It goes on trying. | `TestACallGoesOnTryingItsRelaysWhileItSeeksOthers` |
 | Relays kept dead connections to keepers for 20 s. | A silent probe ended only the calls. | It closes the connections, once in each silence. | `TestARelayClosesADeadConnectionBeforeAPingWould` |
 | A site that froze at the seal cost its hosts 3%. | All of a host's paths could end there. | Paths go to different address blocks or domains, as far as servers have room. | `TestAHostsPathsEndInSeveralSites` |
+| That still held if relays shared a domain, or were nearly full. | A host could choose only among its first servers, which were random. | The servers form a ring by address, and a standby is at least a site's length away. Each gets as many hosts as before. | `TestPathsLeaveTheSiteThoughRelaysShareADomainOrAreNearlyFull` |
+| In a test, the stated longest wait failed in 32 of 96 orders of frozen, stopped and refusing servers. | One refusal ended a race or stopped it from growing. The next began its count again, after a pause and a stay that knew no deadline. | All races and pauses of a post share one `deadline`, which gives each server one turn before any has two. The host adds no pause to the client's. | `TestTheLongestWaitOfAPostAmongServersThatFailInAnyWay` |
 
 **What failed.** We first let every silent server go free of tokens and growth. But a starved server is silent too: with five that all took 1.8 s, 20 posts made 83 dials and up to 92 copies, where they had made two. A site is a part of the list, so it is the part that is silent, and not the number, that tells a lost site from a common cause. With up to five servers and no deadline near, as many hedges go as before.
 
@@ -16,10 +18,10 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 `TestAStandbyThatFailsIsReplaced` failed once under the race detector. By reading, the next poll could choose its paths before a failed standby was marked. It is now marked first.
 
-**Open.** Addresses need not show sites, and nearly full relays leave no choice (`TestKnownIssueAllPathsCanEndInOneSite`). A site in the signed list would mend the first.
+Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, tell a client nothing, and its choice is then no better than chance. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
 
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
 
-The four layers that retry a post remain. Only the race waits on a silent server, so only it got the deadline.
+The layers keep one job each: standbys get a copy at once, a race passes silent servers, failover passes those that refuse, and the host acts on what keepers say. A server that answers probes keeps its patience, since copies of queued posts are what made starved swarms collapse.
 
 **Cost.** With 1,000 hosts and all ten relays starved to 2% from just before the seal, no pay was lost. But a host made 4.3 connections in place of 3.2, and the longest wait was 15 s in place of 9 (one run each). If all of many servers are silent, a client dials three quarters of them, where it dialled three. Near a deadline it dials all. A keeper that pauses for 1.5 s gets two handshakes from each relay.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -21,17 +22,20 @@ const (
 
 // retrier spaces out the tries at one request, and logs their failures.
 type retrier struct {
-	pauses   retry.Pauses
-	loggedAt time.Time
+	pauses            retry.Pauses
+	triedAt, loggedAt time.Time
 }
 
-func newRetrier() retrier { return retrier{pauses: retry.Doubling(firstPause, longestPause)} }
+func newRetrier() retrier {
+	return retrier{pauses: retry.Doubling(firstPause, longestPause), triedAt: time.Now()}
+}
 
-// wait pauses after a failure, or until ctx ends.
+// wait pauses after a failure, or until ctx ends. It adds no pause to those of a client that has tried for all its patience.
 func (r *retrier) wait(ctx context.Context, log *slog.Logger, what string, err error) {
 	if ctx.Err() != nil {
 		return
 	}
+	defer func() { r.triedAt = time.Now() }()
 	level, message, longest := slog.LevelWarn, "cannot "+what+" yet", longestPause
 	switch {
 	case errors.Is(err, errNewerRules):
@@ -43,6 +47,9 @@ func (r *retrier) wait(ctx context.Context, log *slog.Logger, what string, err e
 	if time.Since(r.loggedAt) > logEvery {
 		r.loggedAt = time.Now()
 		log.Log(ctx, level, message, "why", err, "advice", advise(err))
+	}
+	if client.Retryable(err) && time.Since(r.triedAt) >= client.DefaultPatience {
+		return
 	}
 	r.pauses.MaxInterval = longest
 	_ = retry.Wait(ctx, min(r.pauses.NextBackOff(), longest), err) // the caller notices the end of ctx
