@@ -6,11 +6,13 @@ Model testers showed these on real processes.
 | --- | --- | --- | --- |
 | A host that restarted in an outage got 58% of its pay. | It waited for a keeper's answer. | Its folder keeps the challenge. It works on that, and posts nothing until a keeper answers. | `TestAHostThatRestartsInAnOutageWorksOn` |
 | `assay host leave` before the first post forfeited the epoch. | Only a posted claim was finished. | Work that has begun is finished. | `TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch` |
+| Under a module, a restarted host still idled in an outage, and got 71%. | Only keepers had the module. | The folder keeps it under its hash. | `TestAHostKeepsItsModuleForARestartInAnOutage` |
+| Leaving still forfeited the epoch if the host or the work restarted. | Only the term knew that work had begun, and `--now` said goodbye at once. | The folder keeps the epoch's number. `--now` leaves the goodbye to a host that is at work. | `TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts` |
 | Keepers that paused for 1.2 s across the seal cost every host 4%. | The pause counted as served, but the claims that waited were late. | Across the seal, 250 ms of standing still is a break. | `TestAShortPauseMovesTheSealOnlyIfItSpansIt` |
 | A leader that froze at the challenge seemed to cost every host 1.4%. | The work had begun again, and each runner was still busy with an old request. | The host restarts a runner if that is over three times as quick as waiting. | `TestWorkThatBeginsAgainWaitsForNoOldRequest` |
 
 The last was first put down to a quorum read in `Watch`, which has none. It always showed at the second try, and it showed as well with no leader frozen.
 
-**Cost.** A host writes and removes one small file in each epoch. Starved keepers move the seal more often. A host that starts with a saved challenge and no keeper in reach works, and pauses a customer's job, even if that epoch is over.
+**Cost.** A host writes two small files in each epoch. Starved keepers move the seal more often. A host that starts with a saved challenge and no keeper in reach works, and pauses a customer's job, even if that epoch is over.
 
 **Open.** A host with hooks gives the machine back after two phases, and its pace counts all the time until its last raise is logged. Keeping both promises needs a rule that paces a claim by when it was made. The losses of crowds with no fault, on busy cores and at a cold start were not traced.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -41,7 +40,7 @@ It says when the funds will be free, and returns once they are. It is safe to
 interrupt and to repeat. The key stays out until 'assay host join'.`,
 		Args: cobra.NoArgs,
 	}
-	atOnce := cmd.Flags().Bool("now", false, "say goodbye in the open epoch and return at once")
+	atOnce := cmd.Flags().Bool("now", false, "leave in the open epoch, and return at once")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -155,8 +154,15 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		l.printGone(now)
 		return nil
 	}
-	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch})
-	_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
+	// After a goodbye no new claim counts, so a host that is at work says it itself, at the seal.
+	atWork := now.GetEpoch().GetSeal() == nil && host.BeganIn(l.dir) == departure.Epoch
+	if atWork {
+		atWork, err = l.isRunning()
+	}
+	if !atWork {
+		goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch})
+		_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
+	}
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
 		return l.leaveAtOnce(ctx)
 	}
@@ -203,11 +209,11 @@ func (l leaver) standIn(ctx context.Context) error {
 // awaitFunds follows the record, and says when the funds will be free each time that changes.
 func (l leaver) awaitFunds(ctx context.Context, now *pb.WatchResponse) error {
 	first, told := now.GetEpoch().GetNumber(), uint64(0)
-	// The host begins no claim once it is told to leave, so only a work phase that had begun by then can have one.
-	challenge, toldOfSeal := now.GetEpoch().GetChallenge(), false
+	// The host begins no claim once it is told to leave, so only an epoch whose work had begun by then can have one.
+	hadBegun, toldOfSeal := host.DepartureOf(now).ClaimMayLand, false
 	for {
 		switch departure := host.DepartureOf(now); {
-		case departure.Done && departure.ClaimMayLand && bytes.Equal(now.GetEpoch().GetChallenge(), challenge):
+		case departure.Done && departure.ClaimMayLand && hadBegun && departure.Epoch == first:
 			if !toldOfSeal {
 				toldOfSeal = true
 				fmt.Fprint(l.out, claimMayLand)

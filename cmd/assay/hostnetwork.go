@@ -35,11 +35,20 @@ func (m *machine) checkRunningNetwork() error {
 	if noted, err := disk.ReadFile(m.dir, lastNetworkFile); err != nil || string(noted) == m.networkLine() {
 		return nil //nolint:nilerr // a folder without the file says nothing
 	}
+	running, err := m.isRunning()
+	if running {
+		return fmt.Errorf("the host is running on another network than that of %s; give --network the host's file", m.flags.network.path)
+	}
+	return err
+}
+
+// isRunning reports whether a host holds the folder.
+func (m *machine) isRunning() (bool, error) {
 	lock, err := disk.TryLock(m.flags.dir)
 	if errors.Is(err, disk.ErrLocked) {
-		return fmt.Errorf("the host is running on another network than that of %s; give --network the host's file", m.flags.network.path)
+		return true, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
-	return lock.Close()
+	return false, lock.Close()
 }

@@ -37,6 +37,8 @@ type Host struct {
 	outputs   writer
 	limited   writer
 	challenge writer
+	modules   writer
+	begun     writer
 	receipts  receipts
 	started   time.Time
 
@@ -46,6 +48,8 @@ type Host struct {
 	twinEpoch atomic.Uint64
 	// lastScore is that of the last claim that was sealed. An earlier process's is known only if it was limited.
 	lastScore atomic.Pointer[pastScore]
+	// beganIn is the last epoch in which this process or an earlier one began to work.
+	beganIn atomic.Uint64
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
 	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.
@@ -80,6 +84,11 @@ func New(config Config) *Host {
 	h.kept, h.challenge = new(pb.Epoch), writer{
 		pool: config.Pool, log: h.log, warning: "cannot keep the challenge",
 		advice: "After a restart in an outage, the host would wait for the keepers. " + adviceDisk,
+	}
+	h.modules = writer{pool: config.Pool, log: h.log, warning: "cannot keep the module", advice: h.challenge.advice}
+	h.begun = writer{
+		pool: config.Pool, log: h.log, warning: "cannot note that the work has begun",
+		advice: "If the host leaves and restarts before its first post, it would lose the epoch's pay. " + adviceDisk,
 	}
 	h.receipts.dir, h.receipts.network = config.Dir, config.Network
 	h.receipts.writer = writer{
@@ -129,6 +138,8 @@ func (h *Host) stop() {
 	h.receipts.flush(ctx)
 	h.limited.flush(ctx)
 	h.challenge.flush(ctx)
+	h.modules.flush(ctx)
+	h.begun.flush(ctx)
 }
 
 // watch asks the record where the host stands, and acts on the answer.

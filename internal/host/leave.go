@@ -5,7 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sync/atomic"
+	"strconv"
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -18,7 +18,9 @@ const (
 	// leavingFile is in a host's folder for as long as its owner wants the key to stay out.
 	leavingFile = "leaving"
 	leavingText = "This host makes no new claims. `assay host join` removes this file.\n"
-	// leavingPoll is how often a running host looks for that file.
+	// begunFile has the number of the last epoch in which the host began to work.
+	begunFile = "begun"
+	// leavingPoll is how often a running host looks for leavingFile.
 	leavingPoll = time.Second
 )
 
@@ -39,12 +41,19 @@ func Leaving(dir disk.FS) (bool, error) {
 	return slices.Contains(names, leavingFile), err
 }
 
+// BeganIn returns the last epoch in which the host of a folder began to work, or 0 if the folder does not say.
+func BeganIn(dir disk.FS) uint64 {
+	text, _ := disk.ReadFile(dir, begunFile)
+	epoch, _ := strconv.ParseUint(string(text), 10, 64)
+	return epoch
+}
+
 // Join undoes Leave.
 func Join(dir disk.FS) error { return removeMarker(dir, leavingFile) }
 
 // ForgetKey removes what a folder says about its last key, so that none of it is held against a new one.
 func ForgetKey(dir disk.FS) error {
-	return errors.Join(removeMarker(dir, leavingFile), removeMarker(dir, limitedFile))
+	return errors.Join(removeMarker(dir, leavingFile), removeMarker(dir, limitedFile), removeMarker(dir, begunFile))
 }
 
 func removeMarker(dir disk.FS, name string) error {
@@ -68,6 +77,9 @@ func (h *Host) readLeaving() {
 		h.log.Debug("cannot list the host's folder", "why", err)
 		return
 	}
+	if leaving && h.beganIn.Load() == 0 {
+		h.beganIn.CompareAndSwap(0, BeganIn(h.config.Dir))
+	}
 	h.update(func(old *view) *view {
 		if old.leaving == leaving {
 			return nil
@@ -81,30 +93,41 @@ func (h *Host) readLeaving() {
 // hasClaim reports whether the key has a claim on the record or on its way.
 func (t *term) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.GetScore() > 0 }
 
+// began reports whether the host has worked in the epoch, in whichever attempt or process.
+func (t *term) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber() }
+
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
-	return (v.leaving && !t.began.Load() || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
+	return (v.leaving && !t.began() || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.
-func (t *term) reserveClaim() bool { return t.reserve(&t.claiming) }
+func (t *term) reserveClaim() bool { return t.reserve(func() { t.claiming.Store(true) }) }
 
 // reserveWork reports whether the term may work. If so, it finishes the epoch even if it is then told to leave.
-func (t *term) reserveWork() bool { return t.began.Load() || t.reserve(&t.began) }
+func (t *term) reserveWork() bool { return t.began() || t.reserve(t.noteBeginning) }
 
-func (t *term) reserve(stage *atomic.Bool) bool {
+func (t *term) noteBeginning() {
+	h, epoch := t.host, t.epoch.GetNumber()
+	h.beganIn.Store(epoch)
+	if dir := h.config.Dir; dir != nil {
+		h.begun.submit(h.life, func() error { return disk.WriteFile(dir, begunFile, strconv.AppendUint(nil, epoch, 10)) })
+	}
+}
+
+func (t *term) reserve(note func()) bool {
 	t.host.mu.Lock()
 	defer t.host.mu.Unlock()
 	if t.staysOut(t.host.view.Load()) {
 		return false
 	}
-	stage.Store(true)
+	note()
 	return true
 }
 
 // leaveIfDue says goodbye, once in a term, if the host is leaving and will raise its claim no more.
 func (t *term) leaveIfDue(v *view) {
-	scoreMayRise := (t.hasClaim(v) || t.began.Load()) && v.epoch.GetSeal() == nil
+	scoreMayRise := (t.hasClaim(v) || t.began()) && v.epoch.GetSeal() == nil
 	onRecord := v.standing.GetScore() > 0 || !holdsNothing(v.standing.GetAccount())
 	// A key that moves works to the end in its old class.
 	moves := v.moving && !v.leaving && v.epoch.GetSeal() != nil
@@ -154,11 +177,12 @@ type Departure struct {
 // DepartureOf reads a key's departure from an answer to Watch.
 func DepartureOf(now *pb.WatchResponse) Departure {
 	e, account := now.GetEpoch(), now.GetStanding().GetAccount()
+	startsAgain := e.GetPhase() == pb.Phase_PHASE_CHALLENGE && e.GetAttempt() > 0
 	return Departure{
 		Epoch: e.GetNumber(), In: millis(expectedDeadline(e, now.GetNow()) - now.GetNow()),
 		Held:   protocol.KeptWaiting(e),
 		Locked: account.GetBond() + account.GetStaked(), Done: holdsNothing(account),
-		ClaimMayLand: e.GetPhase() == pb.Phase_PHASE_WORK && funds(account) > 0,
+		ClaimMayLand: (e.GetPhase() == pb.Phase_PHASE_WORK || startsAgain) && funds(account) > 0,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -164,4 +166,27 @@ func TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch(t *testing.T) {
 			t.Errorf("its payout is %v", p)
 		}
 	})
+}
+
+func TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts(t *testing.T) {
+	for _, restartsWork := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := timedRecord(t), memdisk.New()
+			e := r.until(working)
+			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
+			leave(t, dir)
+			if restartsWork {
+				params := proto.CloneOf(e.GetParams())
+				params.Fee++
+				r.write(func() { r.net.Order(&pb.Order{Id: "fee", Params: params, AtOnce: true}) })
+			} else {
+				h.stop()
+				r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			}
+			if p := r.net.Hosts[0].In(r.settle()).GetPayout(); !p.GetLeft() || p.GetPace() < uint64(unitsPerMs*e.GetParams().GetWorkMs())*95/100 {
+				t.Errorf("with restartsWork = %v, its payout is %v", restartsWork, p)
+			}
+		})
+	}
 }

@@ -28,7 +28,7 @@ func (p *Pool) loadPuzzle(ctx context.Context, params *pb.Params, source load.So
 // loadPuzzle returns the puzzle of some settings, and tries for its module until ctx ends.
 func (h *Host) loadPuzzle(ctx context.Context, params *pb.Params) (puzzle.Puzzle, error) {
 	for pause := newRetrier(); ctx.Err() == nil; {
-		p, err := h.config.Pool.loadPuzzle(ctx, params, h.config.API.Module)
+		p, err := h.config.Pool.loadPuzzle(ctx, params, h.module)
 		if err == nil {
 			h.warnIfUncompiled(ctx, params.GetPuzzle())
 			return p, nil
@@ -43,7 +43,7 @@ func (h *Host) warnIfUncompiled(ctx context.Context, kind string) {
 	if !puzzle.IsModule(kind) {
 		return
 	}
-	if module, err := load.Module(ctx, kind, h.config.API.Module); err == nil && module.Uncompiled() != nil {
+	if module, err := load.Module(ctx, kind, h.module); err == nil && module.Uncompiled() != nil {
 		h.log.Warn("the module runs in an interpreter", "why", module.Uncompiled(), "advice", adviceUncompiled)
 	}
 }
@@ -56,6 +56,6 @@ func (h *Host) fetchAhead(kind string) {
 	}
 	h.running.Go(func() {
 		defer h.fetchingAhead.Store(false)
-		_, _ = load.Module(h.life, kind, h.config.API.Module)
+		_, _ = load.Module(h.life, kind, h.module)
 	})
 }

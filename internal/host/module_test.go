@@ -3,12 +3,15 @@ package host
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -149,5 +152,33 @@ func TestZerosOfABuiltInPuzzleAreNoFailures(t *testing.T) {
 	o.add(make([]byte, units*puzzle.OutputSize))
 	if o.hashed().Units() != units || o.failures.Claimable != units || o.failures.hopeless() {
 		t.Errorf("the counts are %+v", o.failures)
+	}
+}
+
+func TestAHostKeepsItsModuleForARestartInAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, module, dir := unseenModule(), unseenModule(), memdisk.New()
+		saveModuleAs(t, dir, old, old)
+		saveModuleAs(t, dir, module, module[1:])
+		r := moduleRecord(t, module, 1)
+		r.start(0, honest, onDisk(dir))
+		r.wantPaid(r.settle(), 0, testScore)
+		kept, _ := disk.ReadFile(dir, moduleFile(puzzle.ModuleKind(module)))
+		if _, err := disk.ReadFile(dir, moduleFile(puzzle.ModuleKind(old))); err == nil || !slices.Equal(kept, module) {
+			t.Errorf("the folder has %d of the module's %d bytes, and reading an old one gives %v", len(kept), len(module), err)
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		module, dir := unseenModule(), memdisk.New()
+		saveModuleAs(t, dir, module, module)
+		r := moduleRecord(t, module, 1)
+		r.start(0, honest, onDisk(dir), (&moduleSpy{lies: math.MaxInt32}).install)
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
+func saveModuleAs(t *testing.T, dir disk.FS, named, content []byte) {
+	if err := disk.WriteFile(dir, moduleFile(puzzle.ModuleKind(named)), content); err != nil {
+		t.Fatal(err)
 	}
 }

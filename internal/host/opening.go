@@ -110,7 +110,7 @@ func (c *claimant) explainNoClaim(sealed *view) {
 	case c.score.Load() > 0:
 		c.log.Warn("the claim got no place, as the epoch has too many",
 			"advice", "Its stake is refunded, but it earns nothing and any weight falls. Places go by weight and then by score. Tell the operator if it recurs.")
-	case c.began.Load() && c.outputs.units() < c.least && !c.staysOut(sealed):
+	case c.began() && c.outputs.units() < c.least && !c.staysOut(sealed):
 		c.log.Warn("the work fell short of a score worth claiming", "units", c.outputs.units(), "needs", c.least,
 			"advice", "If the host ran for the whole work phase, run `assay host test`.")
 	}

@@ -35,9 +35,9 @@ type term struct {
 	validator   *validator
 	hasClaimant bool
 
-	// began is set once the term has begun to work, and claiming to post. They and saidGoodbye change only under the host's lock.
-	began, claiming atomic.Bool
-	saidGoodbye     bool
+	// claiming is set once the term has begun to post. It and saidGoodbye change only under the host's lock.
+	claiming    atomic.Bool
+	saidGoodbye bool
 
 	// What Status shows of the claim. It is given up once it cannot be opened.
 	units, score    atomic.Uint64
