@@ -13,3 +13,7 @@ A second tester restarted the host while a pause was still to land, and the old 
 Letting the first hook finish would keep the job paused for as long as that hangs. A file in memory would grow with the output of a job that a hook starts.
 
 **Cost.** A guard can outlive its host by an hour, or for as long as the resume fails. A late pause lasts for up to a minute. One that lands after an hour, or after the guard has been killed, lasts until the next work ends.
+
+## An earlier guard undid the next pause
+
+A model tester killed a host and started it again at once. The old guard's slow resume landed after the new guard's pause, so the job ran through the work. A guard now pauses only once earlier ones have finished, and those finish within 50 ms of their last hook. Killing that hook could have left the job half resumed. `TestAPauseWaitsForAnEarlierGuardUnlessThatIsFrozen` shows it.

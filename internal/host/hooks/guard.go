@@ -56,6 +56,8 @@ type guard struct {
 	reports  chan report
 	// repeatUntil is how long a pause may still land.
 	repeatUntil time.Time
+	// sharedUntil is how long an earlier guard's hook may still run, unless that guard is frozen.
+	sharedUntil time.Time
 	patience    time.Duration
 }
 
@@ -64,7 +66,7 @@ type guard struct {
 func Guard(ctx context.Context, before, after Hook, post Post, requests io.Reader, reports io.Writer) {
 	g := &guard{before: before, after: after, post: post, reports: make(chan report, waitingReports), patience: firstPatience}
 	if post.Inherited() {
-		g.repeatUntil = time.Now().Add(lateLanding)
+		g.repeatUntil, g.sharedUntil = time.Now().Add(lateLanding), time.Now().Add(longestPatience)
 	}
 	ended := make(chan struct{})
 	defer close(ended)
@@ -146,6 +148,10 @@ func (g *guard) keepPaused() {
 		g.await(func() bool { return g.pause() != pause })
 		end()
 	}()
+	wake.Sleep(ctx, time.Until(g.sharedUntil), g.post.Alone())
+	if ctx.Err() != nil {
+		return
+	}
 	succeeded := g.run(ctx, g.before, pause)
 	<-ctx.Done()
 	if !succeeded {
@@ -167,13 +173,15 @@ func (g *guard) resume() (interrupted bool) {
 			return false
 		}
 		if changed := g.changed.Wait(); g.pause() == 0 {
-			wake.Sleep(context.Background(), gap, changed)
+			select {
+			case <-time.After(gap):
+			case <-changed:
+			case <-g.post.Taken():
+				return false
+			}
 		}
 		if g.pause() != 0 {
 			return true
-		}
-		if g.hostGone.Load() && g.post.Taken() {
-			return false
 		}
 	}
 }

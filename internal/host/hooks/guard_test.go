@@ -15,20 +15,23 @@ import (
 
 // rig is a guard whose hooks set a flag. Nothing reads its reports.
 type rig struct {
-	t        *testing.T
-	paused   atomic.Bool
-	taken    atomic.Bool
-	requests *io.PipeWriter
-	signal   context.CancelFunc
+	t      *testing.T
+	paused atomic.Bool
+	// alone is nil if there was no earlier guard.
+	alone, taken chan struct{}
+	requests     *io.PipeWriter
+	signal       context.CancelFunc
 	// trouble is what a hook runs before it resumes the job, or after it has paused it.
 	trouble atomic.Pointer[Hook]
 }
 
-func startRig(t *testing.T) *rig {
+func startRig(t *testing.T) *rig { return startRigAfter(t, nil) }
+
+func startRigAfter(t *testing.T, earlier chan struct{}) *rig {
 	requests, writer := io.Pipe()
 	unread, reports := io.Pipe()
 	ctx, signal := context.WithCancel(context.Background())
-	r := &rig{t: t, requests: writer, signal: signal}
+	r := &rig{t: t, requests: writer, signal: signal, alone: earlier, taken: make(chan struct{})}
 	r.paused.Store(true)
 	r.suffer(func(context.Context) error { return nil })
 	before := func(ctx context.Context) error {
@@ -54,9 +57,10 @@ func startRig(t *testing.T) *rig {
 	return r
 }
 
-func (*rig) Inherited() bool { return false }
-func (*rig) Leave()          {}
-func (r *rig) Taken() bool   { return r.taken.Load() }
+func (r *rig) Inherited() bool        { return r.alone != nil }
+func (r *rig) Alone() <-chan struct{} { return r.alone }
+func (*rig) Leave()                   {}
+func (r *rig) Taken() <-chan struct{} { return r.taken }
 
 func (r *rig) suffer(trouble Hook) { r.trouble.Store(&trouble) }
 
@@ -187,7 +191,9 @@ func TestAGuardWithNoHostGoesOnUntilAnotherTakesOver(t *testing.T) {
 			r.pause(1)
 			r.suffer(fail)
 			r.signal()
-			r.taken.Store(taken)
+			if taken {
+				close(r.taken)
+			}
 			r.want("while the hook fails", 24*time.Hour, true)
 			r.suffer(forTries(0, fail))
 			r.want("once it is mended", longestGap, taken)
@@ -210,4 +216,17 @@ func TestASlowResumeIsCutShortOnlyOnce(t *testing.T) {
 			r.want("after the work", wait, false)
 		}
 	})
+}
+
+func TestAPauseWaitsForAnEarlierGuardUnlessThatIsFrozen(t *testing.T) {
+	for _, wait := range []time.Duration{0, longestPatience} {
+		synctest.Test(t, func(t *testing.T) {
+			r := startRigAfter(t, make(chan struct{}))
+			time.Sleep(wait)
+			fmt.Fprintf(r.requests, pauseLine, 1)
+			r.want("beside the earlier guard", time.Second, wait > 0)
+			close(r.alone)
+			r.want("once that has finished", 0, true)
+		})
+	}
 }

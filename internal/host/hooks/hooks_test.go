@@ -112,10 +112,10 @@ func TestAGuardThatHasLeftSeesTheNext(t *testing.T) {
 	post.Leave()
 	h := &Hooks{Command: []string{os.Args[0], guardArgument, filepath.Join(dir, "said")}, Log: slog.New(slog.DiscardHandler)}
 	defer h.Start(t.Context())()
-	for start := time.Now(); !post.Taken(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(start) > time.Minute {
-			t.Fatal("it was not seen")
-		}
+	select {
+	case <-post.Taken():
+	case <-time.After(time.Minute):
+		t.Fatal("it was not seen")
 	}
 }
 
