@@ -8,4 +8,4 @@
 
 **Fix.** Only a checkpoint that follows no entry books opening funds. A keeper also remembers a hash of what it served of an open epoch, and refuses a settled feed that does not begin with it. That memory ends with the process.
 
-**Tests.** `TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies` compares the feed's lines with the statements. `TestASettledEpochThatDiffersFromWhatWasServedIsRefused`.
+**Tests.** `TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies` compares the feed's lines with the statements. `TestASettledEpochThatDiffersFromWhatWasServedIsRefused`. For each earlier format, `TestAnUpgradeInEpoch1ChangesNoItemOfTheFeed` and `TestAnOpenEpochFinishesAfterAnUpgrade` compare the live feed with the settled one, and with the books.

@@ -2,12 +2,15 @@ package upgrade_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
@@ -161,13 +164,47 @@ func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
 	})
 }
 
+// Version 5 could give two backups one ID. The changelog has the steps that part them.
+func TestTwoReleasedBackupsWithOneIDOpenWholeAndCanBeParted(t *testing.T) {
+	t.Parallel()
+	const shared = "190247230\n"
+	ctx, data := t.Context(), unpackPhase(t, protocol.Version5, "waiting").layout.Data(1)
+	sound := openReleasedBackup(t, protocol.Version5)
+	expectWhole := func(folder string) {
+		b := get(backup.Open(folder))
+		defer b.Close()
+		check(t, b.Verify(ctx))
+		if got, want := get(b.Books(ctx)), get(sound.Books(ctx)); !slices.EqualFunc(got.GetAccounts(), want.GetAccounts(), func(a, b *pb.Account) bool { return proto.Equal(a, b) }) {
+			t.Errorf("the accounts are %v", got.GetAccounts())
+		}
+	}
+	for _, parts := range []bool{false, true} {
+		folder := unpackFolder(t, protocol.Version5, "backup")
+		id := filepath.Join(folder, "entries", "id")
+		check(t, os.WriteFile(id, []byte(shared), 0o600))
+		expectWhole(folder)
+		if parts {
+			check(t, os.Remove(id))
+		}
+		s := &backup.Stream{Folder: folder, Data: data, Network: sound.Network, Genesis: sound.Genesis}
+		check(t, s.CopyEpochs(ctx, func(context.Context) ([]*pb.Backup, error) { return []*pb.Backup{{Id: 190247230}}, nil }))
+		if now := string(get(os.ReadFile(id))); (now != shared) != parts {
+			t.Errorf("a keeper leaves the ID %q", now)
+		}
+		expectWhole(folder)
+	}
+}
+
 // found makes a network of one keeper from another's last state, as `assay init --from-backup` does.
 func found(t *testing.T, last *pb.Checkpoint) *setup.Dealt {
+	return deal(t, func(roster *pb.Roster) (*pb.Checkpoint, error) {
+		return operator.Succeeding(last).Genesis(roster, t.TempDir())
+	})
+}
+
+func deal(t *testing.T, genesis func(*pb.Roster) (*pb.Checkpoint, error)) *setup.Dealt {
 	dealt, err := setup.Deal(t.TempDir(), setup.Plan{
-		Name: "successor", Keepers: []setup.Addresses{{API: "keeper.example:7400", Peer: "keeper.example:7401"}},
-		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
-			return operator.Succeeding(last).Genesis(roster, t.TempDir())
-		},
+		Name: "successor", Keepers: []setup.Addresses{{API: "keeper.example:7400", Peer: "keeper.example:7401"}}, Genesis: genesis,
 	})
 	check(t, err)
 	return dealt

@@ -1,6 +1,11 @@
 package upgrade_test
 
 import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/proof"
@@ -39,4 +44,58 @@ func (n *network) expectFeedAddsUp(last uint64) {
 	if credited != totals.Credited.Low || debited != totals.Debited.Low {
 		n.t.Errorf("the orders credit %d and debit %d, and the books are %v", credited, debited, totals)
 	}
+}
+
+// followFeed reads the feed as it grows. Once an epoch has settled, the result wants the very same items again.
+func (n *network) followFeed(last uint64) (expectUnchanged func()) {
+	ctx, cancel := context.WithTimeout(n.ctx, 10*time.Minute) // a reader waits for ever for a feed that keepers refuse
+	n.t.Cleanup(cancel)
+	read := func() (items []proof.Item) {
+		for page, err := range n.client.Feed(ctx, proof.Cursor{}, last) {
+			if err != nil {
+				return nil
+			}
+			items = append(items, page...)
+		}
+		return items
+	}
+	// This page is sure to be served before any further epoch settles.
+	var first []proof.Item
+	for page, err := range n.client.Feed(ctx, proof.Cursor{}, last) {
+		first = get(page, err)
+		break
+	}
+	live := make(chan []proof.Item, 1)
+	go func() { live <- read() }()
+	return func() {
+		n.t.Helper()
+		same := func(a, b proof.Item) bool { return a.Cursor == b.Cursor && proto.Equal(a.FeedItem, b.FeedItem) }
+		settled := read()
+		if len(settled) < len(first) || !slices.EqualFunc(first, settled[:len(first)], same) || !slices.EqualFunc(<-live, settled, same) {
+			n.t.Error("the settled feed differs from what was served before")
+		}
+	}
+}
+
+func TestAnUpgradeInEpoch1ChangesNoItemOfTheFeed(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		s := unpackPhase(t, format, "waiting")
+		// The fixture's keepers have changed their shares since, so its genesis gets new ones.
+		genesis := openReleasedBackup(t, format).Genesis
+		n := startKeepers(t, deal(t, func(roster *pb.Roster) (*pb.Checkpoint, error) {
+			genesis.Roster = roster
+			return genesis, nil
+		}).Layout, s.atMs)
+		n.awaitUpgrade()
+		n.await("a later entry lets the feed serve the opening lines", func(status *pb.GetStatusResponse) bool {
+			n.step(status)
+			return status.GetAppliedAt() > s.atMs
+		})
+		expectFeedUnchanged := n.followFeed(1)
+		n.startHosts(s.layout.Hosts())
+		n.release()
+		n.settle(1)
+		expectFeedUnchanged()
+		n.expectFeedAddsUp(1)
+	})
 }

@@ -67,6 +67,8 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	n := startKeepers(t, s.layout, s.atMs+down.Milliseconds())
 	n.startHosts(s.layout.Hosts())
 	n.awaitUpgrade()
+	const further = openEpoch + 1
+	expectFeedUnchanged := n.followFeed(further)
 	// The epoch may have settled by now.
 	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
 	sealed := s.epoch.GetSeal() != nil
@@ -84,8 +86,8 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 		}
 		n.release()
 	}
-	const further = openEpoch + 1
 	n.settle(further)
+	expectFeedUnchanged()
 	for _, seen := range s.seen {
 		n.expectStillProven(seen)
 	}
