@@ -8,6 +8,22 @@
 
 **Fix.** A row's structs may take 64 MiB and 16 times its size. A fixed bound would have called a large, sound checkpoint damaged.
 
-**Cost.** One more pass over each row. The format lets a row have 512 MiB, so a faulty donor can still pass a small `--memory` with a very large row.
+**Cost.** One more pass over each row.
 
 **Tests.** `TestARowOfEmptyAccountsIsNotDecodedButAnyNumberOfRealOnesFits`.
+
+## A very large row
+
+That left a row of 73 MiB, which decodes to 1 GiB. A block's stated size, its packing, a directory and an index's facts could take as much, and a refill checks eight files at once.
+
+**Fix.** A donor's copy is checked in a room, which each of those steps must fit before it allocates. All copies first get 1/256 of `--memory`. One that needs more waits for its donor's turn, and gets a tenth. It is not fetched again.
+
+| weighed | why it lost |
+| --- | --- |
+| A lower limit in the format | It would call a large network's files damaged. |
+| A second keeper's hash before any parsing | Sound copies may differ, version 5 gives none, and a lone copy must still do. |
+| One turn for all donors | A faulty one could hold it while a replay waits for its hints. |
+
+**Tests.** `TestNoRowOfADonorsPassesTheLeastMemory` fails with no room. `TestALargeRowIsCheckedIfTheMemoryOrTheNetworkIsAsLarge`.
+
+**Cost, and what is left.** A donor's large files are checked one at a time, which was not timed. The room is at least 1 KiB for each row of the trusted checkpoint, so a keeper with too little memory for its network still refills, and can pass its limit as before. If the network was once far larger, such a keeper names `--memory` and waits. What a replay's ledger grows to is not counted.

@@ -18,7 +18,7 @@ func (k *Keeper) openMender() {
 	k.mender = mend.New(mend.Config{
 		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, OnArchive: &k.latest.OnArchive, Logger: k.log,
 		Network: k.config.Network, Peers: func() *http.Client { return k.peers.Client() },
-		Shelf: k.shelf, KeepEpochs: k.config.Bucket.KeepEpochs, Claim: k.claimBucket,
+		Shelf: k.shelf, KeepEpochs: k.config.Bucket.KeepEpochs, Claim: k.claimBucket, Memory: uint64(k.memory()),
 		Refetched: func() {
 			k.core.GatherAgain()
 			k.latest.NoteArchived()

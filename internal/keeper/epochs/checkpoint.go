@@ -117,6 +117,7 @@ func (s *Store) StartsWhole(number uint64) (bool, error) {
 
 // endsOf is readEnds for a record that is open.
 func (e stored) endsOf(table *archive.Table) (*pb.Checkpoint, *Ending, error) {
+	e.from = table
 	read := func(position uint64, into proto.Message) error {
 		value, _, err := table.Get(archive.PositionKey(position))
 		return e.decode(archive.Record, value, err, into)

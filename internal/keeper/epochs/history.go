@@ -163,8 +163,12 @@ func (i index) factsUpTo(after *pb.Checkpoint) (facts []*pb.Fact, _ error) {
 	if !i.endsAt(after) {
 		return nil, i.ofAnotherHistory(archive.Index)
 	}
+	var taken uint64
 	for r, err := range withPrefix(i.table, []byte{sectionFacts}) {
 		fact := new(pb.Fact)
+		if err == nil {
+			err = i.table.AdmitDecoding(&taken, r.Value, fact)
+		}
 		if err := i.decode(archive.Index, r.Value, err, fact); err != nil {
 			return nil, err
 		}

@@ -68,7 +68,7 @@ func (s *Store) Proofs(number uint64) (digests []proofs.Digest, _ error) {
 
 // VerifyOpenings refuses a copy of a stored epoch's openings unless each leads to the root that its host signed.
 func (s *Store) VerifyOpenings(network *pb.Network, number uint64, table *archive.Table) error {
-	o := &openings{stored: stored{store: s, number: number}}
+	o := &openings{stored: stored{store: s, number: number, from: table}}
 	o.next, o.stop = iter.Pull2(table.Scan(nil))
 	defer o.stop()
 	for entry, err := range o.entries() {

@@ -185,7 +185,7 @@ func FuzzRestore(f *testing.F) {
 		copy(encoded[int(offset)%len(encoded):], patch)
 		b, err := basis.Parse(packing.Keys, encoded)
 		if err == nil {
-			_, err = b.NewEditor().Restore([]archive.Row{{Value: item}})
+			_, err = b.NewEditor().Restore([]archive.Row{{Value: item}}, func(int) bool { return true })
 		}
 		if err != nil && !errors.Is(err, basis.ErrMalformed) {
 			t.Fatal(err)

@@ -97,6 +97,7 @@ func (r Replay) stored() stored { return stored{store: r.Store, number: r.Epoch}
 // run returns the epoch that a record's entries settle, if that ends as the record says.
 func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.Record, _ error) {
 	e := r.stored()
+	e.from = table
 	whole, ending, err := e.checkedEnds(table)
 	if err != nil {
 		return nil, err

@@ -91,6 +91,7 @@ func (s *Store) summarized(number uint64) (stored, error) {
 
 // readSummary fills in the summary, and returns the layout of the index, which its key names.
 func (i index) readSummary() (layout uint64, _ error) {
+	i.from = i.table
 	for r, err := range withPrefix(i.table, []byte{sectionSummary}) {
 		if err != nil {
 			return 0, err
@@ -132,6 +133,8 @@ type stored struct {
 	store   *Store
 	number  uint64
 	summary *pb.Epoch
+	// from is the file whose rows are being decoded, if that may be a copy with little room.
+	from *archive.Table
 }
 
 func (e stored) file(part archive.Part) archive.File {
@@ -146,6 +149,9 @@ func (e stored) damaged(part archive.Part, cause error) error {
 
 // decode parses a value that was read with the given error.
 func (e stored) decode(part archive.Part, value []byte, err error, into proto.Message) error {
+	if err == nil {
+		err = e.from.AdmitDecoding(new(uint64), value, into)
+	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -1,7 +1,6 @@
 package epochs
 
 import (
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/bounded"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -28,13 +26,4 @@ func TestARowOfEmptyAccountsIsNotDecodedButAnyNumberOfRealOnesFits(t *testing.T)
 	if err := (bounded.OfRow(smallest) - bounded.Answer).Check(smallest, decoded); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestKnownIssueAVeryLargeRowPassesTheLeastMemory(t *testing.T) {
-	const leastMemory = 1 << 30
-	accounts := leastMemory / int(reflect.TypeFor[pb.Account]().Size())
-	row := slices.Concat(
-		get(proto.Marshal(&pb.Checkpoint{Module: make([]byte, 64<<20)})),
-		slices.Repeat(get(proto.Marshal(&pb.Checkpoint{Accounts: []*pb.Account{{}}})), accounts))
-	knownbug.Want(t, bounded.OfRow(row).Check(row, new(pb.Checkpoint)) != nil, "a row of %d MiB may be decoded to 1 GiB", len(row)>>20)
 }

@@ -25,7 +25,7 @@ var errOneWord = errors.New("no second keeper has the same copy")
 // take stores a file by one donor's copy, if that is whole, passes the checks and can be believed.
 func (m *Mender) take(ctx context.Context, from *donors, donor uint64, source archive.Source, f archive.File, checks []archive.Check) error {
 	believe := func(table *archive.Table) error { return m.believe(ctx, from, donor, f, table) }
-	err := m.Archive.Copy(ctx, source, f, append(slices.Clip(checks), believe)...)
+	err := m.Archive.CopyWithin(ctx, m.roomsFor(ctx, from, donor), source, f, append(slices.Clip(checks), believe)...)
 	if f.Part != archive.Index || from.end == nil || !errors.Is(err, errOneWord) {
 		return err
 	}

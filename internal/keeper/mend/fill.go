@@ -27,7 +27,7 @@ var filledParts = []archive.Part{archive.Record, archive.Proofs, archive.Opening
 func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoint) error {
 	_, live := m.Others()
 	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
-	from := &donors{ids: slices.Concat([]uint64{sender}, others), firstKept: m.FirstKept(snapshot), toMove: newBacklog()}
+	from := &donors{ids: slices.Concat([]uint64{sender}, others), snapshot: snapshot, firstKept: m.FirstKept(snapshot), toMove: newBacklog()}
 	served, last := m.Core.LastArchived().GetEpoch()-1, snapshot.GetEpoch()-1
 	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
 		return err

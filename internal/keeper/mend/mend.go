@@ -41,6 +41,8 @@ type Config struct {
 	Network *pb.Network
 	Archive *archive.Archive
 	Core    Core
+	// Memory is the limit of the process, in bytes. With 0, a copy may take any.
+	Memory uint64
 	// Shelf is the archive's folder if the keeper has a bucket. The latest KeepEpochs then also stay on the disk.
 	Shelf      *shelf.Shelf
 	KeepEpochs uint64
@@ -66,6 +68,8 @@ type Mender struct {
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
 	stalls            stalls
+	// turns has a semaphore for each donor.
+	turns sync.Map
 
 	mu sync.Mutex
 	// bad holds what is wrong with each epoch that waits for a repair.
@@ -113,6 +117,8 @@ var errNowhere = errors.New("no other keeper has it")
 type donors struct {
 	// end is a trusted checkpoint. It is set only if the epochs between it and a wanted file are in place, as a replay needs.
 	end *pb.Checkpoint
+	// snapshot is what a refill leads to, and nil in a repair.
+	snapshot *pb.Checkpoint
 	// The epochs before firstKept belong in the bucket.
 	firstKept uint64
 	toMove    *backlog

@@ -209,7 +209,7 @@ func (a *Archive) open(f File, known directories) (*Table, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	table, err := readTable(file, size, f, a.dir.Path(f.Name()), known)
+	table, err := readTable(file, size, f, a.dir.Path(f.Name()), known, 0)
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

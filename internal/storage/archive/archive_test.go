@@ -301,7 +301,7 @@ func FuzzTable(f *testing.F) {
 		asBlock := slices.Concat(head, raw, directory, encodeFooter(place(directory, len(head)+len(raw)), rows))
 		asDirectory := slices.Concat(head, raw, encodeFooter(place(raw, len(head)), rows))
 		for _, data := range [][]byte{raw, asBlock, asDirectory} {
-			table, err := readTable(bytes.NewReader(data), int64(len(data)), file, "fuzz", directories{})
+			table, err := ReadTable(bytes.NewReader(data), int64(len(data)), file, "fuzz")
 			if err == nil {
 				err = table.Verify()
 			}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -71,7 +72,7 @@ func (p *packer) pack(plain []byte) (kind, []byte) {
 func (p *packer) givesBack(rows []Row, data []byte, stripped *basis.Editor) bool {
 	back, err := unpackAll(data, p.keys)
 	if err == nil && stripped != nil {
-		back, err = stripped.Restore(back)
+		back, err = stripped.Restore(back, func(int) bool { return true })
 	}
 	return err == nil && slices.EqualFunc(rows, back, func(a, b Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) })
 }
@@ -115,9 +116,16 @@ func (t *Table) restore(b block, data []byte) ([]Row, error) {
 	}
 	rows, err := unpackAll(data, keys)
 	if err == nil {
-		rows, err = parsed.NewEditor().Restore(rows)
+		err = t.admitEntries(rows)
 	}
-	return rows, t.blame(b, err)
+	var noRoom error
+	if err == nil {
+		rows, err = parsed.NewEditor().Restore(rows, func(bytes int) bool {
+			noRoom = t.Admit(uint64(bytes))
+			return noRoom == nil
+		})
+	}
+	return rows, cmp.Or(noRoom, t.blame(b, err))
 }
 
 func (t *Table) readBasis() (*basis.Basis, error) {

@@ -22,6 +22,8 @@ type Table struct {
 	in   io.ReaderAt
 	path string
 	rows uint64
+	// room is 0, unless this is a copy that may be forged.
+	room uint64
 	*contents
 
 	packed, skims bool
@@ -31,13 +33,13 @@ type Table struct {
 
 // ReadTable opens a file that is in no archive. The path is for errors. The table needs no closing.
 func ReadTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) {
-	return readTable(in, size, f, path, directories{})
+	return readTable(in, size, f, path, directories{}, 0)
 }
 
 // readTable checks all but the blocks. The header makes sure that a file under
 // the wrong name is not taken for another epoch.
-func readTable(in io.ReaderAt, size int64, f File, path string, known directories) (*Table, error) {
-	t := &Table{in: in, path: path, pages: &readPages{byNumber: map[uint64]columns.Keys{}}}
+func readTable(in io.ReaderAt, size int64, f File, path string, known directories, room uint64) (*Table, error) {
+	t := &Table{in: in, path: path, room: room, pages: &readPages{byNumber: map[uint64]columns.Keys{}}}
 	t.parsedBasis = sync.OnceValues(t.readBasis)
 	want := header(plainMagic, f)
 	head, err := t.read(0, uint32(min(int64(len(want)), size)))
@@ -75,6 +77,9 @@ func (t *Table) checkHeader(head []byte, f File) error {
 
 // readDirectory checks that the blocks exactly fill the file from offset on.
 func (t *Table) readDirectory(directory extent, offset uint64) error {
+	if err := t.Admit(uint64(directory.size) / extentSize * rowMemory); err != nil {
+		return err
+	}
 	rest, err := t.readBlock(directory)
 	if err != nil {
 		return err
@@ -174,6 +179,10 @@ func (t *Table) scanBlock(b block, from []byte, yield func(Row, error) bool) boo
 // rowsOf yields a block's rows, and may leave out those before a key.
 func (t *Table) rowsOf(b block, from []byte) iter.Seq2[Row, error] {
 	data, err := t.readBlock(b.extent)
+	if err == nil && b.kind != kindPlain {
+		rows, unpacked := columns.Measure(data)
+		err = t.Admit(rows*rowMemory + unpacked)
+	}
 	switch {
 	case err != nil:
 		return Rows(nil, err)
@@ -182,11 +191,17 @@ func (t *Table) rowsOf(b block, from []byte) iter.Seq2[Row, error] {
 	case b.kind != kindPlain:
 		return t.unpack(b, data, from)
 	}
-	rows, ok := cutRows(data)
-	if !ok {
-		return Rows(nil, t.malformed(b))
+	return func(yield func(Row, error) bool) {
+		for rest := data; len(rest) > 0; {
+			row, after, ok := cutRow(rest)
+			if !ok {
+				yield(Row{}, t.malformed(b))
+			}
+			if rest = after; !ok || !yield(row, nil) {
+				return
+			}
+		}
 	}
-	return Rows(rows, nil)
 }
 
 // Rows yields a list of rows, or only the error if there is one.
@@ -224,6 +239,9 @@ func (t *Table) checkBlock(e extent, data []byte) error {
 }
 
 func (t *Table) read(offset uint64, size uint32) ([]byte, error) {
+	if err := t.Admit(uint64(size)); err != nil {
+		return nil, err
+	}
 	data := make([]byte, size)
 	n, err := t.in.ReadAt(data, int64(offset))
 	switch {

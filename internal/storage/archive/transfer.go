@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
@@ -40,6 +42,11 @@ func (a *Archive) Source() Source { return FolderSource(a.dir) }
 // Copy fetches a file, checks every byte and stores it durably, replacing any
 // that is there. So it also repairs a damaged file. The copy must pass any further checks too.
 func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Check) error {
+	return a.CopyWithin(ctx, slices.Values([]uint64{0}), source, f, checks...)
+}
+
+// CopyWithin is Copy for a file that may be forged. It checks that in one room after another, while it fails with ErrNoRoom.
+func (a *Archive) CopyWithin(ctx context.Context, rooms iter.Seq[uint64], source Source, f File, checks ...Check) error {
 	in, err := source(ctx, f)
 	if err != nil {
 		return err
@@ -57,13 +64,7 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Che
 	if err := draft.Sync(); err != nil {
 		return cannotStore(err)
 	}
-	table, err := readTable(untilDone{ctx, draft}, size, f, f.Name(), directories{})
-	if err == nil {
-		err = table.Verify()
-	}
-	for i := 0; i < len(checks) && err == nil; i++ {
-		err = checks[i](table)
-	}
+	err = checkCopy(untilDone{ctx, draft}, size, f, rooms, checks)
 	// The damage is the source's, and must not pass for damage to this disk.
 	if damage, ok := errors.AsType[*disk.CorruptError](err); ok {
 		return fmt.Errorf("%w: %s", ErrBadCopy, damage.Error())
@@ -72,6 +73,23 @@ func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Che
 		return err
 	}
 	return cannotStore(a.name(draft, f))
+}
+
+func checkCopy(in io.ReaderAt, size int64, f File, rooms iter.Seq[uint64], checks []Check) error {
+	err := ErrNoRoom
+	for room := range rooms {
+		var table *Table
+		if table, err = readTable(in, size, f, f.Name(), directories{}, room); err == nil {
+			err = table.Verify()
+		}
+		for i := 0; i < len(checks) && err == nil; i++ {
+			err = checks[i](table)
+		}
+		if !errors.Is(err, ErrNoRoom) {
+			break
+		}
+	}
+	return err
 }
 
 func cannotStore(err error) error {

@@ -48,8 +48,8 @@ func (e *Editor) Strip(rows []columns.Row) ([]columns.Row, error) {
 	})
 }
 
-// Restore undoes Strip.
-func (e *Editor) Restore(rows []columns.Row) ([]columns.Row, error) {
+// Restore undoes Strip. It fails once fits refuses the bytes that it has put back.
+func (e *Editor) Restore(rows []columns.Row, fits func(bytes int) bool) ([]columns.Row, error) {
 	return edit(rows, func(batches []*pb.Batch) error {
 		size := 0
 		for command := range commandsOf(batches) {
@@ -58,7 +58,7 @@ func (e *Editor) Restore(rows []columns.Row) ([]columns.Row, error) {
 				return ErrMalformed
 			}
 			size += len(command.GetBallot().GetVotes()) + len(command.GetOpening().GetOutputs())
-			if size > columns.MaxBytes {
+			if size > columns.MaxBytes || !fits(size) {
 				return ErrMalformed
 			}
 		}

@@ -73,11 +73,25 @@ func (u *unpacker) require(condition bool) bool {
 	return u.err == nil
 }
 
-func (u *unpacker) decompress(block []byte) (rows uint64) {
+func cutHead(block []byte) (rows, size, columnBytes uint64, rest []byte, ok bool) {
 	rows, block, _ = cutVarint(block)
-	size, block, _ := cutVarint(block)
-	columnBytes, block, ok := cutVarint(block)
-	if !u.require(ok && size <= MaxBytes && columnBytes <= MaxBytes) {
+	size, block, _ = cutVarint(block)
+	columnBytes, rest, ok = cutVarint(block)
+	return rows, size, columnBytes, rest, ok && size <= MaxBytes && columnBytes <= MaxBytes
+}
+
+// Measure returns the most rows that Unpack yields of a block, and the memory that their contents take.
+func Measure(block []byte) (rows, bytes uint64) {
+	rows, size, columnBytes, _, ok := cutHead(block)
+	if !ok {
+		return 0, 0
+	}
+	return min(rows, columnBytes), size + columnBytes
+}
+
+func (u *unpacker) decompress(block []byte) (rows uint64) {
+	rows, size, columnBytes, block, ok := cutHead(block)
+	if !u.require(ok) {
 		return 0
 	}
 	r := decompressors.Get().(io.ReadCloser)

@@ -7,6 +7,7 @@ package bounded
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -63,6 +64,12 @@ func (r Room) Check(data []byte, as proto.Message) error {
 		return fmt.Errorf("%w: they would take over %d MiB", ErrTooLarge, r>>20)
 	}
 	return nil
+}
+
+// Need returns the memory that decoding data takes, with the contents of its strings and bytes.
+func Need(data []byte, as proto.Message) uint64 {
+	const ample = math.MaxInt / 2
+	return uint64(ample-layoutOf(as.ProtoReflect().Descriptor()).fill(ample, data, maxDepth)) + uint64(len(data))
 }
 
 // fill returns the room that an encoded message leaves, which is negative if it does not fit.

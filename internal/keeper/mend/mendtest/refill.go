@@ -43,7 +43,7 @@ func newMender(network *pb.Network, dir disk.FS) *mend.Mender {
 	a := archive.View(dir)
 	return mend.New(mend.Config{
 		Network: network, Archive: a, Core: emptyCore{network, epochs.NewStore(a, protocol.NetworkID(network))},
-		Refetched: func() {}, Logger: slog.New(slog.DiscardHandler),
+		Memory: 1 << 30, Refetched: func() {}, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
