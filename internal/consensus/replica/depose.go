@@ -86,18 +86,21 @@ func (n *Node) tickDropped() {
 	}
 }
 
-// complainants returns the voters that complain of a leader.
-func (n *Node) complainants(of leadership) (ids []uint64) {
+// opponents returns the voters that want another leader, and how many of them complain of this one.
+func (n *Node) opponents(of leadership) (ids []uint64, complaints int) {
 	for _, l := range n.links {
 		theirs := l.report
 		if l == n.self {
 			theirs = n.report()
 		}
-		if theirs.complains && theirs.follows == of && n.isVoter(l.id) && n.live(l) {
+		if (theirs.complains || theirs.weary) && theirs.follows == of && n.isVoter(l.id) && n.live(l) {
 			ids = append(ids, l.id)
+			if theirs.complains {
+				complaints++
+			}
 		}
 	}
-	return ids
+	return ids, complaints
 }
 
 func (n *Node) deposed() (ids []uint64) {
@@ -109,8 +112,8 @@ func (n *Node) deposed() (ids []uint64) {
 	return ids
 }
 
-// deposeIfAccused has a leader resign, and a follower leave it, once two voters complain of it.
-func (n *Node) deposeIfAccused() {
+// leaveIfOpposed has a leader resign, and a follower leave it, once two voters want another. It is blamed only if two complain.
+func (n *Node) leaveIfOpposed() {
 	f := &n.following
 	accused := f.leadership
 	if n.role == raft.StateLeader {
@@ -118,26 +121,34 @@ func (n *Node) deposeIfAccused() {
 	} else if f.conduct.deposed || f.leader == raft.None || f.term != n.hard.GetTerm() {
 		return
 	}
-	by := n.complainants(accused)
+	by, complaints := n.opponents(accused)
 	if len(by) < 2 { // guard: two-complaints
 		return
 	}
-	n.cfg.Logger.Warn("the leader is deposed", "leader", accused.leader, "by", by, "own_complaint", n.complaint())
+	if complaints < 2 {
+		n.cfg.Logger.Warn("the lead is passed on, as proposals are slow", "leader", accused.leader, "by", by)
+		n.relief.note(accused.leader, n.ticks)
+	} else {
+		n.cfg.Logger.Warn("the leader is deposed", "leader", accused.leader, "by", by, "own_complaint", n.complaint())
+		if n.role != raft.StateLeader {
+			n.link(accused.leader).reputation.bannedUntilTick = n.ticks + banTicks
+		}
+	}
 	if n.role == raft.StateLeader {
 		n.tenure.noteFailure(n.ticks)
 		n.resign()
 		return
 	}
 	f.conduct.deposed = true
-	n.link(accused.leader).reputation.bannedUntilTick = n.ticks + banTicks
 	n.sendBeats()
 	n.loseLeader()
 }
 
-// staysDeposed reports whether this node still refuses a leader that it has left. With fewer than two complaints that leader
+// staysDeposed reports whether this node still refuses a leader that it has left. With fewer than two opponents that leader
 // will not resign, so the node would be out for the rest of its term.
 func (n *Node) staysDeposed() bool {
 	f := &n.following
-	f.conduct.deposed = f.conduct.deposed && len(n.complainants(f.leadership)) > 1
+	by, _ := n.opponents(f.leadership)
+	f.conduct.deposed = f.conduct.deposed && len(by) > 1
 	return f.conduct.deposed
 }

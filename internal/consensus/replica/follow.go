@@ -82,7 +82,7 @@ func (n *Node) follow(from *link, m Message) bool {
 		return false
 	}
 	n.following = following{leadership: claimed, acked: map[uint64]uint64{}}
-	n.following.conduct.offers = offers{byHash: map[digest]*offered{}}
+	n.following.conduct.offers = offers{byHash: map[digest]*offered{}, doublings: n.relief.doublingsAt(n.ticks)}
 	neededOurs := elected && !n.isQuorum(from.id, func(id uint64) bool { return id != n.cfg.ID && hasSigner(votes, id) })
 	if neededOurs && n.election.votedFor == claimed {
 		n.following.elected = n.election.votedAt

@@ -21,9 +21,9 @@ type report struct {
 	head     signed
 	commit   point
 	snapshot signed
-	// complains is set if it wants that leader deposed.
-	complains bool
-	// tellsExtent is set if its release answers kindAskExtent.
+	// complains is set if it wants that leader deposed, and weary if it wants it relieved.
+	complains, weary bool
+	// tellsExtent is set if its release answers kindAskExtent. That one heeds weary too.
 	tellsExtent bool
 }
 
@@ -40,7 +40,7 @@ type history struct {
 func (n *Node) report() report {
 	committed, _ := n.chain.at(n.hard.GetCommit())
 	return report{
-		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(), tellsExtent: true,
+		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(), weary: n.isWeary(), tellsExtent: true,
 		commit: point{n.hard.GetCommit(), committed.hash}, snapshot: n.snapshots.signed,
 	}
 }

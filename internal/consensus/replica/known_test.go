@@ -13,13 +13,6 @@ func TestKnownIssueALeaderMakesLookUpsStale(t *testing.T) {
 	knownbug.Want(t, !stale, "a follower that hears neither of two others reads without an entry that they have committed")
 }
 
-func TestKnownIssueTwoBadLinksDeposeASoundLeader(t *testing.T) {
-	c := running(t, 5)
-	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }
-	c.insist(3*time.Minute, small, 4, 5)
-	knownbug.Want(t, len(c.keepers[2].deposed()) == 0, "two followers could not reach the leader for three minutes, and deposed it")
-}
-
 // Its entries are no part of the record, and it alone has ever held them.
 func TestKnownIssueANeededLeaderForgesABacklog(t *testing.T) {
 	c := naming(t, 3)
@@ -48,18 +41,4 @@ func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
 	must(0, c.keepers[3].Vouch())
 	c.commit(4)
 	knownbug.Want(t, c.keepers[4].journal.has("x"), "two sound keepers went on without a committed entry")
-}
-
-func TestKnownIssueALeaderThatFeignsSlownessHoldsPosts(t *testing.T) {
-	c := running(t, 5)
-	c.divert = func(m Message) bool {
-		if m.From == 1 && m.kind == kindProbe {
-			m.echoTick = 0
-			c.flying = append(c.flying, flight{m, c.nowMs})
-			return true
-		}
-		return censor(c.ids...)(m)
-	}
-	took := c.insist(time.Minute, small, 2, 3)
-	knownbug.Want(t, took < time.Minute, "it has held two followers' proposals for %v", took)
 }

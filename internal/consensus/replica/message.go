@@ -114,7 +114,7 @@ func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
 		&b.count.ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
-		&b.lacksAttestation,
+		&b.lacksAttestation, &b.report.weary,
 	}
 }
 

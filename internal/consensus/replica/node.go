@@ -120,6 +120,7 @@ type Node struct {
 
 	election  election
 	tenure    tenure
+	relief    relief
 	progress  progress
 	reach     reach
 	intake    intake
@@ -248,7 +249,7 @@ func (n *Node) Tick() {
 		n.tickOffers()
 		n.tickPleas()
 		n.tickDropped()
-		n.deposeIfAccused()
+		n.leaveIfOpposed()
 		n.haltIfForked()
 		n.fadeSlack()
 		n.tickCopies()

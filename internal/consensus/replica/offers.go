@@ -31,6 +31,8 @@ type offers struct {
 	excusedTick, largeExcusedTick int64
 	// lateTicks counts up while a proposal is late, and down while none is.
 	lateTicks int64
+	// doublings are those of the last relief, when this leader was first followed.
+	doublings int
 	// newestCommitted is when the newest that is committed was first tried.
 	newestCommitted int64
 	// These say the same of the small and the large ones that are logged. The leader logs each sort in order.

@@ -87,15 +87,16 @@ func TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed(t *testing.T) {
 	}
 }
 
+// Keeper 5 runs an earlier release, so the leader is not relieved first.
 func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
 	c := naming(t, 5)
 	c.divert = func(m Message) bool {
-		if m.From == 1 && m.kind == kindProbe {
-			m.echoTick = 0
+		if m.From == 5 && m.kind == kindBeat {
+			m.beat.report.tellsExtent = false
 			c.flying = append(c.flying, flight{m, c.nowMs})
 			return true
 		}
-		return censor(c.ids...)(m)
+		return c.feignSlowness(m)
 	}
 	if took := c.insist(4*time.Minute, small, 2, 3); took > 3*time.Minute {
 		t.Errorf("nothing was committed in %v", took)

@@ -75,7 +75,8 @@ func (n *Node) isHandover(m Message) bool {
 
 func (n *Node) mayStand(l *link) bool {
 	open := n.ticks-n.election.settledTick >= 2*n.patience()+openTicks
-	return open || n.ticks >= l.reputation.bannedUntilTick && l.reputation.candidacies.has(n.ticks, candidacyBurst, candidacyTicks)
+	isBarred := n.ticks < l.reputation.bannedUntilTick || n.relief.rests(l.id, n.ticks)
+	return open || !isBarred && l.reputation.candidacies.has(n.ticks, candidacyBurst, candidacyTicks)
 }
 
 // grantTerm reports whether a message of a later term may end this one, and charges its sender for that.
