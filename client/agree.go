@@ -52,8 +52,8 @@ type opinion[T any] struct {
 	answer T
 	gist   string
 	err    error
-	// last is set if the keeper is not asked again.
-	last bool
+	// last is set if the keeper is not asked again in this way, and carried if that was through another keeper.
+	last, carried bool
 }
 
 func (o opinion[T]) counts() bool { return o.err == nil || isKeepersRefusal(o.err) }
@@ -100,9 +100,10 @@ type tally[T any] struct {
 	patience time.Duration
 	opinions chan opinion[T]
 	// heard has the latest opinions of each keeper that is asked, newest first. Of those keepers, asking may still give another.
-	heard  map[uint64][]opinion[T]
-	asking int
-	askers sync.WaitGroup
+	heard      map[uint64][]opinion[T]
+	asking     int
+	askers     sync.WaitGroup
+	hasCarrier bool
 }
 
 func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) {
@@ -127,6 +128,8 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 			tiebreakOver = time.After(tiebreakWait)
 		case t.asking == 0 && ctx.Err() == nil:
 			return none, c.explainWitnesses(t.tooFew(len(listed)))
+		case !found && t.isShort(listed):
+			t.askThroughCarrier(ctx, c, listed)
 		}
 		select {
 		case o := <-t.opinions:
@@ -143,6 +146,7 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 			if o, taken := t.loneWord(ctx); taken {
 				return o.answer, o.err
 			}
+			t.askThroughCarrier(ctx, c, listed)
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}
@@ -154,18 +158,23 @@ func (t *tally[T]) askAll(ctx context.Context, keepers []*pb.Keeper, reach func(
 	for _, k := range keepers {
 		if _, asked := t.heard[k.GetId()]; !asked {
 			t.heard[k.GetId()] = nil
-			t.asking++
-			t.askers.Go(func() { t.keepAsking(ctx, k, reach) })
+			t.begin(ctx, k, reach)
 		}
 	}
+}
+
+func (t *tally[T]) begin(ctx context.Context, keeper *pb.Keeper, reach func(*pb.Keeper) *Client) {
+	t.asking++
+	t.askers.Go(func() { t.keepAsking(ctx, keeper, reach) })
 }
 
 // keepAsking asks one keeper until ctx ends, or the client's patience does.
 func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func(*pb.Keeper) *Client) {
 	giveUpAt := time.Now().Add(t.patience)
 	for pauses := retry.Doubling(hedge.LeastDelay, time.Second); ; {
-		o := opinion[T]{keeper: keeper.GetId()}
-		o.answer, o.err = t.ask(ctx, reach(keeper))
+		way := reach(keeper)
+		o := opinion[T]{keeper: keeper.GetId(), carried: way.isCarried()}
+		o.answer, o.err = t.ask(ctx, way)
 		if o.err == nil {
 			o.gist = t.gist(o.answer)
 		} else {
@@ -191,14 +200,18 @@ func boundedPause(err error, patience time.Duration) error {
 	return &pb.Refusal{RetryAfterMs: min(refusalOf(err).GetRetryAfterMs(), patience.Milliseconds())}
 }
 
+// note leaves out a carrier's failure, which says nothing of the keeper, and whatever follows a post's acknowledgement.
 func (t *tally[T]) note(o opinion[T]) {
-	var earlier []opinion[T]
-	if t.lookUp {
-		earlier = t.heard[o.keeper][:min(len(t.heard[o.keeper]), keptOpinions-1)]
-	}
-	t.heard[o.keeper] = append([]opinion[T]{o}, earlier...)
 	if o.last {
 		t.asking--
+	}
+	earlier := t.heard[o.keeper]
+	switch {
+	case o.carried && !o.counts():
+	case t.lookUp:
+		t.heard[o.keeper] = append([]opinion[T]{o}, earlier[:min(len(earlier), keptOpinions-1)]...)
+	case len(earlier) == 0 || earlier[0].err != nil:
+		t.heard[o.keeper] = []opinion[T]{o}
 	}
 }
 

@@ -24,16 +24,23 @@ type ruling[T any] struct {
 	answer T
 	err    error
 	by     []uint64
+	took   time.Duration
 }
 
 func (a appeal[T]) hear(ctx context.Context, c *Client) ruling[T] {
 	ctx, heard := speakers.With(ctx)
+	start := time.Now()
 	answer, err := a.ask(ctx, c)
-	return ruling[T]{answer, err, heard.Keepers()}
+	return ruling[T]{answer, err, heard.Keepers(), time.Since(start)}
 }
 
 // decide returns an answer, or a refusal for which two keepers give the same reason.
 func (a appeal[T]) decide(ctx context.Context, c *Client) (T, error) {
+	r := a.rule(ctx, c)
+	return r.answer, r.err
+}
+
+func (a appeal[T]) rule(ctx context.Context, c *Client) ruling[T] {
 	r := a.hear(ctx, c)
 	if isKeepersRefusal(r.err) && len(r.by) > 0 && !c.isAlone() {
 		r = a.review(context.WithValue(ctx, urgent{}, nil), c, r)
@@ -41,7 +48,7 @@ func (a appeal[T]) decide(ctx context.Context, c *Client) (T, error) {
 	for _, keeper := range r.by {
 		speakers.Note(ctx, keeper)
 	}
-	return r.answer, r.err
+	return r
 }
 
 func (a appeal[T]) review(ctx context.Context, c *Client, last ruling[T]) ruling[T] {

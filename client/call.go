@@ -26,6 +26,9 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 		return callOne(ctx, keeper, request, waitMs, send)
 	}
 	if !c.needsSecondKeeper(request) {
+		if isSeconded(request) {
+			return seconded(ctx, c, ask)
+		}
 		a := appeal[R]{ask: ask}
 		if words[callOf(request)] != proven {
 			a.shownAfter = heldFor(waitMs) + loneWait

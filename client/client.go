@@ -51,7 +51,7 @@ type Options struct {
 	// DebitKeepers is how many keepers must have a debit before PostOrder returns. The default is protocol.DebitKeepers: four of five.
 	// Lower it to pay while more keepers are down. A leader that signs two histories could then have the same funds paid twice.
 	DebitKeepers int
-	// Unconfirmed is told if a hold or a release rests on one keeper's word, since no other could be reached.
+	// Unconfirmed is told if a look-up, a hold or a release rests on one keeper's word, since no other could be reached.
 	Unconfirmed func(keeper uint64)
 }
 

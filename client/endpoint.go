@@ -26,6 +26,8 @@ type target struct {
 	key []byte
 	// stranger is set if any server will do. Nothing is taken from it but what the operator has signed.
 	stranger bool
+	// carrier is set if a keeper stands in for a relay.
+	carrier bool
 }
 
 func (t target) name() string {
@@ -35,9 +37,11 @@ func (t target) name() string {
 	return fmt.Sprint("keeper ", t.id)
 }
 
-// keeper returns the keeper's ID, or 0 for a relay.
+func (t target) passesOn() bool { return t.relay || t.carrier }
+
+// keeper returns the keeper's ID, or 0 if it only passes calls on.
 func (t target) keeper() uint64 {
-	if t.relay {
+	if t.passesOn() {
 		return 0
 	}
 	return t.id
@@ -84,7 +88,7 @@ var (
 
 // unary returns the endpoint's unary calls. At a relay they become questions, and only a keeper's signed answer counts.
 func (e *endpoint) unary() envelope.Caller {
-	if e.relay {
+	if e.passesOn() {
 		return askKeeper
 	}
 	return callPlainly

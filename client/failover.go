@@ -109,7 +109,7 @@ func (c *Client) failover(ctx context.Context, due *deadline, try func(*endpoint
 		if err == nil {
 			c.noteServed(e, failed)
 		}
-		if errors.Is(err, errKeeperGone) {
+		if errors.Is(err, errKeeperGone) && !e.carrier {
 			return c.askOtherRelays(ctx, e, try)
 		}
 		if !Retryable(err) || c.asksOnce(e) {

@@ -28,7 +28,7 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 		request.KnownGeneration = min(r.GetKnownGeneration(), c.cluster.knownGeneration())
 		request.KnownRelays = c.Relays().GetGeneration()
 		response, err := e.unary().Watch(ctx, request)
-		if err == nil && !e.relay {
+		if err == nil && !e.passesOn() {
 			c.signed.noteTime(response.GetNow(), attemptOf(ctx).start)
 		}
 		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})

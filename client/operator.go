@@ -20,7 +20,7 @@ type operatorLookUps interface {
 var operatorService = api.NewOperatorServiceClient(boundEndpoint{}, anyEndpoint, serviceOptions)
 
 func (e *endpoint) operator() operatorLookUps {
-	if e.relay {
+	if e.passesOn() {
 		return e.unary()
 	}
 	return operatorService

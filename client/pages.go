@@ -86,13 +86,13 @@ func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest)
 	if which.GetAll() {
 		return c.agreedAccounts(ctx, which, protocol.Total)
 	}
+	list := func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
+		return keeper.listAccountsOfOneEpoch(ctx, which)
+	}
 	if c.wary {
-		list := func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
-			return keeper.listAccountsOfOneEpoch(ctx, which)
-		}
 		return wholeAnswers(list, true).reach(ctx, c)
 	}
-	return c.listAccountsOfOneEpoch(ctx, which)
+	return seconded(ctx, c, list)
 }
 
 // listAccountsOfOneEpoch starts again if an epoch is settled meanwhile.

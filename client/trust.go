@@ -16,6 +16,10 @@ const (
 	severalKeepers
 	// It is two keepers' word for a [Client.Wary] client, which is what signs or stores anything. Any other only shows it, and takes one's.
 	twoKeepersIfWary
+	// Two keepers must give the same answer, unless only one can be reached.
+	twoIfReachable
+	// The same, but a [Client.Wary] client insists on two.
+	twoIfReachableOrWary
 	// One keeper's word is enough, since nothing of the answer is signed, stored or paid.
 	oneKeeper
 	// A host acts on one keeper's word at once, and has others check it in time to mend the harm.
@@ -36,21 +40,23 @@ var words = map[string]word{
 	"PostOrder":    severalKeepers,
 	"ListAccounts": severalKeepers,
 
-	"Watch":       twoKeepersIfWary, // a host checks it later
-	"GetEpoch":    twoKeepersIfWary,
-	"GetAccount":  twoKeepersIfWary,
-	"GetAccounts": twoKeepersIfWary,
-	"GetHost":     twoKeepersIfWary,
+	"Watch": twoKeepersIfWary, // a host checks it later
 
-	"GetVerdict":    oneKeeper,
-	"GetCommittee":  oneKeeper,
-	"ListHosts":     oneKeeper,
-	"ListHistory":   oneKeeper,
-	"ListStatement": oneKeeper,
-	"ListFigures":   oneKeeper,
-	"ListOrders":    oneKeeper,
-	"StreamFacts":   oneKeeper,
-	"GetProgress":   oneKeeper, // it only orders a validator's queue
+	"GetEpoch":    twoIfReachableOrWary,
+	"GetAccount":  twoIfReachableOrWary,
+	"GetAccounts": twoIfReachableOrWary,
+	"GetHost":     twoIfReachableOrWary,
+
+	"GetVerdict":    twoIfReachable,
+	"GetCommittee":  twoIfReachable,
+	"ListHosts":     twoIfReachable,
+	"ListHistory":   twoIfReachable,
+	"ListStatement": twoIfReachable,
+	"ListFigures":   twoIfReachable,
+	"ListOrders":    twoIfReachable,
+
+	"StreamFacts": oneKeeper,
+	"GetProgress": oneKeeper, // it only orders a validator's queue
 
 	"PostClaim":   checkedLater,
 	"PostOpening": checkedLater,
@@ -82,7 +88,7 @@ var words = map[string]word{
 }
 
 // Wary returns a client whose look-ups of epochs, accounts and hosts two keepers must confirm. Use it for whatever is then signed, stored or paid.
-// Other clients take one keeper's word for those, and so can read settled epochs while only one is up.
+// Other clients take one keeper's word for those if no other answers, and so can read settled epochs while only one is up.
 func (c *Client) Wary() *Client {
 	wary := *c
 	wary.wary = true
@@ -97,7 +103,13 @@ func callOf(request proto.Message) string {
 // needsSecondKeeper reports whether a call must be confirmed before it returns.
 func (c *Client) needsSecondKeeper(request proto.Message) bool {
 	taken := words[callOf(request)]
-	return taken == twoKeepers || taken == twoKeepersIfWary && c.wary
+	return taken == twoKeepers || c.wary && (taken == twoKeepersIfWary || taken == twoIfReachableOrWary)
+}
+
+// isSeconded reports whether a call that needs no second keeper still goes to one.
+func isSeconded(request proto.Message) bool {
+	taken := words[callOf(request)]
+	return taken == twoIfReachable || taken == twoIfReachableOrWary
 }
 
 // callerConfirms reports whether even a refusal is left to the caller to confirm: to a host, or to [Client.PostOrder].

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -87,8 +86,13 @@ func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, co
 			told := proto.CloneOf(truth)
 			lie.Tell(told)
 			liar.says(told)
-			if got, err := lookUp(c.Wary(), t.Context(), new(Q)); err != nil || !proto.Equal(got, truth) {
-				t.Errorf("%T: %s, and the client has %v (%v)", truth, lie.Name, got, err)
+			for _, asker := range []*Client{c, c.Wary()} {
+				if !asker.wary && words[callOf(any(new(Q)).(proto.Message))] == twoKeepersIfWary {
+					continue
+				}
+				if got, err := lookUp(asker, t.Context(), new(Q)); err != nil || !proto.Equal(got, truth) {
+					t.Errorf("%T: %s, and the client has %v (%v)", truth, lie.Name, got, err)
+				}
 			}
 		}
 	}
@@ -306,12 +310,16 @@ func TestOneKeeperWithholdsNoExport(t *testing.T) {
 	})
 }
 
-func TestKnownIssueAnOrderNeedsAWayToTwoKeepers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Hour) })
-		network, mocks := startMocks(t, 5)
-		c, _ := newClient(t, network, mocks, Options{Dial: dialMocks(mocks[:1])})
-		_, err := c.PostOrder(t.Context(), aCredit)
-		knownbug.Want(t, err == nil, "all five keepers serve, and a credit through one gives %v", err)
-	})
+func TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier(t *testing.T) {
+	for _, denies := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Hour) })
+			network, mocks := startMocks(t, 5)
+			mocks[0].denies = func() bool { return denies }
+			c, _ := newClient(t, network, mocks, Options{Dial: dialMocks(mocks[:1])})
+			if _, err := c.PostOrder(t.Context(), aCredit); !Retryable(err) {
+				t.Errorf("a credit on one keeper's word gives %v", err)
+			}
+		})
+	}
 }

@@ -55,8 +55,12 @@ func (c *Client) witness(k *pb.Keeper) *Client {
 
 // AtLeaver is At for a keeper that the client's roster lacks. Its connection ends with ctx.
 func (c *Client) AtLeaver(ctx context.Context, k *pb.Keeper) *Client {
+	return c.atOwnEndpoint(ctx, k, false)
+}
+
+func (c *Client) atOwnEndpoint(ctx context.Context, k *pb.Keeper, carrier bool) *Client {
 	at := c.At(k.GetId())
-	at.pinned = c.cluster.newEndpoint(target{id: k.GetId(), address: k.GetAddress(), key: k.GetKey()})
+	at.pinned = c.cluster.newEndpoint(target{id: k.GetId(), address: k.GetAddress(), key: k.GetKey(), carrier: carrier})
 	context.AfterFunc(ctx, at.pinned.hangUp)
 	return at
 }

@@ -16,6 +16,8 @@
 
 **Cost.** Up to six more small messages for a round of reads among five keepers. A read takes up to two round trips to the second nearest other follower, and under load to the farthest, or one commit. Among three keepers, or with one of five down, a follower that falls silent holds reads once for 1 s. A model tester delayed one of three keepers by 450 ms each way, on one machine: the median look-up at the near follower rose from 0.03 s to 0.87 s, and one client made 8 credits in a row in 16 s instead of 56. None of this was timed on real machines.
 
+**Why three keepers must bear that.** The leader and the far follower can commit with no part for the near one. A liar need show that one nothing of it, so its read can learn of the entry only from the far follower, in a message sent after the read began. The one other way is a lease: the far follower promises to acknowledge only what the near one holds. Then every crash of the near one stops commits until the lease ends, which takes over a round trip. That puts a stall into an ordinary fault to save time in reads, so it was not built. Among five keepers, one far follower holds up no read.
+
 **What stays.** A follower that hears none of the sound keepers which hold an entry, for over 1 s, can still be misled (`TestKnownIssueALeaderMakesLookUpsStale`). It sees just what it would if those were down, and then it must serve.
 
 **Tests.** `TestOneFaultyLeaderMakesNoLookUpStale`, `TestOneFaultyFollowerHoldsUpOneReadAtMost`, `TestReadsGoOnBesideFollowersThatAreDownOrOld`. CI now plays all 13 runs of `TestOneFaultyBuildBreaksNoPromiseAndNoPayout`, in seven of which the faulty keeper leads.

@@ -4,7 +4,7 @@
 
 **It lies about its log, or signs two histories** (`TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit`). Five keepers must commit with two down. So keepers 1, 2 and the liar commit while 4 and 5 are cut off. Then 4, 5 and the liar must commit while 1 and 2 are, and the liar acts as if it had been cut off too. Keepers 4 and 5 get exactly the messages of a run with no liar, so no check or signature helps. A quorum of four would, and would stop the record with two down. Bearing both takes six keepers.
 
-**It gives a false answer to a plain look-up** (`TestKnownIssueOneKeeperFalsifiesAPlainLookUp`). A caller that asks one server and checks nothing cannot be protected by the others. Proofs are there for that. The Go client could ask two keepers for each look-up, at twice the load. That was not tried.
+**It gives a false answer to a plain look-up** (`TestKnownIssueOneKeeperFalsifiesAPlainLookUp`). A caller that asks one server and checks nothing cannot be protected by the others. Proofs are there for that. The Go client [asks two keepers](bug-96d-look-ups-on-one-word.md).
 
 **As leader it feigns slowness,** and so holds posts or knows a challenge early. Whoever adds the last share always knows it first, so only the time can be cut. [That is done](bug-96c-a-slow-leader-is-relieved.md). These attempts came before:
 
@@ -20,6 +20,6 @@
 A model that did not write these arguments checked them by reading. It built none of the fixes below.
 
 - **Lies about its log: holds.** Two quorums of three among five can share only the liar. Asking the other keepers first would make it rarer, but they may really be cut off.
-- **A plain look-up: holds only for a caller that asks one server.** The Go client and the commands need not be such callers. Left to try: use `Client.Wary` for what is only shown too, and compare lists.
+- **A plain look-up: holds only for a caller that asks one server.** The Go client and the commands need not be such callers.
 - **Feigned slowness: a gap.** Followers cannot tell the liar from a slow leader, but a change of leader is safe in both cases and needs no accusation. It suggested the fix: pass the lead on after a few seconds, with no blame, and double that limit whenever the next leader is as slow. It costs a slow network a few elections. Some delay, and some early knowledge of a challenge, must stay.
 - **Leaked outputs: holds.** A keeper could also compute them itself.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -97,9 +98,6 @@ func (n *networkFile) connectDirectly() (*client.Client, error) {
 }
 
 func (n *networkFile) connectWith(options client.Options) (*client.Client, error) {
-	options.Unconfirmed = func(keeper uint64) {
-		slog.Warn("no other keeper can be reached, so this rests on one keeper's word; check it with `assay status` once more answer", "keeper", keeper)
-	}
 	c, err := n.connectToShow(options)
 	if err != nil {
 		return nil, err
@@ -107,11 +105,17 @@ func (n *networkFile) connectWith(options client.Options) (*client.Client, error
 	return c.Wary(), nil
 }
 
-// connectToShow is connectWith for a command that signs, stores and pays nothing by what it reads. One keeper's word is enough for that.
+// connectToShow is connectWith for a command that signs, stores and pays nothing by what it reads. It also works while only one keeper answers.
 func (n *networkFile) connectToShow(options client.Options) (*client.Client, error) {
 	network, err := n.read()
 	if err != nil {
 		return nil, err
+	}
+	var warning sync.Once
+	options.Unconfirmed = func(keeper uint64) {
+		warning.Do(func() {
+			slog.Warn("no other keeper can be reached, so this rests on one keeper's word; check it with `assay status` once more answer", "keeper", keeper)
+		})
 	}
 	return client.New(network, options)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -94,16 +95,34 @@ func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {
+// withForgedVerdicts returns keepers of which the first has false verdicts of epoch 1.
+func withForgedVerdicts(t *testing.T) *keepertest.Cluster {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 3, 1, 2, 3)
 	c.Stop(1)
 	get(0, mendtest.Verdicts.Apply(archiveOf(c.Disk(1)), 1))
 	c.Start(1)
-	outcomeAt := func(id uint64) pb.Outcome {
-		return get(c.Client.PatientlyAt(id).GetVerdict(t.Context(), &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"})).GetVerdict().GetOutcome()
+	return c
+}
+
+func outcomeBy(t *testing.T, c *client.Client) pb.Outcome {
+	return get(c.GetVerdict(t.Context(), &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"})).GetVerdict().GetOutcome()
+}
+
+func TestOneFaultyKeeperFalsifiesNoVerdictForTheClient(t *testing.T) {
+	c := withForgedVerdicts(t)
+	truth := outcomeBy(t, c.Client.PatientlyAt(2))
+	outcomeBy(t, c.Client.PatientlyAt(1)) // the liar serves again
+	for spread := range byte(16) {
+		if said := outcomeBy(t, c.Client.Share(client.Options{Spread: []byte{spread}})); said != truth {
+			t.Errorf("the client took %v for %v", said, truth)
+		}
 	}
-	said, truth := outcomeAt(1), outcomeAt(2)
+}
+
+func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {
+	c := withForgedVerdicts(t)
+	said, truth := outcomeBy(t, c.Client.PatientlyAt(1)), outcomeBy(t, c.Client.PatientlyAt(2))
 	knownbug.WantByChance(t, said == truth, "the client took %v for %v", said, truth)
 }

@@ -84,6 +84,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	})
 	poller.RelaysAfter, k.health.CheckRelays = k.uplink.RelaysAfter, k.uplink.CheckCurrent
 	peerMux.HandleFunc("GET "+uplink.PeerPath, k.uplink.ServePeer)
+	peerMux.HandleFunc("POST "+uplink.CarriedPath, k.uplink.ServeCarried)
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,

@@ -39,7 +39,10 @@ func RecognizeRelay(ctx context.Context) {
 
 // HoldOrder takes the room to decode an order of the given size that came inside a batch.
 func HoldOrder(ctx context.Context, size int) error {
-	return callOf(ctx).grow(int64(size) * orders.DecodedPerByte)
+	if c := callOf(ctx); c != nil {
+		return c.grow(int64(size) * orders.DecodedPerByte)
+	}
+	return nil
 }
 
 // HoldPart takes the room for one part of a stream's answer, until it is released.

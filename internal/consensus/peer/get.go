@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,15 +13,15 @@ import (
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
-// maxAnswerBytes bounds what Get reads. The largest answer is a list of relays.
-const maxAnswerBytes = 1 << 20
+// MaxAnswerBytes bounds what Get and Post read. The largest answer is a list of relays.
+const MaxAnswerBytes = 1 << 20
 
 // ErrUnknownPath is the answer of a keeper whose release does not serve a path.
 var ErrUnknownPath = errors.New("the keeper does not serve this path")
 
 // Get reads one small message from a keeper's Handler, through a Transport's Client.
 func Get(ctx context.Context, client *http.Client, id uint64, path string, into proto.Message) error {
-	return GetUpTo(ctx, client, id, path, into, maxAnswerBytes, bounded.Small)
+	return GetUpTo(ctx, client, id, path, into, MaxAnswerBytes, bounded.Small)
 }
 
 // GetUpTo is Get for a message of at most maxBytes, which fits a room.
@@ -29,6 +30,32 @@ func GetUpTo(ctx context.Context, client *http.Client, id uint64, path string, i
 	if err != nil {
 		return err
 	}
+	return exchange(client, request, into, maxBytes, room)
+}
+
+// Post is Get with a message for the Handler, which reads it with ReadPosted.
+func Post(ctx context.Context, client *http.Client, id uint64, path string, message, into proto.Message) error {
+	body, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(id, path), bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	return exchange(client, request, into, MaxAnswerBytes, bounded.Small)
+}
+
+// ReadPosted reads the message of a Post, which may have at most maxBytes.
+func ReadPosted(r *http.Request, into proto.Message, maxBytes int64) error {
+	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, maxBytes))
+	if err != nil {
+		return err
+	}
+	return bounded.Small.Unmarshal(body, into)
+}
+
+func exchange(client *http.Client, request *http.Request, into proto.Message, maxBytes int64, room bounded.Room) error {
 	response, err := client.Do(request)
 	if err != nil {
 		return err

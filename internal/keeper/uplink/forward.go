@@ -72,16 +72,24 @@ func (s *Service) answerOutOfService(ctx context.Context, r *pb.ForwardRequest, 
 	return group.Wait()
 }
 
-// Ask answers a batch of one, for a client that does not trust what lies between it and this keeper.
+// Ask takes an opening from a client that does not trust what lies between it and this keeper, or a question for another keeper.
 func (s *Service) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
-	if kind, _ := envelope.KindOf(r.GetQuestion()); kind != envelope.Opening {
-		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a keeper takes only an opening as a question; make other calls directly")
+	q := r.GetQuestion()
+	switch kind, err := envelope.KindOf(q); {
+	case kind == envelope.Opening:
+		return s.answerOne(ctx, q)
+	case err == nil && q.GetKeeper() != 0 && q.GetKeeper() != s.ID:
+		return s.carry(ctx, q)
 	}
+	return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "a keeper takes only an opening as a question, or one for another keeper; make other calls directly")
+}
+
+func (s *Service) answerOne(ctx context.Context, q *pb.Question) (*pb.AskResponse, error) {
 	if err := serve.Spend(ctx, questionWork); err != nil {
 		return nil, err
 	}
 	reply := new(pb.AskResponse)
-	err := s.answerAll(ctx, []*pb.Question{r.GetQuestion()}, func(part *pb.ForwardResponse) error {
+	err := s.answerAll(ctx, []*pb.Question{q}, func(part *pb.ForwardResponse) error {
 		reply.Answer, reply.Attestation = part.GetItems()[0].GetAnswer(), part.GetAttestation()
 		return nil
 	})

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/polls"
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -62,11 +63,14 @@ type Service struct {
 	unseal  func([]byte) ([]byte, error)
 	lookUps map[string]lookUpFunc
 	marks   marksCache
+	// These bound the questions that it carries to other keepers, and that they carry to it.
+	carrying, answering *admit.Gate
 }
 
 // New returns a service that starts from the later of the given list of relays and the stored one.
 func New(config Config) *Service {
 	s := &Service{Config: config, unseal: envelope.Unsealer(config.Signer.Network, keys.CeremonyIdentity(config.Signer.Key))}
+	s.carrying, s.answering = admit.NewGate(maxCarried), admit.NewGate(maxCarried)
 	s.lookUps = s.lookUpsByProcedure()
 	s.list.Store(config.Relays)
 	s.load()

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// A client that reaches too few keepers has one of them carry its questions to the others, as a relay would.
+// Each answer is signed by the keeper that gives it, so the carrier can only withhold it.
+
+// isShort reports whether so many of some keepers have failed that the rest are too few to agree.
+func (t *tally[T]) isShort(keepers []*pb.Keeper) bool {
+	hasFailed := func(k *pb.Keeper) bool { return len(t.heard[k.GetId()]) > 0 && !t.hasSpoken(k) }
+	return len(slices.DeleteFunc(slices.Clone(keepers), hasFailed)) < t.needed(len(keepers), nil)
+}
+
+func (t *tally[T]) hasSpoken(k *pb.Keeper) bool {
+	return slices.ContainsFunc(t.heard[k.GetId()], opinion[T].counts)
+}
+
+// askThroughCarrier begins, once, to ask the keepers that have not spoken through one that has.
+func (t *tally[T]) askThroughCarrier(ctx context.Context, c *Client, keepers []*pb.Keeper) {
+	at := slices.IndexFunc(keepers, t.hasSpoken)
+	if t.hasCarrier || at < 0 || c.fileOnly || c.cluster.members.Load().relayed() {
+		return
+	}
+	t.hasCarrier = true
+	carrier := c.atOwnEndpoint(ctx, keepers[at], true)
+	through := func(k *pb.Keeper) *Client {
+		carried := *carrier
+		carried.named = k.GetId()
+		return &carried
+	}
+	for _, k := range keepers {
+		if !t.hasSpoken(k) {
+			t.begin(ctx, k, through)
+		}
+	}
+}
+
+// isCarried reports whether one keeper is to carry the client's questions to another.
+func (c *Client) isCarried() bool { return c.pinned != nil && c.pinned.carrier }

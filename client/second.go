@@ -1,0 +1,35 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// seconded makes a look-up, and repeats it at one more keeper. If the answers differ, all keepers are asked until two agree.
+// One's word stands only if no other answers, so that settled epochs can be read while only one is up.
+func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
+	a := appeal[T]{ask: ask, shownAfter: loneWait}
+	first := a.rule(ctx, c)
+	if first.err != nil || len(first.by) == 0 || c.isAlone() {
+		return first.answer, first.err
+	}
+	asking, cancel := context.WithTimeout(ctx, loneWait+2*first.took)
+	defer cancel()
+	others, done := c.without(slices.Concat(c.route.shunnedKeepers(), first.by))
+	second := a.hear(asking, others)
+	done()
+	if second.err == nil && steadyPart(first.answer) == steadyPart(second.answer) {
+		if answer, firm := blend([]T{first.answer, second.answer}); firm {
+			return answer, nil
+		}
+	}
+	if second.err == nil || isKeepersRefusal(second.err) {
+		return wholeAnswers(ask, true).canvass(ctx, c)
+	}
+	if c.options.Unconfirmed != nil {
+		c.options.Unconfirmed(first.by[0])
+	}
+	return first.answer, nil
+}

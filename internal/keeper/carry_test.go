@@ -1,0 +1,38 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"testing"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestAnOrderNeedsAWayToOnlyOneKeeper(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	narrow := get(client.New(c.Network, client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != c.Network.GetKeepers()[2].GetAddress() {
+			return nil, errors.New("no route")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})).Wary()
+	defer narrow.Close()
+	host := c.Hosts[0].Public()
+	for id, transfer := range map[string]*pb.Transfer{"credit": {Host: host, Credit: 1}, "debit": {Host: host, Debit: 1}} {
+		seen := get(narrow.GetSettings(t.Context(), new(pb.GetSettingsRequest))).GetIndex()
+		order := c.Operator.Order(&pb.Order{Id: id, Epoch: 1, SeenIndex: seen, Transfers: []*pb.Transfer{transfer}})
+		if _, err := narrow.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order}); err != nil {
+			t.Errorf("the %s gives %v", id, err)
+		}
+	}
+	if accounts := get(narrow.WeightedAccounts(t.Context())); len(accounts) != len(c.Hosts) {
+		t.Errorf("it lists %d accounts", len(accounts))
+	}
+	if open := get(narrow.Watch(t.Context(), new(pb.WatchRequest))).GetEpoch(); open.GetNumber() != 1 {
+		t.Errorf("the open epoch is %v", open)
+	}
+}

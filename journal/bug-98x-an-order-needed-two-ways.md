@@ -1,0 +1,13 @@
+# An order needed a way to two keepers
+
+**Found by** two cases of a model tester, which failed once orders took two keepers' word.
+
+**How it showed.** With all keepers sound, `assay credit` exited with 3 on a machine that reached only one.
+
+**Cause.** A second keeper's word could only come over a connection to it, or through a relay.
+
+**Fix.** A keeper passes a question that names another on to that one, and returns its signed answer, as a relay does. The client asks so once too many keepers have failed for the rest to agree, or after 3 s. Doing it at each failure lost: with one keeper down, every host would have another dial it.
+
+**Cost.** A handshake between the keepers for each question, of which a keeper carries 8 at a time. An answer may have 1 MiB. Both keepers need this release. A recovery of the operator's key still needs a way to two.
+
+**Tests.** `TestAnOrderNeedsAWayToOnlyOneKeeper` fails without the fix. `TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier` has the carrier answer in their place.
