@@ -119,7 +119,7 @@ func (f *keeperFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return errors.Join(err, api.Close(), k.Close())
 	}
-	if err := k.Run(cmd.Context(), api, peers); err != nil {
+	if err := k.Run(k.AfterLastReport(cmd.Context()), api, peers); err != nil {
 		return exitError{exitBadAnswer, fmt.Errorf("keeper %d halted: %w", k.ID(), err)}
 	}
 	return nil

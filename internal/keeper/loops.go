@@ -30,6 +30,23 @@ func (k *Keeper) propose(ctx context.Context) error {
 	}
 }
 
+// longestLastReport is how long a keeper that is told to stop waits for its last heartbeat.
+const longestLastReport = time.Second
+
+// AfterLastReport returns a context for Run. It ends after ctx, once the record has heard of this keeper's service so far.
+// Otherwise a restart of all keepers in turn would count as an outage.
+func (k *Keeper) AfterLastReport(ctx context.Context) context.Context {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer stop()
+		reported, end := k.core.ReportService(), time.Now().Add(longestLastReport)
+		for !reported() && k.health.Moment().Ready() && time.Now().Before(end) {
+			time.Sleep(core.MaxPause)
+		}
+	})
+	return running
+}
+
 // archiveSettled moves settled epochs from memory and the log to the archive.
 func (k *Keeper) archiveSettled(ctx context.Context) error {
 	for ctx.Err() == nil {

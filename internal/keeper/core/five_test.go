@@ -18,18 +18,16 @@ type five struct {
 	// A keeper that is stuck applies nothing.
 	stuck [5]bool
 	log   []replica.Entry
+	net   *ledgertest.Net
 }
 
 // newFive returns keepers whose work phase of two minutes has just begun, with some of them cut off from the start.
 func newFive(t *testing.T, cutOff ...int) *five {
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Tune: func(p *pb.Params) { p.WorkMs = 120_000 }})
-	f := new(five)
+	f := &five{net: n}
 	for i := range f.keepers {
 		f.moments[i] = leading
-		f.keepers[i] = newKeeper(core.Config{
-			ID: uint64(i + 1), Network: n.Network, Genesis: n.Genesis, Combine: ledgertest.Combine,
-			Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
-		}, memdisk.New())
+		f.start(i)
 	}
 	for _, i := range cutOff {
 		f.moments[i].Leader = 0
@@ -38,6 +36,15 @@ func newFive(t *testing.T, cutOff ...int) *five {
 		f.run(core.MaxPause)
 	}
 	return f
+}
+
+// start puts a keeper in a place that has applied nothing yet.
+func (f *five) start(i int) {
+	f.moments[i].Applied = 0
+	f.keepers[i] = newKeeper(core.Config{
+		ID: uint64(i + 1), Network: f.net.Network, Genesis: f.net.Genesis, Combine: ledgertest.Combine,
+		Sign: func(*pb.Roster, []byte) ([]byte, error) { return []byte("partial"), nil },
+	}, memdisk.New())
 }
 
 func (f *five) epoch() *pb.Epoch { return f.keepers[0].View().Summary() }
@@ -118,5 +125,29 @@ func TestOneFaultyLeaderSealsNothingAheadOfAPostThatFollowersPleadFor(t *testing
 	f.run(time.Minute)
 	if e := f.epoch(); e.GetSealAt() <= loggedAt || e.GetSealedAt() == 0 || e.GetAttempt() > 0 {
 		t.Errorf("the post was logged at %d, and the epoch is {%v}", loggedAt, e)
+	}
+}
+
+func TestARollingRestartIsNoOutage(t *testing.T) {
+	f := newFive(t)
+	f.run(95 * time.Second)
+	for entries := len(f.log); len(f.log) == entries; {
+		f.run(core.MaxPause)
+	}
+	f.run(2 * time.Second)
+	for i := range f.keepers {
+		reported := f.keepers[i].ReportService()
+		for waited := time.Duration(0); !reported(); waited += core.MaxPause {
+			if waited > time.Second/2 {
+				t.Fatalf("keeper %d does not report", i+1)
+			}
+			f.run(core.MaxPause)
+		}
+		f.start(i)
+		f.run(time.Second / 4)
+	}
+	f.run(30 * time.Second)
+	if e := f.epoch(); e.GetOutageMs() > 0 || e.GetSealedAt() == 0 {
+		t.Errorf("the seal has moved: {%v}", e)
 	}
 }

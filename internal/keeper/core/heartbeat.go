@@ -26,10 +26,6 @@ const (
 	// Hosts plan by how long their posts take, so a log that is slow all the time still serves them.
 	// A heartbeat may take a hitch more than slowdown times what the last one took.
 	slowdown = 2
-	// RetryWhenFull is how long a host stays away after its post has found no room.
-	RetryWhenFull = 3 * time.Second
-	// Anyone can overload a keeper, so that prolongs an epoch by at most this many of its validation and escalation windows.
-	overloadWindows = 2
 )
 
 // pulse is what a keeper knows of its own service. All but the fences and the atomic values belong to Step.
@@ -38,9 +34,7 @@ type pulse struct {
 	queued, submitted fence
 	// failedSince is the record time at which the earliest post was submitted that has been given up since the last Step, or nil.
 	failedSince atomic.Pointer[int64]
-	// refused is set when a known host's post finds no room. The keeper is then full until fullUntil.
-	refused   atomic.Bool
-	fullUntil time.Duration
+	overload    overload
 	// spans are its latest times of service, oldest first. The last grows while serving is set.
 	spans   []span
 	serving bool
@@ -50,6 +44,8 @@ type pulse struct {
 	// lookedAt is the moment of the last Step, and sawTime the record time of the last in which it served.
 	lookedAt time.Duration
 	sawTime  atomic.Int64
+	// owed is the record time up to which it must report at once.
+	owed atomic.Int64
 	// underWay holds the heartbeats that have not been applied, oldest first.
 	underWay []*beat
 	sentAt   time.Duration
@@ -128,8 +124,21 @@ func (p *pulse) overdue(b *beat, now time.Duration, view *ledger.View) bool {
 	return b.waitsSince != 0 && now-b.waitsSince > p.patience(view)
 }
 
-// Refused notes that a known host's post has found no room.
-func (c *Core) Refused() { c.pulse.refused.Store(true) }
+// ReportService has the next Step send a heartbeat, since a keeper that stops forgets the service that it has not reported.
+// It returns what tells whether nothing is left to wait for.
+func (c *Core) ReportService() (reported func() bool) {
+	until := c.pulse.sawTime.Load()
+	c.pulse.owed.Store(until)
+	return func() bool {
+		view := c.View()
+		return !c.isHeard(view) || view.Phase() == pb.Phase_PHASE_WAITING || view.Heard(c.config.ID) >= until
+	}
+}
+
+// isHeard reports whether the record takes this keeper's heartbeats.
+func (c *Core) isHeard(view *ledger.View) bool {
+	return protocol.FindKeeper(view.Roster().GetKeepers(), c.config.ID) != nil && !view.Upgrading()
+}
 
 // slackOf returns how much time hosts are sure to leave before a deadline.
 func slackOf(view *ledger.View) time.Duration {
@@ -160,18 +169,17 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 			c.send(b, heard, now.Now)
 		}
 	}
-	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), c.config.ID) != nil
 	until := max(p.servedUntil(), p.awayUntil)
 	// A keeper that applies nothing may not have seen the epoch begin.
 	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !now.Lagging
-	if !inRoster || view.Upgrading() || waiting || until <= reported {
+	if !c.isHeard(view) || waiting || until <= reported {
 		return MaxPause
 	}
 	untilDue := millis(min(p.nextReport(view, reported)-now.Record, MaxPause.Milliseconds()))
 	// Word of the challenge goes at once, unless a majority has served since, and a gap in this keeper's service would get ahead of theirs.
 	served := view.Summary().GetServedUntil()
 	hurries := justTold && (served <= p.telling.stamp || !p.hasGap(reported, served))
-	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !hurries {
+	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !hurries && reported >= p.owed.Load() {
 		return wait
 	}
 	b := &beat{until: until}
@@ -223,17 +231,21 @@ func nextBeat(view *ledger.View, last int64) int64 {
 
 // serves reports whether a known host's post that came now would be taken to the log in its usual time.
 func (c *Core) serves(now Moment, view *ledger.View) bool {
+	p, works := &c.pulse, c.works(now, view)
+	full := p.overload.note(now, view.Summary(), works && !p.wasPaused(now, view))
+	return works && !full
+}
+
+// works reports whether the keeper would serve if it had room.
+func (c *Core) works(now Moment, view *ledger.View) bool {
 	p := &c.pulse
-	if p.refused.Swap(false) && mayProlong(view.Summary(), now.Record) {
-		p.fullUntil = now.Now + RetryWhenFull
-	}
 	overdue := func(b *beat) bool { return p.overdue(b, now.Now, view) }
 	logs := now.Ready() && now.Now-c.ticker.movedAt <= p.patience(view) && !slices.ContainsFunc(p.underWay, overdue)
 	if c.config.Proofs.Stalled() {
 		// It lags for this only while another keeper can store proofs. Its hosts are then served there, even if most keepers are cut off.
 		return logs && now.Lagging && len(now.Working) > 0
 	}
-	return logs && !now.Lagging && !now.OutOfService && now.Now >= p.fullUntil
+	return logs && !now.Lagging && !now.OutOfService
 }
 
 // hasTimedLog reports whether the keeper knows how long its log takes, and has a probe find out if not.
@@ -250,12 +262,6 @@ func (c *Core) hasTimedLog(now time.Duration) bool {
 		p.lastTook, p.probe = max(now-p.probe.waitsSince, 1), nil
 	}
 	return p.lastTook > 0
-}
-
-// mayProlong reports whether overload may still add to an epoch.
-func mayProlong(e *pb.Epoch, now int64) bool {
-	addedMs := e.GetOutageMs() + now - e.GetServedUntil()
-	return addedMs < overloadWindows*(e.GetParams().GetValidationMs()+e.GetParams().GetEscalationMs())
 }
 
 // noteLandings forgets the heartbeats that the record has, and times them.

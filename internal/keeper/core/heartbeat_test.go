@@ -267,3 +267,35 @@ func TestAShortPauseMovesTheSealOnlyIfItSpansIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageUsesUpNoneOfTheTimeThatOverloadMayAdd(t *testing.T) {
+	const length = time.Minute
+	for name, outage := range map[string]func(*rig){
+		"a pause": func(r *rig) { r.now.Now += length },
+		"no leader": func(r *rig) {
+			r.now.Leader = 0
+			r.work(length)
+			r.now.Leader = 1
+		},
+		"a hung log": func(r *rig) {
+			r.delay = time.Hour
+			r.work(length)
+			r.delay = 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(10 * time.Second)
+			r.runUntil(pb.Phase_PHASE_VALIDATION, time.Minute)
+			outage(r)
+			r.each = r.Refused
+			r.work(55 * time.Second)
+			if r.View().Number() != 1 {
+				t.Error("the epoch did not wait for the crowd")
+			}
+			r.work(45 * time.Second)
+			if r.View().Number() == 1 {
+				t.Errorf("the epoch still waits: {%v}", r.View().Summary())
+			}
+		})
+	}
+}
