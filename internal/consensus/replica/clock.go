@@ -21,6 +21,8 @@ const (
 	// age, and to any at all after keepMs.
 	ageDivisor = 16
 	keepMs     = 2000
+	// A follower that is over nearMs from its leader's record time moves driftMs a second towards it.
+	nearMs, driftMs = MaxClockErrorMs / 2, 1
 )
 
 // peerClock follows another keeper's wall clock by the local monotonic one,
@@ -116,6 +118,19 @@ func (n *Node) readClocks() (nowMs int64, agreed bool) {
 	clocksMs := mono + n.time.offsetMs // guard: agreed-time
 	n.ceiling.raise(clocksMs, mono)
 	return n.runOn(clocksMs, mono, agreed), agreed
+}
+
+// followLeadersTime keeps a follower's record time near its leader's. Where the clocks leave a range, each keeper's runs
+// at the rate of its own clock, so they would part without bound. The step is slight, as the leader may be faulty.
+func (n *Node) followLeadersTime() {
+	if n.ticks%ticksASecond != 0 || !n.isVoter(n.leader) {
+		return
+	}
+	c := &n.link(n.leader).clock
+	_, mono := n.cfg.Clock()
+	if apart := c.recordOffsetMs - n.time.offsetMs; c.fresh(mono) && c.knowsRecord && max(apart, -apart) > nearMs {
+		n.time.offsetMs += min(max(apart, -driftMs), driftMs)
+	}
 }
 
 // learnTime lets a keeper that has started tell the right clocks from the wrong by the record time of one that

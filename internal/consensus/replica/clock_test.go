@@ -165,3 +165,27 @@ func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
 	c.keepers[2].skewMs = 0
 	c.expectTrueStamp(1)
 }
+
+func TestABareMajorityRunsOnThoughOneClockDrifts(t *testing.T) {
+	for _, keepers := range []int{2, 3} {
+		for _, drift := range []int64{500, -500} {
+			t.Run(fmt.Sprintf("%d keepers, and the leader gains %d ppm", keepers, drift), func(t *testing.T) {
+				t.Parallel()
+				c := running(t, keepers)
+				c.stop(c.ids[2:]...)
+				c.keepers[1].driftPPM = drift
+				term := c.keepers[1].Status().Term
+				for range 70 {
+					c.run(time.Minute)
+					c.commit(1)
+				}
+				if apart := c.keepers[1].Now() - c.keepers[2].Now(); max(apart, -apart) > MaxClockErrorMs {
+					t.Errorf("their record times are %d ms apart", apart)
+				}
+				if s := c.keepers[2].Status(); s.Term != term {
+					t.Errorf("a sound leader was deposed: %+v", s)
+				}
+			})
+		}
+	}
+}

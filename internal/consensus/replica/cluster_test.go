@@ -42,10 +42,12 @@ type member struct {
 	backup  *memdisk.Disk
 	journal *journal
 	skewMs  int64
-	phaseMs int64
-	paused  bool
-	stalled bool   // its writes never finish
-	out     Output // the latest
+	// driftPPM is how many parts in a million both its clocks run fast.
+	driftPPM int64
+	phaseMs  int64
+	paused   bool
+	stalled  bool   // its writes never finish
+	out      Output // the latest
 	// stored has its attestations.
 	stored []byte
 
@@ -103,7 +105,10 @@ func (c *cluster) start(ids ...uint64) {
 		k.unapplied = nil
 		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(TickInterval.Milliseconds())
 		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{})), Attestations: k.stored}
-		cfg.Clock = func() (int64, int64) { return epochMs + c.nowMs + k.skewMs, c.nowMs }
+		cfg.Clock = func() (int64, int64) {
+			mono := c.nowMs + c.nowMs*k.driftPPM/1e6
+			return epochMs + mono + k.skewMs, mono
+		}
 		copy(cfg.Seed[:], appendWords(nil, c.rand.Uint64()))
 		k.Node = must(NewNode(cfg))
 	}

@@ -224,6 +224,7 @@ func (n *Node) Tick() {
 		if n.writes.tick(n.ticks); n.ticks-n.writes.writtenTick > deadDiskTicks {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
+		n.followLeadersTime()
 		_, n.time.agreed = n.readClocks()
 		n.time.tripMs = n.roundTripMs()
 		if n.leader != raft.None {
