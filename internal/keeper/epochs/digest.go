@@ -80,22 +80,17 @@ func (d *Digests) Orders(number uint64, from, limit int) (listed []*pb.OrderSumm
 	return slices.Clone(listed[min(from, len(listed)):min(from+limit, len(listed))]), err
 }
 
-func (d *Digests) storedOrders(e stored, from, limit int) (listed []*pb.OrderSummary, _ error) {
-	place := 0
-	for r, err := range scan[pb.OrderSummary](e, numberKey(sectionDigest, 1)) {
-		switch {
-		case err != nil:
-			return nil, err
-		case r.value.GetStamp() == 0:
-			// Version 5 stored the orders from before an upgrade with no time, and some with no parts or sums.
-			return nil, errNoDigest
-		case place >= from && len(listed) < limit:
-			listed = append(listed, r.value)
-		}
-		place++
-		d.Decoded++
+func (d *Digests) storedOrders(e stored, from, limit int) ([]*pb.OrderSummary, error) {
+	switch first, err := page[pb.OrderSummary](e, numberKey(sectionDigest, 1), 1); {
+	case err != nil || len(first) == 0:
+		return nil, err
+	case first[0].GetStamp() == 0:
+		// Version 5 stored the orders from before an upgrade first, with no time, and some with no parts or sums.
+		return nil, errNoDigest
 	}
-	return listed, nil
+	listed, err := page[pb.OrderSummary](e, numberKey(sectionDigest, uint64(from)+1), limit)
+	d.Decoded += 1 + len(listed)
+	return listed, err
 }
 
 func (d *Digests) recalledOrders(e stored) ([]*pb.OrderSummary, error) {
