@@ -14,6 +14,9 @@ The testers, who are models, listed what they suspected and had no time to show.
 | `AWS_PROFILE` hid a bucket's credentials. | The library reads it unless a profile is named. | `default` is named, as the docs say. | `TestAProfileInTheEnvironmentHidesNoCredentials` |
 | After an outage of over twice the validation and escalation windows, the epoch did not wait for the crowd that came back. | Outages counted against what overload may add. | A keeper counts only the delay that came while it worked. One that restarts counts anew. | `TestAnOutageUsesUpNoneOfTheTimeThatOverloadMayAdd` |
 | A quick rolling restart moved the seal, as an outage. | Each keeper forgot up to 15 s of service that it had not reported. | On a signal it first logs a heartbeat, for at most 1 s. The election after a leader's stop is still a real gap. | `TestARollingRestartIsNoOutage` |
+| One keeper logged a claim for an invented challenge, or a ballot that fits no seal. Both verifiers stopped there, named nobody, and checked nothing after it. | They took a command that counts for nothing for a broken history. | They name the batch's keeper and go on, and anything worse is reported first. The exit code stays 1: a majority that drops a claim and keeps the votes can make the same export. A false ruling still stops the audit, and names its keeper. | `TestAStrayCommandNamesItsKeeperAndHidesNothing`, `strays.test.ts` |
+| With two keepers, or two of three, a leader whose clock gained 500 ppm stopped the record after 66 minutes. | Between two clocks, each keeper's record time ran at its own rate. | A follower that is over 250 ms from its leader's time moves 1 ms a second towards it, within the range of the clocks. So a faulty leader can shift the time by 0.1% while it is needed for a majority. Keepers with no leader still part. | `TestABareMajorityRunsOnThoughOneClockDrifts` |
+| Any page of `ListOrders` decoded all of an epoch's orders. | It looked through all for those of an upgrade. | Those come first, so it reads one, and then the page. | `TestAPageOfOrdersDecodesNoOthers` |
 | Three warnings about the host's folder had no `advice`. | | They have. | none |
 
 ## Leads that another fix removed

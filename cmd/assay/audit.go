@@ -109,7 +109,11 @@ func printAudit(w io.Writer, r *audit.Report) {
 		if e.Pruned {
 			done = "recounted without its opening proofs"
 		}
-		fmt.Fprintf(w, "\nEpoch %d, %s: no discrepancy.\n", e.Number, done)
+		found := "no discrepancy"
+		if e.Stray != "" {
+			found = "its results follow from its log, but see " + e.Stray
+		}
+		fmt.Fprintf(w, "\nEpoch %d, %s: %s.\n", e.Number, done, found)
 		if e.Upgraded {
 			fmt.Fprintf(w, "  It was upgraded to rules %d while it was open.\n", e.Rules)
 		} else {

@@ -133,15 +133,16 @@ func TestALateBallotIsLoggedOnlyForANewValidVoteOnceRefusalsHaveFilledTheRecord(
 	wantPaidInFull(t, n.Settle(), true, h)
 }
 
+func heap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
 func TestALateVoteTakesFewBytes(t *testing.T) {
 	const hosts, mostBytes = 1000, 16
-	heap := func() int64 {
-		var m runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&m)
-		return int64(m.HeapAlloc)
-	}
 	n, queue := sealedQueue(t, hosts)
 	n.Stalled = true
 	n.Log(queue...)

@@ -1,7 +1,7 @@
 // The fate of each vote, and its effect.
 import { Fate, type Ballot } from "../gen/assay/v1/record_pb.js";
 import type { Court } from "./court.js";
-import { demand } from "./errors.js";
+import { demand, demandFit } from "./errors.js";
 import { HASH_BYTES, at, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { MAX_VOTES } from "./limits.js";
@@ -23,7 +23,7 @@ export function checkBallot({ round, votes, briefsHash, claims, choices, checks 
 export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array, keeper: bigint): void {
   const row = court.sealed.rowOf(ballot);
   const round = court.rounds[ballot.round - 1]?.round;
-  demand(round, "the epoch has no second committees");
+  demandFit(round, "the epoch has no second committees");
   const votes = round
     .decodeVotes(ballot.votes)
     .map((vote) => ({ ...vote, fate: fateOf(court, round.number, row, vote) }));
@@ -31,7 +31,7 @@ export function castBallot(court: Court, ballot: Ballot, hash: Uint8Array, keepe
   if (!same(ballot.briefsHash, briefsHashOf(court, round, claims))) {
     const calls = new Set(round.number === 1 ? [] : claims.map((claim) => court.trials[claim]?.calledIn ?? 0n));
     const overtaken = [...calls].some((index) => same(ballot.briefsHash, briefsHashOf(court, round, claims, index)));
-    demand(overtaken, "it rests on briefs that the record never had");
+    demandFit(overtaken, "it rests on briefs that the record never had");
     if (court.sealed.books.rules >= 4) return;
   }
   const committeeOf = ({ claim }: Vote) => court.trials[claim]?.[round.number === 1 ? "first" : "second"];

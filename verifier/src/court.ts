@@ -3,7 +3,7 @@ import { Basis, Outcome, type Ballot, type Call, type Opening, type Ruling } fro
 import { castBallot } from "./ballots.js";
 import { FIRST_SLOTS, quorum } from "./draw.js";
 import { lostQuorumToLateness } from "./duties.js";
-import { demand } from "./errors.js";
+import { demand, demandFit } from "./errors.js";
 import { at, same } from "./frame.js";
 import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
 import { FIRST_VOTED_SAMPLE, Round } from "./round.js";
@@ -91,7 +91,7 @@ export class Court {
     const { books, deadlines } = this.sealed;
     const trial = at(this.trials, this.sealed.claimOf(opening));
     const failed = ALL_SAMPLES.filter((sample) => hasFailed(trial.params, shortOutput(opening.outputs, sample))).length;
-    demand(failed <= (books.rules >= 4 ? MOST_FAILED : 0), `the module failed on ${failed} of its samples`);
+    demandFit(failed <= (books.rules >= 4 ? MOST_FAILED : 0), `the module failed on ${failed} of its samples`);
     if (trial.opened || trial.closed) return;
     trial.opened = { ...opening, at: books.now };
     trial.hasFailedSample = failed > 0;

@@ -53,6 +53,10 @@ async function recount(path: string, networkFile: string, withoutOpenings: boole
   try {
     for await (const verified of verifyPath(path, { network, withoutOpenings })) {
       report.epochs.push(describe(verified));
+      if (verified.stray) {
+        report.ok = false;
+        report.discrepancy ??= `epoch ${verified.epoch.number}: ${verified.stray}; it changes no result`;
+      }
       if (verified.linked) continue;
       const from = "its weights, balances and settings, and which keys may sign";
       report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before: ${from}`);

@@ -11,7 +11,7 @@ import { mayMove } from "./classes.js";
 import { Court } from "./court.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
-import { Discrepancy, demand, within } from "./errors.js";
+import { Discrepancy, Stray, demand, demandFit, within } from "./errors.js";
 import { checkFields } from "./fields.js";
 import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
@@ -60,6 +60,8 @@ type Stage =
 export class Replay {
   /** Set by the entry that settles the epoch. */
   result?: Recount;
+  /** Names the first stray command. */
+  stray?: string;
   stage: Stage = { phase: "waiting" };
   /** Set while the upgrade to rules 5 has the epoch stopped. */
   closeOut?: CloseOut;
@@ -119,7 +121,7 @@ export class Replay {
     ripen(books, books);
     const commands = batch.commands.map(({ kind }, i) => ({ kind, i, last: kind.case === "ballot" }));
     if (books.rules >= 3) commands.sort((a, b) => Number(a.last) - Number(b.last));
-    for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.run(kind));
+    for (const { kind, i } of commands) within(`command ${i} (${kind.case})`, () => this.runPastStray(kind));
     books.addSigners();
     const court = this.stage.phase === "court" ? this.stage.court : undefined;
     if (court instanceof Court) court.endEntry();
@@ -240,6 +242,16 @@ export class Replay {
     this.enter({ phase: "sealed", seal, selection });
   }
 
+  /** From version 5 a batch is signed, so a stray command names its keeper, and the recount goes on. */
+  private runPastStray(kind: pb.Command["kind"]): void {
+    try {
+      this.run(kind);
+    } catch (error) {
+      if (!(error instanceof Stray) || this.version < 5) throw error;
+      this.stray ??= `entry ${this.books.index}: keeper ${this.keeper} logged a stray command (${kind.case}): ${error.message}`;
+    }
+  }
+
   private run(kind: pb.Command["kind"]): void {
     switch (kind.case) {
       case "claim":
@@ -290,7 +302,7 @@ export class Replay {
     const { books } = this;
     this.demandSigned(claim.host, hashes.claimHash(books.networkId, claim), claim);
     if (claim.epoch < books.epoch || this.outdated) return;
-    demand(
+    demandFit(
       claim.epoch === books.epoch && this.challenges.has(hex(claim.challenge)),
       "the log never made its challenge",
     );
@@ -302,7 +314,7 @@ export class Replay {
     this.demandSigned(opening.host, hashes.openingHash(this.books.networkId, opening), opening);
     checkProof(this.books, this.version, opening, this.briefHashes !== undefined);
     this.inCourt(opening.epoch, (court) => {
-      demand(court instanceof OldCourt || isWide(opening) === this.summary.wideOpenings, "it is in another layout");
+      demandFit(court instanceof OldCourt || isWide(opening) === this.summary.wideOpenings, "it is in another layout");
       if (mayPost(this.books, opening.host, opening)) court.open(opening);
     });
   }
@@ -363,10 +375,10 @@ export class Replay {
   /** Runs a host's command that needs the seed, unless it is left over from an earlier epoch or version. */
   private inCourt(epoch: bigint, run: (court: AnyCourt) => void): void {
     if (epoch < this.books.epoch) return;
-    demand(!this.closeOut, "the epoch is stopped");
+    demandFit(!this.closeOut, "the epoch is stopped");
     if (this.outdated) return;
     const court = this.courtOf(epoch);
-    demand(court, `epoch ${epoch} has no seed yet`);
+    demandFit(court, `epoch ${epoch} has no seed yet`);
     run(court);
   }
 

@@ -5,7 +5,7 @@ import type { Books } from "./books.js";
 import { bondOf, type Selection } from "./claims.js";
 import { ServedDeadlines, type Deadlines } from "./deadlines.js";
 import type { Table } from "./draw.js";
-import { demand } from "./errors.js";
+import { demandFit } from "./errors.js";
 import { EMPTY, at, hex, same } from "./frame.js";
 import { chainPayout } from "./hashes.js";
 import { StampedDeadlines } from "./rules4/deadlines.js";
@@ -107,20 +107,20 @@ export class Sealed {
 
   /** The index of an opening's claim. No honest keeper logs an opening that fails these checks. */
   claimOf({ sealId, host, score, root }: pb.Opening): number {
-    demand(same(sealId, this.seal.id), "it names another seal");
+    demandFit(same(sealId, this.seal.id), "it names another seal");
     const index = this.claims.get(hex(host)) ?? -1;
     const claim = this.selection.claims[index];
-    demand(claim?.score === score && same(claim.root, root), "it opens no sealed claim");
+    demandFit(claim?.score === score && same(claim.root, root), "it opens no sealed claim");
     return index;
   }
 
   /** The row of a ballot's signer. No honest keeper logs a ballot that fails these checks. */
   rowOf({ sealId, validator, seat }: pb.Ballot): number {
-    demand(same(sealId, this.seal.id), "it names another seal");
+    demandFit(same(sealId, this.seal.id), "it names another seal");
     const row = this.rows.get(hex(validator));
-    demand(row !== undefined, "its signer has no weight");
+    demandFit(row !== undefined, "its signer has no weight");
     const { offset, weight } = at(this.table.rows, row);
-    demand(seat?.offset === offset && seat.weight === weight, "it names another seat than its signer's");
+    demandFit(seat?.offset === offset && seat.weight === weight, "it names another seat than its signer's");
     return row;
   }
 

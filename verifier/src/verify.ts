@@ -26,6 +26,8 @@ export interface Verified extends Recount {
   network: pb.Network;
   /** Whether its first checkpoint was tied to the genesis or to the epoch before. */
   linked: boolean;
+  /** Names its first stray command. */
+  stray: string | undefined;
 }
 
 /** Verifies an export, or each in a folder, as epochs of one network. */
@@ -73,6 +75,17 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
   const books = within("the first checkpoint", () => new Books(network, before));
   within("the first checkpoint", () => checkHolders(books));
   const replay = within("the first checkpoint", () => new Replay(books, known.briefHashes));
+  try {
+    return { ...(await recount(replay, reader, network, known)), network, linked, stray: replay.stray };
+  } catch (error) {
+    if (error instanceof Discrepancy && replay.stray) error.message += `; and before that, ${replay.stray}`;
+    throw error;
+  }
+}
+
+/** Applies an export's entries, and compares all its later items with the result. */
+async function recount(replay: Replay, reader: Reader, network: pb.Network, known: Known): Promise<Recount> {
+  const { books } = replay;
   for await (const entry of reader.all("entry")) within(`entry ${entry.index}`, () => replay.apply(entry));
   const summary = await reader.one("epoch");
 
@@ -89,7 +102,7 @@ export async function verifyExport(reader: Reader, known: Known): Promise<Verifi
     "its operator's keys are not those of the network file",
   );
   await reader.end();
-  return { ...result, network, linked };
+  return result;
 }
 
 /** Checks what a first checkpoint can show by itself of who may sign. */

@@ -45,6 +45,14 @@ function goodbye(epochsAhead: bigint, stranger = false): Maker {
   };
 }
 
+const inventedClaim: Maker = ({ books, hosts, replay }) => {
+  const host = at(hosts, 1);
+  const posted = replay.pool.claimOf(host.key);
+  if (!posted) return undefined;
+  const value = { ...posted, signer: EMPTY, challenge: posted.challenge.map(() => 1) };
+  return { case: "claim", value: { ...value, signature: host.sign(hashes.claimHash(books.networkId, value)) } };
+};
+
 /** A ballot in the form of another version than its batch's. */
 function ballotOfVersion(version: number): Maker {
   return (scene) => {
@@ -125,10 +133,12 @@ const closing: Maker = ({ books: { epoch }, keeper }) => ({
 
 const PASSED_OVER = 0;
 const NAMED = 1;
+/** Named with its keeper, and the epoch is still recounted. */
+const STRAY = 2;
 const rosterSignature = ({ operator, books }: Scene) =>
   operator.sign(hashes.orderedRosterHash(books.networkId, books.roster));
 
-const strays: [version: number, name: string, exitCode: number, make: Maker][] = [
+const strays: [version: number, name: string, fate: number, make: Maker][] = [
   [1, "a goodbye", NAMED, goodbye(0n)],
   [1, "a ballot with a hash of its briefs", NAMED, ballotOfVersion(2)],
   [1, "an order at once", NAMED, order(({ books }) => ({ params: books.params, atOnce: true }))],
@@ -211,7 +221,9 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [5, "a ruling on an accepted claim", PASSED_OVER, ruling({})],
   [5, "a ruling in another keeper's name", NAMED, ruling({ keeper: 99n })],
   [5, "a false ruling on an accepted claim", NAMED, ruling({ clean: encodeSamples([]), wrong: true, sample: 3 })],
-  [5, "a ballot on a false brief", NAMED, ballot(() => ({ briefsHash: IDENTITY }))],
+  [5, "a claim for an invented challenge", STRAY, inventedClaim],
+  [5, "a ballot for another seal", STRAY, ballot(() => ({ sealId: IDENTITY }))],
+  [5, "a ballot on a false brief", STRAY, ballot(() => ({ briefsHash: IDENTITY }))],
   [5, "an opening again", PASSED_OVER, opening(() => ({}))],
   [
     5,
@@ -237,8 +249,8 @@ const strays: [version: number, name: string, exitCode: number, make: Maker][] =
   [5, "a closing", PASSED_OVER, closing],
 ];
 
-for (const [i, [version, name, exitCode, make]] of strays.entries()) {
-  test(`in a batch of version ${version}, both ${exitCode === NAMED ? "name" : "pass over"} ${name}`, () => {
+for (const [i, [version, name, fate, make]] of strays.entries()) {
+  test(`in a batch of version ${version}, both ${fate === PASSED_OVER ? "pass over" : "name"} ${name}`, () => {
     const invention = new Invention({ seed: 1, version });
     let stray: { index: bigint; kinds: Kind[]; sign?: (batch: pb.Batch) => void } | undefined;
     const play = () =>
@@ -262,8 +274,9 @@ for (const [i, [version, name, exitCode, make]] of strays.entries()) {
     const file = join(folder, String(i));
     writeExport(file, items);
     for (const { status, stdout, stderr } of [assay("audit", file), verifier(file)]) {
-      assert.equal(status, exitCode, stdout + stderr);
-      if (exitCode === NAMED) assert.match(stdout, new RegExp(`entry ${entry.index}\\b`), stdout + stderr);
+      assert.equal(status, fate === PASSED_OVER ? 0 : 1, stdout + stderr);
+      if (fate === STRAY) assert.match(stdout, /keeper \d+ logged .* changes no result/);
+      if (fate !== PASSED_OVER) assert.match(stdout, new RegExp(`entry ${entry.index}\\b`), stdout + stderr);
     }
   });
 }

@@ -53,9 +53,9 @@ type Options struct {
 type Report struct {
 	// Network is the network's ID, in hex.
 	Network string `json:"network"`
-	// Epochs lists those that were recomputed with no discrepancy.
+	// Epochs lists those whose results follow from their logs.
 	Epochs []Epoch `json:"epochs"`
-	// Discrepancy is the first one found, or nil. The audit stops there.
+	// Discrepancy is the one at which the audit stopped, or else the first stray command, or nil.
 	Discrepancy *Discrepancy `json:"discrepancy"`
 	// Unchecked says in sentences what this audit could not establish.
 	Unchecked []string `json:"unchecked"`
@@ -85,6 +85,9 @@ type Epoch struct {
 	Upgraded bool   `json:"upgraded"`
 	// Pruned is set if it lacks opening proofs, and so was only recounted.
 	Pruned bool `json:"pruned"`
+	// Stray names the first command that counted for nothing and that no honest keeper logs, and the keeper that signed
+	// its batch. The audit goes on past it, or one keeper could keep all the rest from being checked.
+	Stray string `json:"stray,omitempty"`
 
 	// withoutOutputs is set if it lacks the opened outputs too.
 	withoutOutputs   bool
@@ -142,6 +145,9 @@ func run(ctx context.Context, exports []export, options Options, combine ledger.
 		}
 		report.Epochs = append(report.Epochs, *epoch)
 		unsigned += epoch.unsignedReceipts
+		if epoch.Stray != "" && report.Discrepancy == nil {
+			report.Discrepancy = &Discrepancy{x.epoch, x.name, epoch.Stray + "; that shows a faulty keeper, but changes no result"}
+		}
 	}
 	if unsigned > 0 && unsigned == len(options.Receipts) {
 		return nil, errors.New("the receipts are not signed by a keeper that this audit knows: " + whyUnsigned)

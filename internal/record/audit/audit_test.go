@@ -301,3 +301,32 @@ func TestExportCutShortIsBadInput(t *testing.T) {
 		t.Errorf("all but the last item give %+v", report)
 	}
 }
+
+func TestAStrayCommandNamesItsKeeperAndHidesNothing(t *testing.T) {
+	for name, stray := range map[string]func(*ledgertest.Host) *pb.Command{
+		"a claim for an invented challenge": func(h *ledgertest.Host) *pb.Command {
+			command := h.ClaimCommand(h.Work(score, score))
+			command.GetClaim().Challenge = bytes.Repeat([]byte{1}, len(command.GetClaim().GetChallenge()))
+			h.Signer.Claim(command.GetClaim())
+			return command
+		},
+		"a ballot before the seal": func(h *ledgertest.Host) *pb.Command {
+			hash := make([]byte, 32)
+			return h.BallotCommand(&pb.Ballot{Epoch: 1, Round: 1, SealId: hash, BriefsHash: hash, Votes: make([]byte, vote.Size)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, ledger.CombineBLS)
+			w.Log(stray(w.Hosts[faker]))
+			both := []*file{w.play(), w.play()}
+			report := expect(t, Options{}, both, "epoch 1", "keeper 1 logged", "changes no result")
+			if len(report.Epochs) != 2 {
+				t.Errorf("%d epochs were recomputed, want both", len(report.Epochs))
+			}
+			both[1].host(1).Payout.Reward++
+			expect(t, Options{}, both, "epoch 2", "reward")
+			both[0].host(1).Payout.Reward++
+			expect(t, Options{}, both, "epoch 1", "reward", "keeper 1 logged")
+		})
+	}
+}

@@ -54,8 +54,12 @@ func (r *replay) apply(entry *ledger.Reading) error {
 	}
 	r.briefs.noteCalls(epoch, entry.Entry)
 	for i, result := range applied.Results {
-		if err := r.checkPlace(epoch, commands[i], result); err != nil {
+		switch err := r.checkPlace(epoch, commands[i], result); {
+		case err == nil:
+		case entry.GetBatch().GetVersion() < protocol.Version5 || result.Changes:
 			return discrepancy("entry %d: %s: %v%s", entry.GetIndex(), describe(commands[i]), err, r.whyUnsigned())
+		case r.tally.Stray == "":
+			r.tally.Stray = fmt.Sprintf("entry %d: keeper %d logged %s: %v", entry.GetIndex(), entry.GetBatch().GetKeeper(), describe(commands[i]), err)
 		}
 		if _, wanted := r.logged[string(ballots[i])]; wanted && result.Receipt.GetIndex() != 0 {
 			result.Receipt.BallotHash = ballots[i]

@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -46,7 +47,7 @@ type replay struct {
 	standIns rules2.StandIns
 }
 
-func auditEpoch(ctx context.Context, x export, options Options, combine ledger.Combine, previous *Epoch) (*Epoch, error) {
+func auditEpoch(ctx context.Context, x export, options Options, combine ledger.Combine, previous *Epoch) (_ *Epoch, err error) {
 	in, before, err := x.start()
 	if err != nil {
 		return nil, err
@@ -74,6 +75,11 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 		}
 		earlier.AssumeBriefs(r.standIns)
 	}
+	defer func() {
+		if d, found := errors.AsType[*Discrepancy](err); found && r.tally.Stray != "" {
+			d.Detail += "; and before that, " + r.tally.Stray
+		}
+	}()
 	next, err := r.runLog(ctx, in)
 	if err != nil {
 		return nil, err

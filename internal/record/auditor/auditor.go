@@ -128,7 +128,7 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	return err == nil, err
 }
 
-// audit returns the hash of the checkpoint that an epoch ends with, or an *audit.Discrepancy.
+// audit returns the hash of the checkpoint that an epoch ends with, if its results follow from its log, and any *audit.Discrepancy.
 func (a *Auditor) audit(ctx context.Context, number uint64, signed *signedCredits) (after string, _ error) {
 	err := a.save(a.client.Export(ctx, number), signed)
 	pruned := pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
@@ -142,7 +142,7 @@ func (a *Auditor) audit(ctx context.Context, number uint64, signed *signedCredit
 	if err != nil {
 		return "", err
 	}
-	if report.Discrepancy != nil {
+	if len(report.Epochs) == 0 {
 		return "", report.Discrepancy
 	}
 	e := report.Epochs[0]
@@ -151,6 +151,9 @@ func (a *Auditor) audit(ctx context.Context, number uint64, signed *signedCredit
 	}
 	if e.Pruned {
 		a.metrics.withoutProofs.Inc()
+	}
+	if report.Discrepancy != nil {
+		return e.After, report.Discrepancy
 	}
 	a.log.Info("audited an epoch", "epoch", number, "claims", e.Counts.GetClaims(), "with_proofs", !e.Pruned)
 	return e.After, a.dir.Remove(exportFile)
