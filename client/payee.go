@@ -38,12 +38,15 @@ func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, part
 		if err != nil {
 			return err
 		}
-		// Keepers do not log this refusal, so a try that was signed could count once there is a delay.
+		// Under rules 5, a try that was signed could count once there is a delay.
 		if now.GetPayoutDelayMs() == 0 && parts.GetAddress() != "" {
 			return pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")
 		}
 		instruction := proto.CloneOf(parts)
 		instruction.Epoch, instruction.Follows = now.GetEpoch().GetNumber(), before.GetAccount().GetPayee().GetLastInstruction()
+		if protocol.RulesOf(now.GetEpoch()) >= protocol.Version6 {
+			instruction.SeenIndex = now.GetIndex()
+		}
 		if err := keep(host.Instruction(instruction)); err != nil {
 			return err
 		}

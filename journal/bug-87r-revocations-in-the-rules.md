@@ -1,6 +1,6 @@
 # A revocation was undone or forgotten, and a takeover ripened in an outage
 
-Model testers found these on real processes. All fixes but the last need rules 6. The tests are in `internal/ledger/revocation_test.go`, but for the last.
+Model testers found these on real processes. All fixes but the last two need rules 6, and have their tests in `internal/ledger/revocation_test.go`. The pause and the relay were found by reading.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -9,7 +9,9 @@ Model testers found these on real processes. All fixes but the last need rules 6
 | Every second daily payout was refused. | Spending counted for up to 25 hours. | It counts for 24 from its hour's last order. | the same |
 | Under a hold, a key that had used up its quota stayed void for good. | Only the next epoch ended the bar. So it was for an owner with 16 refusals. | The next hour ends it too. | `TestAQuotaReturnsUnderAHold` |
 | An operator vetoed a takeover throughout an outage, and lost the network. | The delay ran on record time. | A gap between entries counts for at most a 64th of the delay, or 5 s. That holds for owners and for a next recovery key too. | `TestATakeoverRipensOnlyWhileTheLogRuns`, `TestNoOtherDelayRipensInAnOutage` |
+| The pause between two changes of keepers ran out in an outage. | It ran on record time too. | It is counted as those delays are. | `TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage` |
 | A frozen key listed one dead relay, and all pay stopped. | Calls outside the log looked only at successions. | Keepers refuse its lists, reservations, proposals, renewals and vouches. | `TestAFrozenKeyListsNoRelayAndRenewsNoCertificate` |
+| A relay renewed its certificate for a frozen key. | It asked the keepers only for successions. | It takes no renewal while they tell of a takeover. | `TestARelayTakesNoRenewalFromAFrozenKey` |
 
 ## Designs that lost
 
@@ -20,22 +22,20 @@ None of these was built.
 
 ## Cost
 
-A takeover comes later by the length of each outage. A barred key can log one more refusal an hour.
+A takeover comes later by the length of each outage, and so does a second change of keepers that is not countersigned. A relay's renewal waits for the takeover. A barred key can log one more refusal an hour.
 
 At first nobody could renew or vouch while a takeover waited. A model tester showed that a power cut then stopped the record for good. The recovery key now signs both (`TestTheRecoveryKeyVouchesAndRenewsWhileItsTakeoverWaits`).
 
 ## Left
 
 - A frozen key can sign a succession that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix needs the keepers' signature on every succession, which today's clients do not ask for. It was not tried.
-- A relay still renews its own certificate for a frozen key, and a keeper takes a list of relays from another keeper, which may be faulty.
-- The pause between two changes of keepers still runs on record time.
+- A keeper takes a list of relays from another keeper, which may be faulty.
 
 ## A second reading
 
 A model that did not write these arguments checked them by reading. It built none of the fixes below.
 
-None of the three is shown to be beyond a fix.
+Neither is shown to be beyond a fix.
 
 - **The succession.** Keepers already sign a takeover together, and could sign each logged succession. New clients would demand that, and earlier successions would need it added. Only clients that are never upgraded stay exposed.
-- **The relay** could ask two keepers whether the key is frozen before it renews. A keeper could refuse another's new list while it knows of a freeze, unless a second has that list too.
-- **The pause** could count only running time, as the other delays now do.
+- **The list.** A keeper could refuse another's new list while it knows of a freeze, unless a second has that list too.

@@ -1,6 +1,6 @@
 # An interrupted order undid a later key command
 
-A model tester held an order up on a link, interrupted its command, ran another, and then let the order through. The same tester found the last two rows by plain use. The tests are in `cmd/assay/keysinterrupted_test.go`. No rule changed.
+A model tester held an order up on a link, interrupted its command, ran another, and then let the order through. The same tester found the last two rows by plain use. The tests are in `cmd/assay/keysinterrupted_test.go`.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -13,9 +13,12 @@ A model tester held an order up on a link, interrupted its command, ran another,
 
 An owner's repeat uses one of its orders of the epoch. A grant to debit voids other such grants, and the payments key's debits, that are on their way. A grant that an older program signed is not voided.
 
-## Still open
+## Three more, which needed a rule
 
-While the operator has a recovery key, a repeat sends nothing (`TestKnownIssueKeepingTheRecoveryKeyVoidsNoAppointment`). Sending it was tried: it starts a wait, and so fails `TestEveryKindOfOrderCountsOnceOrNever`. The rules have no order that only voids appointments.
+`keys recovery` and `keys replace --with` with the key in force, and `class retire` of no class, exited with 0 and voided nothing. No order could say "as it stands" of those three. Sending the appointment again was tried: it starts a wait, and so failed `TestEveryKindOfOrderCountsOnceOrNever`.
 
-`keys replace --with` the key in force sends nothing either, and no succession can name that key (`TestKnownIssueKeepingTheKeyVoidsNoReplacement`).
-The rules refuse to retire a class that does not exist, and that voids no `class add` (`TestKnownIssueRetiringNoClassVoidsNoAddition`).
+Under rules 6 an order can have `keeps`, which only sets one of those subjects' cutoffs. It is itself void if the earlier order comes first, so the command then fails. `TestKeepingTheRecoveryKeyVoidsAnEarlierAppointment`, `TestKeepingTheKeyVoidsAnEarlierReplacement` and `TestRetiringNoClassVoidsAnEarlierAddition` each failed before.
+
+Two designs lost on paper. Voiding all of the operator's earlier orders would let `class retire` void a payout's draft. Allowing any subject would let the operator void owners' orders.
+
+It costs an order, and so a draft for an offline key. Keeping the operator's key voids all that it has signed, as replacing it does. Under rules 5 the three commands still void nothing.

@@ -9,6 +9,8 @@ Model testers stalled a first try on a link, and let it through after its repeat
 | Nine of nine refused enrolments took the owner's funds later. | An enrolment is dated. Its refusal is logged, or else the order that gives its token voids it. | `TestARefusedEnrolmentNeverCounts` |
 | A closed account was adopted, and paid to another address. | That is refused. | `TestAClosedAccountIsNotAdopted` |
 | A goodbye after a move was taken for a repeat. | It replaces the move. | `TestAGoodbyeAfterAMoveReturnsAMachinesFunds` |
+| An instruction that lacked an account, a payout delay or the one that it follows counted later in its epoch. This was found by reading. | It is dated, and whatever ends the lack voids it. | `TestARefusedInstructionNeverCounts` |
+| An owner's order about far more machines than it had got `TOO_EARLY`, and counted once they had enrolled. [Another fix](bug-99e-owners-orders-had-no-bound-in-size.md) had brought that in. | Every 16th machine voids the earlier orders that needed it. | `TestAnOrderAboutMachinesThatEnrolLaterStaysRefused` |
 
 A token's holder can make any number of keys, so only 16 of an owner's refused enrolments are logged in an epoch. Further ones get an answer that is not final. Barring the token, as an owner's orders are barred, would let one machine with a wrong name keep a fleet out (`TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut`).
 
@@ -18,16 +20,16 @@ A token's holder can make any number of keys, so only 16 of an owner's refused e
 
 An enrolment counts for two epochs, where it did for 1,440. One from a program of version 5 has no date, so after a refusal it must wait for the next epoch, and a later token does not void it. Checkpoints keep a cutoff for each account that was frozen or thawed.
 
+An instruction with no date waits for the next epoch if its account or the first payout delay is new. It is not voided by the one that it follows, or old programs could give only one in an epoch. Checkpoints keep a cutoff for every 16 new machines.
+
+## Designs that lost
+
+- **Void an instruction by `opened XX`,** as an owner's first order is. One new account in 256 would void a stranger's instruction. An instruction ends with its epoch, so exact cutoffs need no room in a checkpoint.
+- **Let the date be part of `last_instruction`.** A repeat that its own earlier try overtook would be refused, though it is done.
+- **One cutoff for a whole fleet.** Enrolments would void sound orders that wait for an offline key.
+
 ## Left
 
-`TestKnownIssueSomeRefusalsAreNotFinal` shows both.
+**A key with no right is refused, and another key's earlier try under that ID counts** (`TestKnownIssueAStrangersRefusalVoidsNoEarlierTry`). No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`).
 
-- **A key with no right is refused, and another key's earlier try under that ID counts.** No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`).
-- **An instruction that is refused for lack of an account or a payout delay can count later in its epoch.** This was found by reading. The commands sign none until both exist (`TestNoAddressIsSignedThatCouldOnlyCountLater`). For other programs it needs a date, as an enrolment has. That was not tried.
-
-## A second reading
-
-A model that did not write these arguments checked them by reading. It built none of the fixes below.
-
-- **A key with no right: holds.** The record may know a revoked key, but its thief must not void others' orders either. Such a refusal can speak only for its own signature, never for the ID.
-- **A refused instruction: a fix is left to try,** and the page claims no more. Date it, and let the order that opens the account or sets the delay void earlier ones.
+A model that did not write this argument read it, and found that it holds. The record may know a revoked key, but its thief must not void others' orders either. Such a refusal can speak only for its own signature, never for the ID.

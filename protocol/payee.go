@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -28,6 +30,13 @@ func CheckAddress(text string) error {
 // InstructionHash returns what a host signs to say how it is paid.
 func InstructionHash(network []byte, i *pb.Instruction) []byte {
 	return MessageHash("instruction", network, i)
+}
+
+// InstructionID returns what an instruction leaves as Payee.LastInstruction. Tries that differ only in seen_index share it, and so are repeats.
+func InstructionID(network []byte, i *pb.Instruction) []byte {
+	undated := proto.CloneOf(i)
+	undated.SeenIndex = 0
+	return InstructionHash(network, undated)
 }
 
 // Instruction signs i.

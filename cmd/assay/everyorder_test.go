@@ -68,7 +68,8 @@ var orderKinds = []orderKind{
 
 // otherFields are those that no kind has to set: they go with any message, or their commands take several steps and have tests of their own.
 var otherFields = strings.Fields(`Order.signature Order.signer Order.prepared Order.list_hash Order.leave_out Order.already_paid Order.replaces_params
-	Order.module Order.recall Order.roster Order.upgrade Order.forget_backup Order.close_backups OwnerOrder.signer OwnerOrder.token Instruction.follows`)
+	Order.module Order.recall Order.roster Order.upgrade Order.forget_backup Order.close_backups Order.keeps
+	OwnerOrder.signer OwnerOrder.token Instruction.follows`)
 
 func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 	t.Parallel()

@@ -94,7 +94,7 @@ func (m *machine) instructAgain(cmd *cobra.Command, network []byte, signed *pb.I
 	switch last := account.GetPayee().GetLastInstruction(); {
 	case err != nil:
 		return err
-	case bytes.Equal(last, protocol.InstructionHash(network, signed)):
+	case bytes.Equal(last, protocol.InstructionID(network, signed)):
 		return m.printPayee(cmd)
 	case bytes.Equal(last, signed.GetFollows()):
 		return errNeverCounted

@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -90,16 +89,17 @@ func TestSettingThePaymentsKeyVoidsAnEarlierGrantToDebit(t *testing.T) {
 	expectOn(t, c, debitCommand(), exitBadInput, "may move 1 a day", "--id", "b", "host-0", "2", "--payments-key", file)
 }
 
-func TestKnownIssueKeepingTheRecoveryKeyVoidsNoAppointment(t *testing.T) {
+func TestKeepingTheRecoveryKeyVoidsAnEarlierAppointment(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	_, key := newKeyFile(t, c)
 	expectOn(t, c, keysCommand(), 0, key, "recovery", key)
-	err := appointAfter(t, c, key)
-	knownbug.Want(t, err != nil, "the earlier appointment gives %v", err)
+	if err := appointAfter(t, c, key); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+		t.Errorf("the earlier appointment gives %v", err)
+	}
 }
 
-func TestKnownIssueKeepingTheKeyVoidsNoReplacement(t *testing.T) {
+func TestKeepingTheKeyVoidsAnEarlierReplacement(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	deliver := heldUp(t, c, func(o operator.Operator) error {
@@ -107,11 +107,12 @@ func TestKnownIssueKeepingTheKeyVoidsNoReplacement(t *testing.T) {
 		return err
 	})
 	expectOn(t, c, keysCommand(), 0, "is now", "replace", "--with", c.Layout.OperatorKey())
-	err := deliver()
-	knownbug.Want(t, err != nil, "the earlier replacement gives %v", err)
+	if err := deliver(); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+		t.Errorf("the earlier replacement gives %v", err)
+	}
 }
 
-func TestKnownIssueRetiringNoClassVoidsNoAddition(t *testing.T) {
+func TestRetiringNoClassVoidsAnEarlierAddition(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	expectOn(t, c, classCommand(), 0, "", "add", "model")
@@ -122,8 +123,9 @@ func TestKnownIssueRetiringNoClassVoidsNoAddition(t *testing.T) {
 		return o.AddClass(t.Context(), now.GetNextClasses()[0].GetParams(), nil)
 	})
 	expectOn(t, c, classCommand(), 0, "There is no class", "retire", "gpu")
-	err = deliver()
-	knownbug.Want(t, err != nil, "the earlier addition gives %v", err)
+	if err := deliver(); pb.ReasonOf(err) != pb.Reason_REASON_CONFLICT {
+		t.Errorf("the earlier addition gives %v", err)
+	}
 }
 
 func TestARevocationSaysWhichKeyKeepsItsPower(t *testing.T) {

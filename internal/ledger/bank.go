@@ -60,6 +60,8 @@ type holding struct {
 	// payee is replaced whole. instructions counts those of this epoch.
 	payee        *pb.Payee
 	instructions int32
+	// openedIn and instructedIn are the entries of this epoch in which a transfer opened it and it last gave an instruction, or 0.
+	openedIn, instructedIn uint64
 	// lines are those booked in this epoch. They are only added to.
 	lines []*pb.Line
 }

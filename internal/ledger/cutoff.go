@@ -20,9 +20,7 @@ const (
 	holdSubject     = "hold"
 	keepersSubject  = "keepers"
 	paramsSubject   = "params"
-	operatorSubject = "operator key"
 	paymentsSubject = "payments key"
-	recoverySubject = "recovery"
 	backupsSubject  = "backups"
 	// someParamsSubject is cut off by an order that says which settings it sets, and paramsSubject by one that sets all.
 	someParamsSubject = "some params"
@@ -37,15 +35,21 @@ func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }
 // openedSubject is shared by all keys with one first byte, so that new accounts add at most 256 cutoffs to a checkpoint.
 func openedSubject(key []byte) string { return fmt.Sprintf("opened %02x", key[0]) }
 
-// ownersSubjects returns those of an owner's order. A later one than the first is never told that its owner has no account.
-func ownersSubjects(o *pb.OwnerOrder) []string {
-	if o.GetNonce() == 1 {
-		return []string{ownerSubject(o.GetOwner()), openedSubject(o.GetOwner())}
-	}
-	return []string{ownerSubject(o.GetOwner())}
+// fleetSubject is cut off when an owner comes to have so many machines, if that is a multiple of fleetStep.
+func fleetSubject(owner []byte, machines int) string {
+	return fmt.Sprintf("fleet %x %d", owner, machines)
 }
 
-// dated is an order of the operator's or of an owner's, or an enrolment.
+// ownersSubjects returns those of an owner's order. A later one than the first is never told that its owner has no account.
+func ownersSubjects(o *pb.OwnerOrder) []string {
+	subjects := []string{ownerSubject(o.GetOwner()), fleetSubject(o.GetOwner(), leastFleet(o))}
+	if o.GetNonce() == 1 {
+		subjects = append(subjects, openedSubject(o.GetOwner()))
+	}
+	return subjects
+}
+
+// dated is an order of the operator's or of an owner's, an enrolment or an instruction.
 type dated interface {
 	GetEpoch() uint64
 	GetSeenIndex() uint64
@@ -63,7 +67,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, fmt.Sprint("param ", bits.TrailingZeros64(left)))
 	}
 	if o.GetClass() != protocol.MainClass {
-		subjects = append(subjects, "class "+o.GetClass())
+		subjects = append(subjects, protocol.ClassSubject(o.GetClass()))
 	}
 	if o.HoldEpoch != nil {
 		subjects = append(subjects, holdSubject)
@@ -76,13 +80,13 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, rulesSubject)
 	}
 	if len(o.GetRoster().GetSuccessions()) > len(s.roster.GetSuccessions()) {
-		subjects = append(subjects, operatorSubject)
+		subjects = append(subjects, protocol.OperatorSubject)
 	}
 	for _, g := range o.GetGrants() {
 		subjects = append(subjects, keySubject(g.GetKey())) // guard: grant-cutoff
 	}
 	if o.GetRecovery() != nil {
-		subjects = append(subjects, recoverySubject)
+		subjects = append(subjects, protocol.RecoverySubject)
 	}
 	if o.CloseBackups != nil || o.ForgetBackup != nil && s.hasRules6() {
 		subjects = append(subjects, backupsSubject)
@@ -95,6 +99,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	}
 	for _, key := range slices.Concat(o.GetFreeze(), o.GetThaw()) {
 		subjects = append(subjects, fmt.Sprintf("frozen %x", key))
+	}
+	if o.GetKeeps() != "" {
+		subjects = append(subjects, o.GetKeeps())
 	}
 	return subjects
 }
@@ -129,7 +136,7 @@ func (s *state) subjectsDisturbedBy(o *pb.Order) (subjects []string) {
 	}
 	// This may end a takeover, and what was refused of the frozen key must stay so.
 	if len(o.GetRecovery().GetCountersigner()) > 0 {
-		subjects = append(subjects, operatorSubject)
+		subjects = append(subjects, protocol.OperatorSubject)
 	}
 	if o.PaymentsKey != nil && len(s.paymentsKey) > 0 && s.hasRules6() {
 		subjects = append(subjects, keySubject(s.paymentsKey))
@@ -182,6 +189,8 @@ func (s *state) errVoid(o dated, c *pb.Cutoff) error {
 	switch {
 	case c.GetSubject() == allOrders:
 		cause = "the rules were upgraded"
+	case c.GetSubject() == instructionsSubject:
+		cause = "its account was opened or gave another, or the payout delay was set,"
 	case c.GetSubject() == keepersSubject:
 		cause = "a new keeper joined"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
@@ -190,6 +199,8 @@ func (s *state) errVoid(o dated, c *pb.Cutoff) error {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as its key has run out of its quota of rows; %s", remedy)
 	case strings.HasPrefix(c.GetSubject(), enrolmentPrefix):
 		cause = "this host's enrolment was refused, or its token was given,"
+	case strings.HasPrefix(c.GetSubject(), "fleet "):
+		cause = "its owner gained some of its machines"
 	case strings.HasPrefix(c.GetSubject(), "opened "):
 		cause = "its owner's account may have been opened"
 	}

@@ -144,6 +144,6 @@ func TestAnOwnersChangesAreBoundedByItsMachines(t *testing.T) {
 		machines = append(machines, n.NewHost(fmt.Sprint("stranger ", i)).Public())
 	}
 	stray := changeAll(machines)
-	wantRefusal(t, stray, pb.Reason_REASON_TOO_EARLY)
+	wantRefusal(t, stray, pb.Reason_REASON_WRONG_KEY)
 	equal(t, "whether an order about strangers is logged", stray.NeedsEntry(), false)
 }

@@ -32,7 +32,7 @@ func may(grant *pb.Grant, right pb.Right) bool {
 func (s *state) signersSubjects(grant *pb.Grant) []string {
 	switch {
 	case grant == nil:
-		return []string{operatorSubject}
+		return []string{protocol.OperatorSubject}
 	case bytes.Equal(grant.GetKey(), s.paymentsKey):
 		return []string{paymentsSubject, quotaSubject(grant.GetKey())}
 	}

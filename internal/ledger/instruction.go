@@ -8,6 +8,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// instructionsSubject has no cutoff in a checkpoint, since an instruction ends with its epoch.
+const instructionsSubject = "instructions"
+
 func checkInstructionShape(i *pb.Instruction) error {
 	if hasPart := i != nil && (i.Address != nil || i.Withdrawal != nil); hasPart == i.GetClose() {
 		return malformed("an instruction either closes, or has an address, a withdrawal or both")
@@ -25,11 +28,11 @@ func checkAnyAddress(address string) error {
 
 func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 	a := s.bank.of(i.GetHost())
-	h, hash := a.read(), protocol.InstructionHash(s.network, i)
+	h, hash := a.read(), protocol.InstructionID(s.network, i)
 	if bytes.Equal(hash, h.payee.GetLastInstruction()) || i.GetClose() && h.payee.GetClosed() {
 		return nil, nil
 	}
-	if err := s.needEpoch(i.GetEpoch()); err != nil {
+	if err := cmp.Or(s.needEpoch(i.GetEpoch()), s.needLiveInstruction(i, h)); err != nil {
 		return nil, err
 	}
 	switch {
@@ -54,6 +57,21 @@ func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 	return func(l *Ledger) { l.instruct(a, i, hash) }, nil
 }
 
+// needLiveInstruction makes refusals final that are not logged: whatever ends the cause of one voids all that was signed before.
+func (s *state) needLiveInstruction(i *pb.Instruction, h holding) error {
+	cutoff := h.openedIn
+	if !i.GetClose() {
+		cutoff = max(cutoff, s.delayedIn)
+		if i.GetSeenIndex() > 0 { // or a program that dates none could give only one in an epoch
+			cutoff = max(cutoff, h.instructedIn)
+		}
+	}
+	if s.hasRules6() && i.GetSeenIndex() < cutoff {
+		return s.errVoid(i, &pb.Cutoff{Subject: instructionsSubject, Index: cutoff})
+	}
+	return s.needDate(i)
+}
+
 var errClosed = pb.Refuse(pb.Reason_REASON_CONFLICT, "this account is closed, so its address and its withdrawal cannot change")
 
 func (l *Ledger) closeAccount(a *account) {
@@ -67,7 +85,7 @@ func (l *Ledger) closeAccount(a *account) {
 func (l *Ledger) instruct(a *account, i *pb.Instruction, hash []byte) {
 	l.remember(a)
 	a.change(func(h *holding) {
-		h.instructions++
+		h.instructions, h.instructedIn = h.instructions+1, l.index
 		h.payee = editedPayee(h.payee, func(p *pb.Payee) {
 			p.LastInstruction = hash
 			if i.Withdrawal != nil {

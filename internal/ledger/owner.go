@@ -18,8 +18,9 @@ const (
 	spareRefusals  = 16
 	// Its orders may make spareChanges, and ordersAMachine for each machine, since every keeper holds their lines in memory.
 	spareChanges = 256
-	// An order with over mostStrayChanges more than its owner has machines stays out of the log, where it would cost nothing.
-	mostStrayChanges = 16
+	// An order about far more machines than its owner has stays out of the log, where it would cost nothing.
+	// The growth of the fleet voids it instead, with a cutoff at every fleetStep machines.
+	fleetStep = 16
 )
 
 var errTooManyMachines = pb.Refuse(pb.Reason_REASON_LIMIT, "an owner has at most %d machines", protocol.MaxMachines)
@@ -95,8 +96,8 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return nil, whyRefused(dead, refusal)
 	case len(t.owner) > 0:
 		return nil, wrongKey("key %x is a machine's, and so never an owner's", o.GetOwner())
-	case s.hasRules6() && len(o.GetChanges()) > len(t.machines)+mostStrayChanges:
-		return nil, pb.Refuse(pb.Reason_REASON_TOO_EARLY, "this owner has %d machines, so an order about %d may count only later", len(t.machines), len(o.GetChanges()))
+	case s.hasRules6() && len(t.machines) < leastFleet(o):
+		return nil, wrongKey("key %x is the owner of %d machines, and the order is about %d", o.GetOwner(), len(t.machines), len(o.GetChanges()))
 	case o.GetNonce() > t.nonce+1:
 		refusal = pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
 	case t.ordersGiven >= spareOrders+ordersAMachine*len(t.machines):
@@ -109,6 +110,9 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
 }
+
+// leastFleet returns the last step that a fleet passes before it has as many machines as an order changes.
+func leastFleet(o *pb.OwnerOrder) int { return len(o.GetChanges()) / fleetStep * fleetStep }
 
 func (s *state) checkOwnersParts(o *pb.OwnerOrder, owner *account) error {
 	if o.GetRecovery() != nil {
@@ -267,7 +271,7 @@ func (l *Ledger) carryOutForMachine(o *pb.OwnerOrder, owner *account, fee uint64
 		l.bank.byName.add(o.GetName(), machine)
 	}
 	if o.GetConsent() != nil {
-		adopt(owner, machine)
+		l.adopt(owner, machine)
 	}
 	l.chargeOwner(owner, fee, machine.key[:])
 	l.changeMachine(owner, machine, o.GetNewSigner(), o.Allowance)
@@ -294,13 +298,16 @@ func (l *Ledger) changeMachine(owner, machine *account, signer []byte, allowance
 	}
 }
 
-func adopt(owner, machine *account) {
+func (l *Ledger) adopt(owner, machine *account) {
 	passPayeeOn(owner, machine)
 	machine.changeTies(func(t *ties) { t.owner = owner.key[:] })
 	owner.changeTies(func(t *ties) {
 		at, _ := slices.BinarySearchFunc(t.machines, machine.key[:], byKey)
 		t.machines = slices.Insert(slices.Clone(t.machines), at, machine)
 	})
+	if count := len(owner.readTies().machines); count%fleetStep == 0 && l.hasRules6() {
+		l.cutOff(fleetSubject(owner.key[:], count))
+	}
 }
 
 // replaceSigner also undoes what the old key has done in this epoch, as far as nothing rests on it yet.

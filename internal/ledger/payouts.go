@@ -57,6 +57,9 @@ func (s *state) checkFreezing(o *pb.Order) error {
 
 func (l *Ledger) governPayouts(o *pb.Order) {
 	if o.GetPayoutDelayMs() > 0 {
+		if l.payoutDelayMs == 0 {
+			l.delayedIn = l.index
+		}
 		l.payoutDelayMs = o.GetPayoutDelayMs()
 	}
 	l.setFrozen(o.GetFreeze(), true)

@@ -22,8 +22,16 @@ func countedGapMs(r *pb.Recovery) int64 {
 	return max(r.GetKey().GetDelayMs()/gapsADelay, shortestGapMs)
 }
 
-// delayEnd returns when a recovery's takeover or next key is due. It never waits for both.
-func delayEnd(r *pb.Recovery) int64 { return max(r.GetTakeoverAt(), r.GetNextAt()) }
+// pauseEnd returns when the keepers may change again, or 0 if they have not changed under this recovery key.
+func pauseEnd(r *pb.Recovery) int64 {
+	if r.GetKeepersAt() == 0 {
+		return 0
+	}
+	return r.GetKeepersAt() + r.GetKey().GetDelayMs()
+}
+
+// delayEnd returns when the last of a recovery's delays ends.
+func delayEnd(r *pb.Recovery) int64 { return max(r.GetTakeoverAt(), r.GetNextAt(), pauseEnd(r)) }
 
 // watchDelay asks for an entry soon enough that a running delay loses no time in a sound network.
 func (l *Ledger) watchDelay(r *pb.Recovery) {
@@ -60,10 +68,14 @@ func (s *state) stretched(r *pb.Recovery, lastStamp int64) *pb.Recovery {
 		return r
 	}
 	r = proto.CloneOf(r)
-	if r.GetTakeoverAt() != 0 {
-		r.TakeoverAt += s.now - countedUntil
-	} else {
-		r.NextAt += s.now - countedUntil
+	lostBefore := func(end int64) int64 {
+		if end <= countedUntil {
+			return 0
+		}
+		return s.now - countedUntil
 	}
+	r.TakeoverAt += lostBefore(r.GetTakeoverAt())
+	r.NextAt += lostBefore(r.GetNextAt())
+	r.KeepersAt += lostBefore(pauseEnd(r))
 	return r
 }

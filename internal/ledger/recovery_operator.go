@@ -104,9 +104,9 @@ func (s *state) checkAppointment(step *pb.RecoveryStep) error {
 // checkGuardedRoster keeps a thief from owning the keepers, or from ruining their shares, before a recovery key can take over.
 func (s *state) checkGuardedRoster(o *pb.Order) error {
 	r := o.GetRoster()
-	switch nextChange := s.recovery.GetKeepersAt() + s.recovery.GetKey().GetDelayMs(); {
+	switch nextChange := pauseEnd(s.recovery); {
 	case r == nil || r.GetGeneration() == s.roster.GetGeneration():
-	case s.recovery.GetKeepersAt() != 0 && s.now < nextChange: // guard: keepers-pace
+	case s.now < nextChange: // guard: keepers-pace
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "the keepers change once in the recovery key's delay, so not before %s; "+
 			"to go on sooner, run `assay keys recovery` with --countersign", timeText(nextChange))
 	case protocol.NeedsPrepared(o, s.roster, s.recovery) && len(o.GetPrepared()) == 0:
@@ -123,6 +123,7 @@ func (l *Ledger) noteKeepers(next *pb.Roster) {
 	}
 	l.recovery = proto.CloneOf(l.recovery)
 	l.recovery.KeepersAt = l.now
+	l.watchDelay(l.recovery)
 }
 
 // noteOperator ends the appointment of a key that has become the operator's.

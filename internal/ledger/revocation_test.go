@@ -94,6 +94,15 @@ func TestNoOtherDelayRipensInAnOutage(t *testing.T) {
 	equal(t, "bytes of the owner's new key", len(o.AccountOf(takeover.GetOwnerOrder().GetOwner()).GetSigner()), 0)
 }
 
+func TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage(t *testing.T) {
+	g := newGuardedNet(t)
+	accept(t, g.removeLastKeeper(true))
+	g.Outage(recoveryDelayMs)
+	wantRefusal(t, g.removeLastKeeper(true), pb.Reason_REASON_LIMIT)
+	passRunning(g.Net, recoveryDelayMs)
+	accept(t, g.removeLastKeeper(true))
+}
+
 func TestKnownIssueAFrozenKeysSuccessionVerifies(t *testing.T) {
 	g := newGuardedNet(t)
 	accept(t, g.Post(g.takeover(false)))

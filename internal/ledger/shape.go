@@ -115,6 +115,9 @@ func checkOrderShape(o *pb.Order) error {
 	if err := checkPayoutsShape(o); err != nil {
 		return err
 	}
+	if o.GetKeeps() != "" && !protocol.CanKeep(o.GetKeeps()) {
+		return malformed("an order keeps the operator key, the recovery or a class, not %.80q", o.GetKeeps())
+	}
 	if o.GetRecall() != nil {
 		return malformed("no order has a recall: the keepers have put back all that earlier rules forgot")
 	}

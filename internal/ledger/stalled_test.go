@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -73,18 +75,66 @@ func TestAGoodbyeAfterAMoveReturnsAMachinesFunds(t *testing.T) {
 	equal(t, "the machine's funds", protocol.Total(n.AccountOf(h.Public())), 0)
 }
 
-func TestKnownIssueSomeRefusalsAreNotFinal(t *testing.T) {
+func TestKnownIssueAStrangersRefusalVoidsNoEarlierTry(t *testing.T) {
 	n := smallNet(t)
 	stalled := orderBy(n, n.Operator, depositOf(n, 5))
 	repeat := depositOf(n, 5)
 	repeat.Id = stalled.GetOrder().GetId()
 	wantRefusal(t, n.Post(signedNow(n, inOperatorsName(n, "stranger"), repeat)), pb.Reason_REASON_WRONG_KEY)
 	knownbug.Want(t, !n.Post(stalled).Changes, "an earlier try is carried out after a key with no right was refused under its ID")
+}
 
-	instruction := n.Hosts[0].InstructionCommand(&pb.Instruction{Address: new("home")})
-	wantRefusal(t, n.Post(instruction), pb.Reason_REASON_LIMIT)
+func TestARefusedInstructionNeverCounts(t *testing.T) {
+	n := smallNet(t)
+	h, stranger := n.Hosts[0], n.NewHost("new")
+	address := func(text string) *pb.Instruction { return &pb.Instruction{Address: &text} }
+	undelayed := h.InstructionCommand(address("home"))
+	undated := &pb.Command{Kind: &pb.Command_Instruction{Instruction: h.Instruction(&pb.Instruction{Epoch: n.Open().Number(), Address: new("old")})}}
+	wantRefusal(t, n.Post(undelayed), pb.Reason_REASON_LIMIT)
+	wantRefusal(t, n.Post(undated), pb.Reason_REASON_LIMIT)
 	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
-	knownbug.Want(t, !n.Post(instruction).Changes, "a refused instruction counts later in its epoch")
+	wantRefusal(t, n.Log(undelayed)[0], conflict)
+	wantRefusal(t, n.Log(undated)[0], conflict)
+
+	unfunded := stranger.InstructionCommand(&pb.Instruction{Close: true})
+	wantRefusal(t, n.Post(unfunded), pb.Reason_REASON_UNFUNDED)
+	first, second := h.InstructionCommand(address("home")), h.InstructionCommand(address("away"))
+	credit(t, n, stranger.Public(), 5)
+	wantRefusal(t, n.Log(unfunded)[0], conflict)
+	accept(t, stranger.Instruct(address("home")))
+
+	second.GetInstruction().Follows = protocol.InstructionID(h.Network, first.GetInstruction())
+	h.Instruction(second.GetInstruction())
+	wantRefusal(t, n.Post(second), conflict)
+	repeat, closing := h.InstructionCommand(address("home")), h.InstructionCommand(&pb.Instruction{Close: true})
+	accept(t, n.Post(first))
+	accept(t, n.Post(repeat))
+	wantRefusal(t, n.Log(second)[0], conflict)
+	accept(t, n.Post(closing))
+}
+
+func TestAnOrderAboutMachinesThatEnrolLaterStaysRefused(t *testing.T) {
+	for _, count := range []int{15, 16, 40} {
+		n, o := ownerWithToken(t, 64)
+		var enrolments []*pb.Command
+		var changes []*pb.MachineChange
+		for i := range count {
+			h := n.NewHost(fmt.Sprint("machine ", i))
+			enrolments = append(enrolments, o.EnrolmentCommand(h, "token", ""))
+			changes = append(changes, &pb.MachineChange{Machine: h.Public(), Allowance: new(uint64(1))})
+		}
+		slices.SortFunc(changes, func(a, b *pb.MachineChange) int { return bytes.Compare(a.GetMachine(), b.GetMachine()) })
+		early := o.Command(&pb.OwnerOrder{Changes: changes})
+		refused := n.Post(early)
+		n.Log(enrolments...)
+		wantRefusal(t, n.Log(early)[0], conflict)
+		wantRefusal(t, refused, pb.Reason_REASON_WRONG_KEY)
+		sound := o.Command(&pb.OwnerOrder{Changes: changes})
+		for i := range 16 {
+			accept(t, n.Post(o.EnrolmentCommand(n.NewHost(fmt.Sprint("later ", i)), "token", "")))
+		}
+		accept(t, n.Post(sound))
+	}
 }
 
 func TestARepeatOfASealedClaimIsNotRefused(t *testing.T) {

@@ -58,6 +58,8 @@ type state struct {
 	readiness     readiness
 	// payoutDelayMs is 0 in a network that takes no addresses.
 	payoutDelayMs uint64
+	// delayedIn is the entry of this epoch that gave the network its first payout delay, or 0.
+	delayedIn uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.
 	rekeyed bool
 

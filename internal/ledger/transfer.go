@@ -18,6 +18,7 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		}
 		if l.bank.of(t.GetHost()) == nil {
 			l.cutOff(openedSubject(t.GetHost()))
+			l.bank.open(t.GetHost()).change(func(h *holding) { h.openedIn = l.index })
 		}
 		a := l.bank.open(t.GetHost())
 		l.remember(a)

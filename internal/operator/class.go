@@ -26,7 +26,11 @@ func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 		return err
 	}
 	order.Class = o.Class
-	if next := protocol.FindClass(now.GetNextClasses(), o.Class); next != nil && proto.Equal(next.GetParams(), order.GetParams()) {
+	next := protocol.FindClass(now.GetNextClasses(), o.Class)
+	if next == nil && order.GetRetireClass() && protocol.RulesOf(now.GetEpoch()) >= protocol.Version6 {
+		return o.keep(ctx, now, protocol.ClassSubject(o.Class))
+	}
+	if next != nil && proto.Equal(next.GetParams(), order.GetParams()) {
 		order.ReplacesParams = protocol.ParamsHash(next.GetParams())
 	}
 	_, err = o.give(ctx, now, order)

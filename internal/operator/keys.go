@@ -136,7 +136,11 @@ func (o Operator) succeed(ctx context.Context, next signing.Key, succession *pb.
 		return Operator{}, err
 	}
 	successor := o.With(next)
-	if !successor.IsOperatorBy(now.GetRoster().GetSuccessions()) {
+	if successor.IsOperatorBy(now.GetRoster().GetSuccessions()) {
+		if err := successor.keep(ctx, now, protocol.OperatorSubject); err != nil {
+			return Operator{}, err
+		}
+	} else {
 		roster := proto.CloneOf(now.GetRoster())
 		roster.Successions = append(roster.Successions, succession)
 		_, refusal := o.give(ctx, now, &pb.Order{Roster: roster}, next)

@@ -68,6 +68,15 @@ func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *
 	return o.post(ctx, order)
 }
 
+// keep is for a command that finds what it wants in force. It voids any earlier order that would change that. Rules 5 cannot.
+func (o Operator) keep(ctx context.Context, now *pb.GetSettingsResponse, subject string) error {
+	if protocol.RulesOf(now.GetEpoch()) < protocol.Version6 {
+		return nil
+	}
+	_, err := o.give(ctx, now, &pb.Order{Keeps: subject})
+	return err
+}
+
 // paperOf makes an order ready to be signed. One with no ID gets a random one.
 func (o Operator) paperOf(now *pb.GetSettingsResponse, order *pb.Order) *pb.Paper {
 	order.Epoch, order.SeenIndex = now.GetEpoch().GetNumber(), now.GetIndex()

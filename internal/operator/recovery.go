@@ -27,7 +27,7 @@ func (o Operator) Appoint(ctx context.Context, key signing.Key, delay time.Durat
 	}
 	if protocol.RepeatsAppointment(now.GetRecovery(), step) {
 		if now.GetRecovery() != nil {
-			return now.GetRecovery(), nil
+			return now.GetRecovery(), o.keep(ctx, now, protocol.RecoverySubject)
 		}
 		// With no key in force it starts no wait, and it voids any appointment that is on its way.
 		step.Countersigner = nil

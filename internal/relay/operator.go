@@ -32,15 +32,19 @@ func (r *Relay) newOperatorService() operatorService {
 	}}
 }
 
-// Renew first has a quorum confirm the operator's key, since the relay may have missed its replacement.
+// Renew first has a quorum confirm the operator's key, since the relay may have missed its replacement or freeze.
 // A relay that reaches none serves no host, so its certificate can wait.
 func (s operatorService) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
 	// This check keeps strangers from making it ask.
 	if err := s.CheckRenewal(ctx, r); err != nil {
 		return nil, err
 	}
-	if _, err := s.keepers.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
+	now, err := s.keepers.GetSettings(ctx, new(pb.GetSettingsRequest))
+	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no quorum of keepers has confirmed the operator's key to this relay: %v", err)
+	}
+	if now.GetRecovery().GetTakeoverAt() != 0 {
+		return nil, pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the operator's key is frozen; renew this relay once the recovery key has taken over")
 	}
 	return s.Renewer.Renew(ctx, r)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -53,4 +54,19 @@ func TestARelayThatMissedANewKeyTakesNoRenewalFromTheOld(t *testing.T) {
 	if renewed, err := old.RenewRelays(ctx, n.Authority); pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || stored() != before {
 		t.Errorf("the old key renewed %v: %v", renewed, err)
 	}
+}
+
+func TestARelayTakesNoRenewalFromAFrozenKey(t *testing.T) {
+	t.Parallel()
+	n, ctx := newNetwork(t, keepertest.Options{}, 1), t.Context()
+	o, recovery := n.AsOperator(), signing.AtHand(ledgertest.Key("recovery"))
+	get(o.Appoint(ctx, recovery, time.Hour, signing.Key{}))
+	if _, _, err := o.With(recovery).Recover(ctx, false); err != nil {
+		t.Fatal(err)
+	}
+	if renewed, err := o.RenewRelays(ctx, n.Authority); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
+		t.Errorf("the frozen key renewed %v: %v", renewed, err)
+	}
+	get(o.Appoint(ctx, recovery, time.Hour, recovery))
+	get(o.RenewRelays(ctx, n.Authority))
 }

@@ -62,6 +62,10 @@ export class Books {
   readonly backPay = new Map<string, bigint>();
   /** What owners' earnings did not cover of their fees in this epoch. The owner is a key in hex. */
   readonly uncoveredFees: { owner: string; index: bigint; amount: bigint }[] = [];
+  /** The entries of this epoch in which transfers opened accounts, by key in hex. */
+  readonly openedIn = new Map<string, bigint>();
+  /** The entry of this epoch that set the first payout delay. */
+  delayedIn = 0n;
   /** The version of the rules in force. */
   rules: number;
   params: pb.Params;

@@ -11,6 +11,7 @@ export const keySubject = (key: Uint8Array) => `key ${hex(key)}`;
 export const quotaSubject = (key: Uint8Array) => `quota ${hex(key)}`;
 export const ENROLMENT = "enrolment ";
 export const enrolmentSubject = (owner: Uint8Array, key: Uint8Array) => `${ENROLMENT}${hex(owner)} ${hex(key)}`;
+export const fleetSubject = (owner: Uint8Array, machines: number) => `fleet ${hex(owner)} ${machines}`;
 export const openedSubject = (key: Uint8Array) => `opened ${hex(key.subarray(0, 1))}`;
 
 /** Whether an order is recent and, from rules 4 on, follows the cutoffs of all orders and of its own subjects. */

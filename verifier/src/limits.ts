@@ -98,6 +98,8 @@ export function checkAdditions(order: Order): void {
   );
   demand(order.payoutDelayMs <= LONGEST_DELAY_MS, "its payout delay is too long");
   demand(order.upgrade?.epoch !== 0n, "its upgrade has no epoch");
+  const keepsClass = order.keeps.startsWith("class ") && isClassName(order.keeps.slice("class ".length));
+  demand(keepsClass || ["", "operator key", "recovery"].includes(order.keeps), "it keeps what no order can");
   if (order.class === "") return demand(!retireClass && !params?.trial, "it names no class");
   const onePart = retireClass ? !params && order.replacesParams.length === 0 : params;
   demand(isClassName(order.class) && onePart && !order.atOnce && !order.setsParams, "its class is malformed");

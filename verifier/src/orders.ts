@@ -128,9 +128,13 @@ function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant
 
   noteFormerGrants(books, keys.grants);
   Object.assign(books, settings, keys);
+  if (order.payoutDelayMs && !books.payoutDelayMs) books.delayedIn = books.index;
   books.payoutDelayMs = order.payoutDelayMs || books.payoutDelayMs;
   for (const [key, account] of changed) {
-    if (!books.accounts.has(key)) cutOff(books, openedSubject(account.key));
+    if (!books.accounts.has(key)) {
+      cutOff(books, openedSubject(account.key));
+      books.openedIn.set(key, books.index);
+    }
     books.accounts.set(key, account);
   }
   for (const { credit, debit } of made) {

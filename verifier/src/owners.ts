@@ -3,7 +3,7 @@ import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { hasMark, type Books } from "./books.js";
 import type { Pool } from "./claims.js";
-import { cutOff, enrolmentSubject, isLive, openedSubject, ownerSubject } from "./cutoffs.js";
+import { cutOff, enrolmentSubject, fleetSubject, isLive, openedSubject, ownerSubject } from "./cutoffs.js";
 import { isUsableKey, signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { EMPTY, MAX_INT64, greatest, hex, isRising, least, same, sum } from "./frame.js";
@@ -24,7 +24,7 @@ const ORDERS_PER_MACHINE = 4n;
 const CHANGES_PER_FEE = 128;
 const SPARE_CHANGES = 256;
 const CHANGES_PER_MACHINE = 4;
-const MAX_STRAY_CHANGES = 16;
+const FLEET_STEP = 16;
 const MAX_TOKENS = 16;
 
 /** What an order or an enrolment does to one machine. */
@@ -122,9 +122,11 @@ export class Owners {
     if (!owner) return;
     if (order.recovery?.takeOver) return this.takeOver(order, owner);
     if (!same(order.signer, owner.signer) || isFrozen(books, owner, order.recovery)) return;
-    const subjects = order.nonce === 1n ? [subject, openedSubject(order.owner)] : [subject];
+    const fleet = order.changes.length - (order.changes.length % FLEET_STEP);
+    const subjects = [subject, fleetSubject(order.owner, fleet)];
+    if (order.nonce === 1n) subjects.push(openedSubject(order.owner));
     if (owner.owner.length > 0 || order.nonce <= owner.nonce || !isLive(books, order, subjects)) return;
-    if (books.rules >= 6 && order.changes.length > this.machinesOf(owner.key) + MAX_STRAY_CHANGES) return;
+    if (books.rules >= 6 && this.machinesOf(owner.key) < fleet) return;
     if (this.enter(order, owner, inWorkPhase) || books.rules < 4) return;
     const refusals = (this.refusals.get(subject) ?? 0) + 1;
     this.refusals.set(subject, refusals);
@@ -210,7 +212,9 @@ export class Owners {
 
   private adopt(owner: pb.Account, machine: pb.Account): void {
     this.books.accounts.set(hex(machine.key), machine);
-    this.machines.set(hex(owner.key), this.machinesOf(owner.key) + 1);
+    const count = this.machinesOf(owner.key) + 1;
+    this.machines.set(hex(owner.key), count);
+    if (this.books.rules >= 6 && count % FLEET_STEP === 0) cutOff(this.books, fleetSubject(owner.key, count));
     machine.owner = owner.key;
     for (const credit of payeeOf(machine).held) hold(owner, credit);
     machine.payee = undefined;

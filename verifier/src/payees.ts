@@ -108,21 +108,27 @@ export function checkInstruction(network: Uint8Array, instruction: pb.Instructio
 export class Instructions {
   /** By host in hex. */
   private readonly given = new Map<string, number>();
+  /** The entry of each host's last. */
+  private readonly givenIn = new Map<string, bigint>();
 
   constructor(private readonly books: Books) {}
 
   follow(instruction: pb.Instruction): void {
     const { books } = this;
-    const { epoch, host, follows, address, withdrawal, close } = instruction;
+    const { epoch, seenIndex, host, follows, address, withdrawal, close } = instruction;
     const account = books.accounts.get(hex(host));
     if (epoch !== books.epoch || !account || account.owner.length > 0 || account.nonce > 0n) return;
+    const isBefore = (index = 0n) => books.rules >= 6 && seenIndex < index;
+    if (seenIndex > books.index || isBefore(books.openedIn.get(hex(host)))) return;
     if (close) return changePayee(account, { ...NO_CHANGE, closed: true, withdrawal: 0n });
+    if (isBefore(books.delayedIn) || (seenIndex > 0n && isBefore(this.givenIn.get(hex(host))))) return;
     const [payee, given] = [payeeOf(account), this.given.get(hex(host)) ?? 0];
     if (payee.closed || !same(follows, payee.lastInstruction) || given >= MAX_INSTRUCTIONS) return;
     if ((address || (books.rules >= 6 && withdrawal)) && books.payoutDelayMs === 0n) return;
 
     this.given.set(hex(host), given + 1);
-    changePayee(account, { lastInstruction: instructionHash(books.networkId, instruction) });
+    this.givenIn.set(hex(host), books.index);
+    changePayee(account, { lastInstruction: instructionHash(books.networkId, { ...instruction, seenIndex: 0n }) });
     if (withdrawal !== undefined) changePayee(account, { withdrawal: least(withdrawal, MAX_INT64) });
     if (address === "" || address === payee.address) changePayee(account, NO_CHANGE);
     else if (address && address !== payee.nextAddress)

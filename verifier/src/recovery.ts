@@ -121,6 +121,13 @@ export function stretchDelays(books: Books, lastStamp: bigint): void {
     if (!recovery?.key) continue;
     const counted = lastStamp + greatest(recovery.key.delayMs / GAPS_A_DELAY, SHORTEST_GAP_MS);
     const moved = (end: bigint) => (end > counted && books.now > counted ? end + books.now - counted : end);
-    holder.recovery = { ...recovery, takeoverAt: moved(recovery.takeoverAt), nextAt: moved(recovery.nextAt) };
+    const { delayMs } = recovery.key;
+    const keepersAt = recovery.keepersAt && moved(recovery.keepersAt + delayMs) - delayMs;
+    holder.recovery = {
+      ...recovery,
+      keepersAt,
+      takeoverAt: moved(recovery.takeoverAt),
+      nextAt: moved(recovery.nextAt),
+    };
   }
 }

@@ -29,6 +29,7 @@ export function subjectsOf(books: Books, order: Order): { heeded: string[]; set:
     ["backups", order.closeBackups !== undefined || (rules6 && order.forgetBackup !== undefined)],
     [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, rules6 && paymentsKey?.length],
     ...[...order.freeze, ...order.thaw].map((key): Row => [`frozen ${hex(key)}`, rules6]),
+    [order.keeps, order.keeps],
     ["rules", false, upgrade?.version === books.rules],
     ["frozen", order.thaw.length, !rules6 && order.freeze.length],
     [keySubject(books.paymentsKey), false, rules6 && paymentsKey && books.paymentsKey.length],

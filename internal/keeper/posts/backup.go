@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -35,7 +36,7 @@ func (p *post) needsBackup() bool {
 // passesOn reports whether an order changes what a new network takes over from a backup, or the rights that its founder is told to give again.
 // The other orders steer only the old network's keepers, and must work while a backup is away.
 func passesOn(o *pb.Order) bool {
-	settings := o.GetParams() != nil || len(o.GetModule()) > 0 || o.GetRetireClass()
+	settings := o.GetParams() != nil || len(o.GetModule()) > 0 || o.GetRetireClass() || strings.HasPrefix(o.GetKeeps(), protocol.ClassSubject(""))
 	rights := len(o.GetGrants()) > 0 || o != nil && o.PaymentsKey != nil
 	return protocol.BearsOnFunds(o) || len(o.GetLeases()) > 0 || settings || rights
 }

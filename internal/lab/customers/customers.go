@@ -85,6 +85,9 @@ func (c *Crowd) instruct(r Record, host protocol.Signer) *pb.Command {
 	const closeShare, addressShare = 0.03, 0.2
 	payee := r.Account(host.Public()).GetPayee()
 	i := &pb.Instruction{Epoch: r.Epoch.GetNumber(), Follows: payee.GetLastInstruction()}
+	if protocol.RulesOf(r.Epoch) >= protocol.Version6 {
+		i.SeenIndex = r.Index
+	}
 	switch draw := c.rand.Float64(); {
 	case draw < closeShare:
 		i.Close = true

@@ -15,6 +15,9 @@ func (n *Net) NewMarkedOwner(name string, funds uint64) *Owner {
 // InstructionCommand signs an instruction as the host's next.
 func (h *Host) InstructionCommand(i *pb.Instruction) *pb.Command {
 	i.Epoch, i.Follows = h.net.Open().Number(), h.net.AccountOf(h.Public()).GetPayee().GetLastInstruction()
+	if open := h.net.Open(); protocol.RulesOf(open.Summary()) >= protocol.Version6 {
+		i.SeenIndex = open.Index()
+	}
 	return &pb.Command{Kind: &pb.Command_Instruction{Instruction: h.Instruction(i)}}
 }
 

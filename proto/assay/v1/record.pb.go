@@ -3869,7 +3869,9 @@ type Order struct {
 	// The class ends with the open epoch.
 	RetireClass bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
 	// Closes the list of backups, or opens it.
-	CloseBackups  *bool `protobuf:"varint,162,opt,name=close_backups,json=closeBackups,proto3,oneof" json:"close_backups,omitempty"`
+	CloseBackups *bool `protobuf:"varint,162,opt,name=close_backups,json=closeBackups,proto3,oneof" json:"close_backups,omitempty"`
+	// Leaves "operator key", "recovery" or "class NAME" as it stands, and so voids the earlier orders that would change it.
+	Keeps         string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4140,6 +4142,13 @@ func (x *Order) GetCloseBackups() bool {
 		return *x.CloseBackups
 	}
 	return false
+}
+
+func (x *Order) GetKeeps() string {
+	if x != nil {
+		return x.Keeps
+	}
+	return ""
 }
 
 // The operator's choice of rules.
@@ -4553,7 +4562,7 @@ type Recovery struct {
 	NextAt int64        `protobuf:"varint,3,opt,name=next_at,json=nextAt,proto3" json:"next_at,omitempty"`
 	// When `key` takes over, if it has asked to. Until it has, the key that it replaces is frozen.
 	TakeoverAt int64 `protobuf:"varint,4,opt,name=takeover_at,json=takeoverAt,proto3" json:"takeover_at,omitempty"`
-	// Only for the operator: when the keepers last changed. They do so once in a delay.
+	// Only for the operator: when the keepers last changed, moved on by outages since. They do so once in a delay.
 	KeepersAt     int64 `protobuf:"varint,5,opt,name=keepers_at,json=keepersAt,proto3" json:"keepers_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5498,7 +5507,9 @@ type Instruction struct {
 	// Replaces Payee.withdrawal.
 	Withdrawal *uint64 `protobuf:"varint,5,opt,name=withdrawal,proto3,oneof" json:"withdrawal,omitempty"`
 	// Calls any change off, and closes the account. It goes with no other part, and needs no `follows`.
-	Close         bool   `protobuf:"varint,6,opt,name=close,proto3" json:"close,omitempty"`
+	Close bool `protobuf:"varint,6,opt,name=close,proto3" json:"close,omitempty"`
+	// As in Order. Rules 5 take no instruction that has it.
+	SeenIndex     uint64 `protobuf:"varint,60001,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	Signature     []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5574,6 +5585,13 @@ func (x *Instruction) GetClose() bool {
 		return x.Close
 	}
 	return false
+}
+
+func (x *Instruction) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
+	}
+	return 0
 }
 
 func (x *Instruction) GetSignature() []byte {
@@ -8139,7 +8157,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xd2\t\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xea\t\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -8178,7 +8196,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\falready_paid\x18\xb7\x01 \x01(\bR\valreadyPaid\x12\x15\n" +
 	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
 	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
-	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01B\r\n" +
+	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01\x12\x16\n" +
+	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keepsB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backupB\x10\n" +
@@ -8303,7 +8322,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"lastCredit\"7\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xe5\x01\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\x86\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x18\n" +
@@ -8312,7 +8331,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"withdrawal\x18\x05 \x01(\x04H\x01R\n" +
 	"withdrawal\x88\x01\x01\x12\x14\n" +
-	"\x05close\x18\x06 \x01(\bR\x05close\x12\x1d\n" +
+	"\x05close\x18\x06 \x01(\bR\x05close\x12\x1f\n" +
+	"\n" +
+	"seen_index\x18\xe1\xd4\x03 \x01(\x04R\tseenIndex\x12\x1d\n" +
 	"\tsignature\x18\xe8\a \x01(\fR\tsignatureB\n" +
 	"\n" +
 	"\b_addressB\r\n" +

@@ -137,6 +137,8 @@ export class Market {
       order.upgrade = create(pb.UpgradeSchema, { version: dice.pick([4, 5, 6, 6, 6, 7]), epoch });
     }
     if (dice.oneIn(12)) order.closeBackups = dice.oneIn(2);
+    if (this.scene.version >= 6 && dice.oneIn(8))
+      order.keeps = dice.pick(["operator key", "recovery", `class ${dice.pick(CLASSES)}`]);
     if (dice.oneIn(12)) order.holdEpoch = dice.pick([0n, books.epoch]);
     if (dice.oneIn(3) && !order.class && !order.upgrade)
       return this.keyring.give("market", order, dice.pick(this.keyring.payers).key);
@@ -178,6 +180,7 @@ export class Market {
   private instructions(): Kind[] {
     const { dice, books } = this.scene;
     const host = this.keyring.secret(this.someKey());
+    const dated = this.scene.version >= 6 && !dice.oneIn(3);
     let follows = dice.oneIn(8) ? EMPTY : payeeOf(this.accountOf(host.key)).lastInstruction;
     return Array.from({ length: dice.oneIn(20) ? 10 : 1 }, () => {
       const epoch = books.epoch + (dice.oneIn(20) ? dice.pick([-1n, 1n]) : 0n);
@@ -186,7 +189,9 @@ export class Market {
       if (!value.close && (value.address === undefined || dice.oneIn(3)))
         value.withdrawal = dice.pick([0n, 80n, 2n ** 64n - 1n]);
       follows = hashes.instructionHash(books.networkId, value);
-      return { case: "instruction", value: { ...value, signature: host.sign(follows) } };
+      if (dated) value.seenIndex = seenIndex(this.scene);
+      const signature = host.sign(hashes.instructionHash(books.networkId, value));
+      return { case: "instruction", value: { ...value, signature } };
     });
   }
 
