@@ -1,4 +1,4 @@
-# A limited key stores orders, and takes IDs (open)
+# A limited key stores orders, and takes IDs (open for credits)
 
 **Found by** a model tester, at 42241152.
 
@@ -6,8 +6,12 @@
 
 **Cause.** All keys have the same quota, and share one space of IDs.
 
-**Fix.** None yet. A quota that follows from the limit would stop only a key whose limit is too small to be of use, since a thief can move 1 in each order. Each grant needs a quota and a prefix of its own. A default prefix would let an order that is repeated under a new key count twice.
+**Fix.** Under rules 6 each grant has its own quota. The command gives it a tenth of the old one: about 30,000 orders or 5.5 MB a day. A key with a limit under 15,000 gets less, as it has no use for more orders than it can move units. So the tester's key stores 65, but a useful key's thief still stores 30,000, unless its operator chooses less.
 
-**Cost.** None.
+The record also notes that an order's key could not debit. That order is then no earlier try of a debit, so `assay debit` goes on to the next ID of a fixed series.
 
-**Tests.** `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs`.
+**Left.** A credit's ID can still be taken (`TestKnownIssueAThiefTakesTheIDOfACredit`). A thief's credit under `invoice-7` looks like an honest try with another amount, and to go past that would credit the invoice twice. A space of IDs for each key fails likewise: an order that is repeated under a new key would count twice. Neither was built.
+
+**Cost.** A busy key needs `--quota`. Each kept order of a deposit key takes 4 bytes more, and a debit needs a look-up for each taken ID. A debit under the ID of such a key's credit is no longer refused as a slip.
+
+**Tests.** `TestAGrantHasItsOwnQuota` and `TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit`. Both fail without the change of the rules.

@@ -2,17 +2,33 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // A quota bounds what a granted key can add to the record, in rows. journal/quota.md has the reasons.
 const (
-	// QuotaRows is twice what a day's payouts take, if 100,000 hosts are paid every half hour.
+	// QuotaRows is the quota of the payments key, and of a grant that names none.
+	// It is twice what a day's payouts take, if 100,000 hosts are paid every half hour.
 	QuotaRows = 10_000_000
 	// LastingRows is what an order and a new account each count as, since checkpoints keep those.
 	LastingRows = 32
+	// usualQuota lets a key open 15,000 accounts a day, with an order for each.
+	usualQuota = 1_000_000
+	// spareOrders are for refusals and names.
+	spareOrders = 32
 )
+
+// Quota returns how many rows a grant's key may order in a day.
+func Quota(g *pb.Grant) uint64 { return cmp.Or(g.GetQuota(), QuotaRows) }
+
+// DefaultQuota returns a quota for a new grant. A key that moves funds has no use for more orders than its limit has units.
+func DefaultQuota(g *pb.Grant) uint64 {
+	const openingRows = 2*LastingRows + 1
+	orders := min(cmp.Or(g.GetLimit(), NoLimit), usualQuota) + spareOrders
+	return min(orders*openingRows, usualQuota)
+}
 
 // QuotaUsed returns how many rows count against a key's quota at a time: those of that hour and the 24 before.
 func QuotaUsed(usage []*pb.Usage, key []byte, now int64) (rows uint64) {

@@ -21,6 +21,7 @@ import (
 type grantFlags struct {
 	rights       []string
 	limit, until string
+	quota        uint64
 }
 
 func grantCommand(f *operating) *cobra.Command {
@@ -37,6 +38,7 @@ A grant replaces the one that the key has. What the key has moved still counts a
 	cmd.Flags().StringSliceVar(&terms.rights, "may", nil, "the `rights`, of "+rightNames())
 	cmd.Flags().StringVar(&terms.limit, "limit", "", "the `amount` that each key can credit and debit in any 24 hours, or none")
 	cmd.Flags().StringVar(&terms.until, "until", "", "end the grant at this `time`: a date in UTC, a time as in RFC 3339, or a duration from now")
+	cmd.Flags().Uint64Var(&terms.quota, "quota", 0, "the `rows` that each key can order in a day; each order and new account adds 32 (default: a million, or less for a small limit)")
 	cobra.CheckErr(cmd.MarkFlagRequired("may"))
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		grant, badTerms := terms.parse(time.Now())
@@ -118,7 +120,7 @@ func rightsByName() map[string]pb.Right {
 func rightNames() string { return strings.Join(slices.Sorted(maps.Keys(rightsByName())), ", ") }
 
 func (f grantFlags) parse(now time.Time) (*pb.Grant, error) {
-	grant := new(pb.Grant)
+	grant := &pb.Grant{Quota: f.quota}
 	for _, name := range f.rights {
 		grant.Rights = append(grant.Rights, rightsByName()[name])
 	}

@@ -63,3 +63,23 @@ func TestTermsOfAGrantThatAreMistypedAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	file, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "a quota of 2210 rows", "grant", key, "--may", "deposit", "--limit", "2")
+	for _, id := range []string{"week-1", "week-1 (debit 1)"} {
+		expectOn(t, c, creditCommand(), 0, "", "--id", id, "host-0", "1", "--operator-key", file)
+	}
+	for range 2 {
+		expectOn(t, c, debitCommand(), 0, "", "--id", "week-1", "host-1", "7")
+	}
+	expectOn(t, c, debitCommand(), exitBadInput, "", "--id", "week-1", "host-1", "8")
+	if lines := expectOn(t, c, statementCommand(), 0, "week-1 (debit 2)", "host-1", "--order", "week-1", "--json"); strings.Count(lines, "week-1") != 1 {
+		t.Errorf("the debits are %s", lines)
+	}
+	many := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", 2200))
+	expectOn(t, c, creditCommand(), exitBadInput, "2210 rows a day", "--id", "many", "--csv", many, "--operator-key", file)
+	expectOn(t, c, keysCommand(), 0, "a quota of 9000 rows", "grant", key, "--may", "hold", "--quota", "9000")
+}

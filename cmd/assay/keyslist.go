@@ -60,7 +60,7 @@ func (l keyList) text() string {
 
 // quotaText is empty for a key that has used under a hundredth of its quota.
 func (l keyList) quotaText(key []byte) string {
-	percent := protocol.MulDiv(protocol.QuotaUsed(l.GetUsage(), key, l.now), 100, protocol.QuotaRows)
+	percent := protocol.MulDiv(protocol.QuotaUsed(l.GetUsage(), key, l.now), 100, protocol.Quota(protocol.FindGrant(l.GetGrants(), nil, key)))
 	if percent == 0 {
 		return ""
 	}
@@ -72,7 +72,7 @@ func (l keyList) object() map[string]any {
 	for _, g := range l.GetGrants() {
 		grants = append(grants, map[string]any{
 			"key": hex.EncodeToString(g.GetKey()), "rights": protocol.RightNames(g.GetRights()),
-			"limit": g.GetLimit(), "spent": protocol.Spent(g, l.now), "until": g.GetUntil(),
+			"limit": g.GetLimit(), "spent": protocol.Spent(g, l.now), "until": g.GetUntil(), "quota": protocol.Quota(g),
 		})
 	}
 	r := l.GetRecovery()

@@ -82,7 +82,7 @@ func (s *state) grantsAfter(o *pb.Order) []*pb.Grant {
 	for _, g := range o.GetGrants() {
 		if len(g.GetRights()) > 0 {
 			spent := cmp.Or(protocol.FindGrant(s.formerGrants, nil, g.GetKey()), s.grantOf(g.GetKey())).GetSpent()
-			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent})
+			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent, Quota: g.GetQuota()})
 		}
 	}
 	slices.SortFunc(grants, grantsByKey)

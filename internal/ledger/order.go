@@ -50,6 +50,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		}, refusal
 	}
 	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short}
+	done.CouldNotDebit = s.hasRules6() && !may(grant, pb.Right_RIGHT_DEBIT)
 	return func(l *Ledger) {
 		useQuota(l)
 		l.carryOut(o, done)

@@ -33,9 +33,9 @@ func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	}
 	key := grant.GetKey()
 	rows, used := s.rowsOf(o), protocol.QuotaUsed(s.usage, key, s.now)
-	if used > protocol.QuotaRows-rows {
+	if quota := protocol.Quota(grant); rows > beyond(quota, used) {
 		return func(l *Ledger) { l.bar(quotaSubject(key)) }, pb.Refuse(pb.Reason_REASON_LIMIT,
-			"key %x may order %d rows a day and has ordered %d, so not %d more; use another key, or a later epoch", key, protocol.QuotaRows, used, rows)
+			"key %x may order %d rows a day and has ordered %d, so not %d more; use another key, a larger quota or a later epoch", key, quota, used, rows)
 	}
 	return func(l *Ledger) { l.usage = protocol.UsageAfter(l.usage, key, l.now, rows) }, nil
 }

@@ -111,22 +111,28 @@ func TestAQuotaHoldsThroughRacesReplaysAndChanges(t *testing.T) {
 	}
 }
 
-func TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs(t *testing.T) {
+func TestAGrantHasItsOwnQuota(t *testing.T) {
 	t.Parallel()
-	const tries = 200
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	clerk := inOperatorsName(n, "clerk")
-	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_NAME)
-	deposit := orderBy(n, clerk, depositOf(n, 1))
-	accept(t, n.Post(deposit))
-	payout := datedNow(n, debitsOf(n.Hosts[0].Public(), 1))
-	payout.Id = deposit.GetOrder().GetId()
-	err := n.Post(orderCommand(n.Operator.Order(payout))).Err
-	stored := 0
-	for range tries {
-		if n.Post(orderBy(n, clerk, depositOf(n, 0))).Changes {
-			stored++
-		}
+	grant := &pb.Grant{Key: clerk.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_NAME}, Quota: 3 * aSmallOrder}
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{Grants: []*pb.Grant{grant}})))
+	for range 3 {
+		accept(t, n.Post(orderBy(n, clerk, depositOf(n, 0))))
+		n.Settle()
 	}
-	knownbug.Want(t, err == nil && stored <= tries/2, "a key with a limit of 1 stored %d orders, and a payout under its ID gives %v", stored, err)
+	wantRefusal(t, n.Post(orderBy(n, clerk, depositOf(n, 0))), overLimit)
+}
+
+func TestKnownIssueAThiefTakesTheIDOfACredit(t *testing.T) {
+	t.Parallel()
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	clerk := inOperatorsName(n, "clerk")
+	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT)
+	stolen := orderBy(n, clerk, depositOf(n, 1))
+	accept(t, n.Post(stolen))
+	invoice := datedNow(n, depositOf(n, 5))
+	invoice.Id = stolen.GetOrder().GetId()
+	err := n.Post(orderCommand(n.Operator.Order(invoice))).Err
+	knownbug.Want(t, err == nil, "the true credit gives %v", err)
 }

@@ -28,7 +28,7 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 	for _, g := range now.GetGrants() {
 		if at := slices.Index(g.GetRights(), pb.Right_RIGHT_DEBIT); at >= 0 && !bytes.Equal(g.GetKey(), key) {
 			rights := slices.Delete(slices.Clone(g.GetRights()), at, at+1)
-			order.Grants = append(order.Grants, &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil()})
+			order.Grants = append(order.Grants, &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil(), Quota: g.GetQuota()})
 		}
 	}
 	_, err = o.give(ctx, now, order)
@@ -72,10 +72,17 @@ func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) [
 }
 
 // Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it.
+// It puts the default quota in terms that have none.
 func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Key) error {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return err
+	}
+	switch hasQuotas := protocol.RulesOf(now.GetEpoch()) >= protocol.Version6; {
+	case !hasQuotas && terms.GetQuota() > 0:
+		return errors.New("a grant has a quota of its own only from rules 6; see `assay upgrade`")
+	case hasQuotas && len(terms.GetRights()) > 0:
+		terms.Quota = cmp.Or(terms.GetQuota(), protocol.DefaultQuota(terms))
 	}
 	order := new(pb.Order)
 	for _, key := range keys {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,14 +89,15 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	}
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
-		order := &pb.Order{
-			Id: weights.PartID(id, before), Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
-			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
-		}
-		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+		partID, now, err := o.lookUp(ctx, weights.PartID(id, before), direction)
 		if err != nil {
 			return nil, err
 		}
+		order := &pb.Order{
+			Id: partID, Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
+			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
+		}
+		parts = append(parts, part{order, now, direction == DebitDue})
 		// Keepers of version 4 check machines' names only if they are asked to.
 		order.NamesMachines = direction == Credit
 		if now.GetOrder() != nil {
@@ -111,7 +113,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 		if now.GetOrder() == nil && isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
-			if cameFirst, unknown := o.voidTries(ctx, weights.PartID(id, countDone(parts)*protocol.MaxTransfers)); unknown != nil {
+			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)].order.GetId()); unknown != nil {
 				return nil, unknown
 			} else if cameFirst {
 				return o.makeParts(ctx, id, rows, direction)
@@ -123,9 +125,23 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, part{order, now, direction == DebitDue})
 	}
 	return parts, nil
+}
+
+// spareSuffix ends the ID of a debit whose own was taken.
+var spareSuffix = regexp.MustCompile(` \(debit [0-9]+\)$`)
+
+// lookUp returns an order's ID, and the record with what was carried out under it. A key that may not debit cannot block a debit
+// by taking its ID: the debit takes the next of a series. IDs stay taken, so every repeat comes to the same one.
+func (o Operator) lookUp(ctx context.Context, given string, direction Direction) (string, *pb.GetSettingsResponse, error) {
+	for id, spare := given, 1; ; spare++ {
+		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+		if err != nil || direction == Credit || !now.GetOrder().GetCouldNotDebit() {
+			return id, now, err
+		}
+		id = fmt.Sprintf("%s (debit %d)", given, spare)
+	}
 }
 
 // countDone returns how many of the first parts are carried out.
@@ -261,6 +277,10 @@ func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
 
 // IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id.
 func IsPartOf(orderID, id string) bool {
+	if orderID == id {
+		return true
+	}
+	orderID = spareSuffix.ReplaceAllString(orderID, "")
 	row, err := strconv.Atoi(orderID[strings.LastIndex(orderID, " ")+1:])
 	return orderID == id || err == nil && row > 1 && (row-1)%protocol.MaxTransfers == 0 && orderID == weights.PartID(id, row-1)
 }

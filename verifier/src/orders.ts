@@ -149,7 +149,8 @@ function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant
   books.backupsClosed = order.closeBackups ?? books.backupsClosed;
   if (order.upgrade) books.activation.order(order.upgrade);
   if (order.recovery) appoint(books, books, order.recovery);
-  const past = { id: order.id, short, contentHash: hashes.orderContent(order), epoch: books.epoch };
+  const couldNotDebit = books.rules >= 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);
+  const past = { id: order.id, short, couldNotDebit, contentHash: hashes.orderContent(order), epoch: books.epoch };
   books.orders.set(order.id, create(pb.PastOrderSchema, past));
   if (order.recall) recall(books, order.recall, order.seenIndex);
   return true;

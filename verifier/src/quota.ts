@@ -16,7 +16,7 @@ export function useQuota(books: Books, key: Uint8Array, { transfers, leases, fre
   const hour = books.now / HOUR_MS;
   const recent = books.usage.filter((item) => item.hour >= hour - LIMIT_HOURS);
   const own = recent.filter((item) => same(item.key, key));
-  if (size + sum(own, ({ rows }) => rows) > QUOTA) {
+  if (size + sum(own, ({ rows }) => rows) > (books.grants.get(hex(key))?.quota || QUOTA)) {
     cutOff(books, quotaSubject(key), books.epoch + 1n, 0n);
     return false;
   }

@@ -32,7 +32,7 @@ func keysChecksum(view *ledger.View) float64 {
 
 func mostOfALimit(view *ledger.View) float64 {
 	ofQuota := func(key []byte) float64 {
-		return float64(protocol.QuotaUsed(view.Usage(), key, view.Now())) / protocol.QuotaRows
+		return float64(protocol.QuotaUsed(view.Usage(), key, view.Now())) / float64(protocol.Quota(protocol.FindGrant(view.Grants(), nil, key)))
 	}
 	most := ofQuota(view.PaymentsKey())
 	for _, g := range view.Grants() {

@@ -161,5 +161,8 @@ func DescribeGrant(g *pb.Grant) string {
 	if g.GetUntil() != 0 {
 		text += ", until " + time.UnixMilli(g.GetUntil()).UTC().Format(time.RFC3339)
 	}
+	if g.GetQuota() != 0 {
+		text += fmt.Sprintf(", with a quota of %d rows", g.GetQuota())
+	}
 	return text
 }

@@ -1883,7 +1883,9 @@ type PastOrder struct {
 	ContentHash []byte                 `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The transfers that were left out, counted from 0.
-	Short         []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
+	Short []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
+	// The key that gave it could not debit, so it is no earlier try of any debit.
+	CouldNotDebit bool `protobuf:"varint,60001,opt,name=could_not_debit,json=couldNotDebit,proto3" json:"could_not_debit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1944,6 +1946,13 @@ func (x *PastOrder) GetShort() []uint32 {
 		return x.Short
 	}
 	return nil
+}
+
+func (x *PastOrder) GetCouldNotDebit() bool {
+	if x != nil {
+		return x.CouldNotDebit
+	}
+	return false
 }
 
 // A place in the log. Orders on its subject are void if they were signed before it.
@@ -4279,7 +4288,9 @@ type Grant struct {
 	// When it ends. 0 is never.
 	Until int64 `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
 	// What its orders have moved lately, in ascending order of hour. An order leaves this out.
-	Spent         []*Spending `protobuf:"bytes,5,rep,name=spent,proto3" json:"spent,omitempty"`
+	Spent []*Spending `protobuf:"bytes,5,rep,name=spent,proto3" json:"spent,omitempty"`
+	// The most rows that it may order in a day. 0 stands for 10,000,000.
+	Quota         uint64 `protobuf:"varint,60001,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4347,6 +4358,13 @@ func (x *Grant) GetSpent() []*Spending {
 		return x.Spent
 	}
 	return nil
+}
+
+func (x *Grant) GetQuota() uint64 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
 }
 
 // What one key moved in one hour.
@@ -7984,12 +8002,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rrewarded_high\x18\xac\x01 \x01(\x04R\frewardedHigh\x12\x1c\n" +
 	"\tfees_high\x18\xad\x01 \x01(\x04R\bfeesHigh\x12\x1e\n" +
 	"\n" +
-	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"j\n" +
+	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"\x94\x01\n" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05short\x18< \x03(\rR\x05short\"N\n" +
+	"\x05short\x18< \x03(\rR\x05short\x12(\n" +
+	"\x0fcould_not_debit\x18\xe1\xd4\x03 \x01(\bR\rcouldNotDebit\"N\n" +
 	"\x06Cutoff\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -8209,13 +8228,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x03 \x01(\x04R\tseenIndex\"\x98\x01\n" +
+	"seen_index\x18\x03 \x01(\x04R\tseenIndex\"\xb0\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06rights\x18\x02 \x03(\x0e2\x0f.assay.v1.RightR\x06rights\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12(\n" +
-	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\"Q\n" +
+	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\x12\x16\n" +
+	"\x05quota\x18\xe1\xd4\x03 \x01(\x04R\x05quota\"Q\n" +
 	"\bSpending\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x04R\x04hour\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x19\n" +
