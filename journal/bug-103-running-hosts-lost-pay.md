@@ -15,4 +15,6 @@ The last was first put down to a quorum read in `Watch`, which has none. It alwa
 
 **Cost.** A host writes two small files in each epoch. Starved keepers move the seal more often. A host that starts with a saved challenge and no keeper in reach works, and pauses a customer's job, even if that epoch is over.
 
-**Open.** A host with hooks gives the machine back after two phases, and its pace counts all the time until its last raise is logged. Keeping both promises needs a rule that paces a claim by when it was made. The losses of crowds with no fault, on busy cores and at a cold start were not traced.
+Outages in a row [needed a rule](bug-103s-outages-in-a-row.md).
+
+**Open.** The losses of crowds with no fault, on busy cores and at a cold start were not traced.

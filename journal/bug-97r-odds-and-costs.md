@@ -8,6 +8,8 @@ Model testers showed the first three on real processes. The tournament had shown
 
 **An outage paid one machine under two keys,** 124% after 18 s in a phase of 40. Work needs no keeper, so under rules 6 an outage that ends before the last quarter, and 10 s before the seal, adds no time (`TestAnOutageWellBeforeTheSealPaysNoSecondKey`). A host then has at least that long to come back, where it had up to 30 s.
 
+A later outage at first added its whole length. A second reader saw that hosts need only the same time to come back, so the seal now moves no further than that. An outage from 20 to 50 s, in a phase of 60, paid two keys 134%, and now pays under 109% (`TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack`). One that begins in the last quarter gains as much as before.
+
 ## What stays
 
 **An outage near the seal still pays a second key** (`TestKnownIssueAnOutageNearTheSealPaysASecondKey`). Hosts that could not claim need added time. A key that claimed on time and another that claims a little at the end look just like a host that stopped and a slow one. Any rule that pays both of those in full pays the machine twice. [Pacing all by the whole phase](overtime.md) was built, and cost honest hosts their pay.
@@ -20,6 +22,6 @@ Model testers showed the first three on real processes. The tournament had shown
 
 A model that did not write these arguments checked them by reading. It built none of the fixes below.
 
-- **An outage near the seal: it holds that some gain must stay, but not this much.** Hosts need time to come back and post, not the outage's whole length. In a phase of 60 s, an outage that ends 15 s before the seal adds nothing. The test's ends 10 s before, adds all of its 30 s, and pays 134%. Left to try: move the seal only to 15 s after the outage's end, or as long as hosts need to come back. By arithmetic that case then pays 108%.
+- **An outage near the seal: it holds that some gain must stay.** The smaller gain above was its proposal.
 - **A shared engine bug: a fix is possible, and was declined for its cost.** The 60 s are from before [the faster second engine](faster-second-engine.md). There two fast engines took 26 s, where about 11 were expected, and nobody found out why. Left to try: trace that, and measure 110 samples in today's two engines.
 - **A flood under a pool: holds in a growing network,** for any capped rule that reads only the record. Keepers do see full queues, but a rule that cut pay for those would let a flooder cut everybody's. Without growth it is a choice: one modelled rule makes floods lose, and costs honest hosts 3% while half the others are down.

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -184,7 +183,7 @@ func TestASecondKeeperShowsUpAFalsePeakOrLease(t *testing.T) {
 }
 
 // The keepers serve too briefly between the outages for the host to post.
-func TestKnownIssueOutagesInARowCostAHostWithAJobPay(t *testing.T) {
+func TestOutagesInARowCostAHostWithAJobNoPay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
 		r.start(0, tireless, new(busyJob).install)
@@ -193,7 +192,8 @@ func TestKnownIssueOutagesInARowCostAHostWithAJobPay(t *testing.T) {
 			r.outage(48 * time.Second)
 			time.Sleep(time.Millisecond)
 		}
-		pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
-		knownbug.Want(t, pace >= tirelessScore*99/100, "its pace is %d of %d", pace, tirelessScore)
+		if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < tirelessScore*99/100 {
+			t.Errorf("its pace is %d of %d", pace, tirelessScore)
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,7 @@ import (
 func wantPaidDespite(t *testing.T, told lie) {
 	const workSeconds = 16
 	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // a mock keeper may still be answering when the hosts stop
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = workSeconds*1000, 16_000, 4000 }, equalWeights(2)...)
 		keepers := newFiveKeepers(r)
 		keepers.all[0].lie = told

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -22,6 +23,9 @@ type clock struct {
 	graceMs [milestones]int64
 	// restarts counts the times that an outage has made the work start again.
 	restarts int
+	// spoiltMs is how much of the work lastOutage has spoilt, with those that it closely followed.
+	spoiltMs   int64
+	lastOutage span
 	// told lists the keepers that say they told their hosts the challenge in time, and hadAt when each had it. Both are replaced, never changed.
 	told  []uint64
 	hadAt map[uint64]int64
@@ -56,6 +60,8 @@ const (
 	mostRestarts = 3
 	// Hosts need no more than the work phase's last quarter to come back and claim, if that is at least this long.
 	shortestReturnMs = 10_000
+	// Outages count as one if the service between them is shorter than this and than the first, as hosts may not have posted in it.
+	shortestServiceMs = 5000
 )
 
 // TickMs returns the smallest time that matters beside an epoch's windows.
@@ -114,7 +120,8 @@ func (l *Ledger) serve(run span) {
 		l.clock.restarts++
 		l.restartWork()
 		return
-	case outage.since < outage.until && !l.sparesWork(outage, next):
+	case outage.since < outage.until:
+		l.clock.spoiltMs, l.clock.lastOutage = l.spoiltMs(outage), outage
 		l.makeUpFor(outage, next) // guard: make-up-outage
 	}
 	e.ServedUntil = run.until
@@ -123,11 +130,13 @@ func (l *Ledger) serve(run span) {
 	}
 }
 
-// sparesWork reports whether an outage fell where hosts need no keeper: after the challenge, and well before the seal.
-// Time that was added for it would only pay a machine's second key.
-func (s *state) sparesWork(outage span, next milestone) bool {
-	leftMs := s.clock.due[theSeal] - outage.until
-	return s.hasRules6() && next == theSeal && outage.since > s.clock.windowAt && leftMs >= max(s.params().GetWorkMs()/4, shortestReturnMs)
+// mostAddedMs bounds what an outage adds. Work needs no keeper, so hosts that have the challenge need only time to come back and claim.
+// Any more would pay a machine's second key.
+func (s *state) mostAddedMs(outage span, next milestone) int64 {
+	if !s.hasRules6() || next != theSeal || outage.since <= s.clock.windowAt {
+		return math.MaxInt64
+	}
+	return max(outage.until+max(s.params().GetWorkMs()/4, shortestReturnMs)-s.clock.due[theSeal], 0)
 }
 
 // makeUpFor gives hosts back the time of an outage, and leaves them time to return before the next milestone.
@@ -136,13 +145,23 @@ func (l *Ledger) makeUpFor(outage span, next milestone) {
 	lostMs := max(outage.until-max(outage.since, c.windowAt), 0)
 	backAt := outage.until + min(outage.until-outage.since, longestGraceMs)
 	graceMs := min(max(backAt-c.due[next]-lostMs, 0), longestGraceMs-c.graceMs[next]) // guard: bounded-grace
-	if lostMs+graceMs == 0 {
+	addedMs := min(lostMs+graceMs, l.mostAddedMs(outage, next))
+	if addedMs == 0 {
 		return
 	}
-	c.graceMs[next] += graceMs
-	l.summary.OutageMs += lostMs + graceMs
-	l.putOff(lostMs + graceMs)
+	c.graceMs[next] += max(addedMs-lostMs, 0)
+	l.summary.OutageMs += addedMs
+	l.putOff(addedMs)
 	l.revise()
+}
+
+// spoiltMs returns how much of the time since the challenge an outage took, with those that count as one with it.
+func (s *state) spoiltMs(outage span) int64 {
+	ms, last := max(outage.until-max(outage.since, s.summary.GetWorkAt()), 0), s.clock.lastOutage
+	if s.hasRules6() && last.until > s.summary.GetWorkAt() && outage.since-last.until < min(last.until-last.since, shortestServiceMs) {
+		ms += s.clock.spoiltMs
+	}
+	return ms
 }
 
 // spoilsWork reports whether the work should start again after an outage. Pace counts all the time since the challenge, so only
@@ -150,8 +169,8 @@ func (l *Ledger) makeUpFor(outage span, next milestone) {
 // The outage is longer than the work that it spoils, so it adds at most twice its length.
 func (s *state) spoilsWork(outage span) bool {
 	workAt, tickMs := s.summary.GetWorkAt(), TickMs(s.params())
-	beforeMs := max(outage.since-workAt, 0)
-	lostMs := outage.until - workAt - beforeMs
+	lostMs := s.spoiltMs(outage)
+	beforeMs := outage.until - workAt - lostMs
 	hidChallenge := beforeMs <= hearingTicks*tickMs && len(s.clock.told) < s.majority()
 	return s.phase() == pb.Phase_PHASE_WORK && s.clock.restarts < mostRestarts &&
 		lostMs > max(beforeMs, tickMs) && (hidChallenge || lostMs > s.params().GetWorkMs())

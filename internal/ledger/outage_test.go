@@ -18,23 +18,23 @@ func beat(n *ledgertest.Net, since int64, keepers ...uint64) {
 }
 
 func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
-	wantOutagesAdded(t, protocol.Version5, 6000)
-	wantOutagesAdded(t, protocol.Version, window*3/4)
+	wantOutagesAdded(t, protocol.Version5, 6000, 10)
+	wantOutagesAdded(t, protocol.Version, window*3/4, 7) // an eighth would start the work again
 }
 
-func wantOutagesAdded(t *testing.T, rules uint32, afterMs int64) {
+func wantOutagesAdded(t *testing.T, rules uint32, afterMs, count int64) {
 	tr := newTrial(t, ledgertest.Config{Rules: rules})
 	accept(t, tr.claimant.Claim(score, score))
 	usual := tr.epoch().Summary().GetSealAt()
 	tr.RunTo(tr.Now + afterMs)
-	for range 10 {
+	for range count {
 		tr.Outage(8000)
 		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
 	}
 	tr.Seal()
 	s := tr.epoch().Summary()
-	if s.GetAttempt() != 0 || s.GetSealedAt() != usual+80_000 || s.GetOutageMs() != 80_000 || protocol.ClaimPace(s, tr.claim()) != score {
-		t.Errorf("after ten outages of 8 s: {%v}", s)
+	if s.GetAttempt() != 0 || s.GetSealedAt() != usual+count*8000 || s.GetOutageMs() != count*8000 || protocol.ClaimPace(s, tr.claim()) != score {
+		t.Errorf("after %d outages of 8 s: {%v}", count, s)
 	}
 }
 
@@ -127,15 +127,15 @@ func TestNoWindowClosesWithoutAMajoritysHeartbeats(t *testing.T) {
 }
 
 func TestOneFaultyKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
-	wantTrueWindow(t, protocol.Version5, window/4)
-	wantTrueWindow(t, protocol.Version, window/3)
+	wantTrueWindow(t, protocol.Version5, window/4, window/2)
+	wantTrueWindow(t, protocol.Version, window/3, window/12)
 }
 
-func wantTrueWindow(t *testing.T, rules uint32, afterMs int64) {
+func wantTrueWindow(t *testing.T, rules uint32, afterMs, addedMs int64) {
 	const liar = 1
 	for _, others := range [][]uint64{{2, 3}, {2, 3, 4}, {2, 3, 4, 5}} {
 		for turn := range len(others) + 1 {
-			for _, outageMs := range []int64{0, window / 2} {
+			for outageMs, want := range map[int64]int64{0: 0, window / 2: addedMs} {
 				n := ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: []uint64{score}})
 				n.Now += afterMs
 				n.Beat()
@@ -144,7 +144,7 @@ func wantTrueWindow(t *testing.T, rules uint32, afterMs int64) {
 				beat(n, from+outageMs, others[:turn]...)
 				n.LogAs(liar, ledgertest.Heartbeat(from+window/2-outageMs, 1<<62))
 				beat(n, from+outageMs, others[turn:]...)
-				equal(t, fmt.Sprintf("beside %v, in turn %d, the added time", others, turn), n.Open().Summary().GetOutageMs(), outageMs)
+				equal(t, fmt.Sprintf("beside %v, in turn %d, the added time", others, turn), n.Open().Summary().GetOutageMs(), want)
 			}
 		}
 	}

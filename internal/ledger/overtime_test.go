@@ -38,6 +38,24 @@ func TestAnOutageWellBeforeTheSealPaysNoSecondKey(t *testing.T) {
 	equal(t, "the pace", paceOfTwoKeys(t, protocol.Version6, 10_000, 40_000), window/10)
 }
 
+func TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack(t *testing.T) {
+	if pace := paceOfTwoKeys(t, protocol.Version6, 20_000, 50_000); pace > window/10*109/100 {
+		t.Errorf("two keys have a pace of %d, and one has %d", pace, window/10)
+	}
+}
+
+func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
+	for _, c := range []struct{ count, outageMs, servedMs, attempt int64 }{{2, 40_000, 1000, 1}, {8, 8000, 0, 1}, {2, 40_000, 6000, 0}} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		n.RunTo(n.Open().Summary().GetWorkAt() + 30_000)
+		for range c.count {
+			n.RunTo(n.Now + c.servedMs)
+			n.Outage(c.outageMs)
+		}
+		equal(t, "the attempt", int64(n.Open().Summary().GetAttempt()), c.attempt)
+	}
+}
+
 func TestKnownIssueAnOutageNearTheSealPaysASecondKey(t *testing.T) {
 	pace := paceOfTwoKeys(t, protocol.Version, 20_000, 50_000)
 	knownbug.Want(t, pace <= window/10, "two keys have a pace of %d, and one has %d", pace, window/10)

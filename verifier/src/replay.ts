@@ -167,7 +167,7 @@ export class Replay {
     if (working && clock.spoilsWork(outage, this.summary.workAt)) {
       clock.restarts++;
       this.restartWork();
-    } else if (!working || !clock.sparesWork(outage)) clock.makeUpFor(outage);
+    } else clock.makeUpFor(outage, this.summary.workAt);
   }
 
   /** Whether the batch's commands are refused, because the epoch is stopped or the rules have moved past its version. */

@@ -8,6 +8,7 @@ import { tickOf } from "./timetable.js";
 const KEPT_SPANS = 8;
 const MAX_GRACE_MS = 30_000n;
 const MIN_RETURN_MS = 10_000n;
+const MIN_SERVICE_MS = 5000n;
 /** An outage that begins within this many ticks of the challenge may have hidden it. */
 const HEARING_TICKS = 5n;
 const MAX_RESTARTS = 3;
@@ -40,6 +41,7 @@ export class ServiceClock {
   readonly midpoint = new Milestone();
   readonly deadline = new Milestone();
   readonly secondDeadline = new Milestone();
+  private lastOutage = { since: 0n, until: 0n, spoilt: 0n };
   private readonly spans = new Map<bigint, Span[]>();
 
   constructor(private readonly books: Books) {}
@@ -98,27 +100,31 @@ export class ServiceClock {
   /** Whether an outage in the work phase starts that again. */
   spoilsWork(outage: Span, workAt: bigint): boolean {
     const { params, roster } = this.books;
-    const [before, tick] = [greatest(outage.since - workAt, 0n), tickOf(params)];
+    const lost = this.spoiltBy(outage, workAt);
+    const [before, tick] = [outage.until - workAt - lost, tickOf(params)];
     const hidChallenge = before <= HEARING_TICKS * tick && this.told.size < threshold(roster.keepers.length);
-    const lost = outage.until - workAt - before;
     return (hidChallenge || lost > params.workMs) && lost > greatest(before, tick) && this.restarts < MAX_RESTARTS;
   }
 
-  /** Whether an outage in the work phase fell where hosts need no keeper. */
-  sparesWork({ since, until }: Span): boolean {
-    const needed = greatest(this.books.params.workMs / 4n, MIN_RETURN_MS);
-    return this.books.rules >= 6 && since > this.windowAt && this.seal.due - until >= needed;
+  private spoiltBy({ since, until }: Span, workAt: bigint): bigint {
+    const last = this.lastOutage;
+    const follows = last.until > workAt && since - last.until < least(last.until - last.since, MIN_SERVICE_MS);
+    return greatest(until - greatest(since, workAt), 0n) + (this.books.rules >= 6 && follows ? last.spoilt : 0n);
   }
 
   /** Moves the open milestones, of which there is at least one, for an outage. */
-  makeUpFor({ since, until }: Span): void {
+  makeUpFor({ since, until }: Span, workAt: bigint): void {
+    this.lastOutage = { since, until, spoilt: this.spoiltBy({ since, until }, workAt) };
     const { open } = this;
     const next = at(open, 0);
     const lost = greatest(until - greatest(since, this.windowAt), 0n);
     const hostsBackAt = until + least(until - since, MAX_GRACE_MS);
     const grace = least(greatest(hostsBackAt - next.due - lost, 0n), MAX_GRACE_MS - next.graceUsed);
-    next.graceUsed += grace;
-    this.outageMs += lost + grace;
-    for (const milestone of open) this.setDue(milestone, milestone.due + lost + grace);
+    const needed = greatest(until + greatest(this.books.params.workMs / 4n, MIN_RETURN_MS) - next.due, 0n);
+    const worksOn = this.books.rules >= 6 && next === this.seal && since > this.windowAt;
+    const added = worksOn ? least(lost + grace, needed) : lost + grace;
+    next.graceUsed += greatest(added - lost, 0n);
+    this.outageMs += added;
+    for (const milestone of open) this.setDue(milestone, milestone.due + added);
   }
 }
