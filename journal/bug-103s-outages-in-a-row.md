@@ -8,6 +8,8 @@
 
 **Fix.** Under rules 6, outages count as one if the service between them is shorter than 5 s, and than the first. Ten seconds lost on paper: a host posts within 7, and needs no new start (`TestAHostThatMustYieldInASecondOutageKeepsItsPace`). So did pacing a claim by when it was made, which would take the host's word for that.
 
+The last of them must still outlast the served work. Dropping that was built, and stalls of 6 s with a second between then restarted a long phase three times (`TestAnEpochEndsHoweverOftenTheRecordStalls`). Such a row starts nothing again, so it relies on a host's post getting through between the stalls.
+
 **Cost.** Such a row of outages now discards the work, as a long one does.
 
 **Tests.** `TestOutagesInARowCostAHostWithAJobNoPay` failed before. `TestOutagesWithNoTimeToPostBetweenThemCountAsOne` tries the rule both ways.

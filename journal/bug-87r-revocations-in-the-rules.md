@@ -9,6 +9,8 @@ Model testers found these on real processes. All fixes but the last two need rul
 | Every second daily payout was refused. | Spending counted for up to 25 hours. | It counts for 24 from its hour's last order. | the same |
 | Under a hold, a key that had used up its quota stayed void for good. | Only the next epoch ended the bar. So it was for an owner with 16 refusals. | The next hour ends it too. | `TestAQuotaReturnsUnderAHold` |
 | An operator vetoed a takeover throughout an outage, and lost the network. | The delay ran on record time. | A gap between entries counts for at most a 64th of the delay, or 5 s. That holds for owners and for a next recovery key too. | `TestATakeoverRipensOnlyWhileTheLogRuns`, `TestNoOtherDelayRipensInAnOutage` |
+| After a refounding, an owner's takeover ended in 2084. The last fix had brought that in. | A genesis has stamp 0, so all time since 1970 counted as an outage. | A delay in a genesis begins with the first entry. | `TestADelayInAGenesisBeginsWithTheFirstEntry` |
+| Under a hold, an owner that had given all its orders could not replace a stolen key. This was a tester's lead. | Only the next epoch gave it more. | The next hour does too. | `TestAnOwnersOrdersReturnUnderAHold` |
 | The pause between two changes of keepers ran out in an outage. | It ran on record time too. | It is counted as those delays are. | `TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage` |
 | A frozen key listed one dead relay, and all pay stopped. | Calls outside the log looked only at successions. | Keepers refuse its lists, reservations, proposals, renewals and vouches. | `TestAFrozenKeyListsNoRelayAndRenewsNoCertificate` |
 | A relay renewed its certificate for a frozen key. | It asked the keepers only for successions. | It takes no renewal while they tell of a takeover. | `TestARelayTakesNoRenewalFromAFrozenKey` |

@@ -182,18 +182,20 @@ func TestASecondKeeperShowsUpAFalsePeakOrLease(t *testing.T) {
 	}
 }
 
-// The keepers serve too briefly between the outages for the host to post.
+// Between the long ones, the keepers serve too briefly for the host to post.
 func TestOutagesInARowCostAHostWithAJobNoPay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, testScore)
-		r.start(0, tireless, new(busyJob).install)
-		time.Sleep(40 * time.Second)
-		for range 3 {
-			r.outage(48 * time.Second)
-			time.Sleep(time.Millisecond)
-		}
-		if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < tirelessScore*99/100 {
-			t.Errorf("its pace is %d of %d", pace, tirelessScore)
-		}
-	})
+	for outage, service := range map[time.Duration]time.Duration{48 * time.Second: time.Millisecond, 6 * time.Second: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, testScore)
+			r.start(0, tireless, new(busyJob).install)
+			time.Sleep(40 * time.Second)
+			for range 144 * time.Second / outage {
+				r.outage(outage)
+				time.Sleep(service)
+			}
+			if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < tirelessScore*99/100 {
+				t.Errorf("with outages of %v, its pace is %d of %d", outage, pace, tirelessScore)
+			}
+		})
+	}
 }

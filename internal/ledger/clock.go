@@ -169,8 +169,8 @@ func (s *state) spoiltMs(outage span) int64 {
 // The outage is longer than the work that it spoils, so it adds at most twice its length.
 func (s *state) spoilsWork(outage span) bool {
 	workAt, tickMs := s.summary.GetWorkAt(), TickMs(s.params())
+	beforeMs := max(outage.since-workAt, 0)
 	lostMs := s.spoiltMs(outage)
-	beforeMs := outage.until - workAt - lostMs
 	hidChallenge := beforeMs <= hearingTicks*tickMs && len(s.clock.told) < s.majority()
 	return s.phase() == pb.Phase_PHASE_WORK && s.clock.restarts < mostRestarts &&
 		lostMs > max(beforeMs, tickMs) && (hidChallenge || lostMs > s.params().GetWorkMs())

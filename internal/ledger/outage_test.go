@@ -18,23 +18,23 @@ func beat(n *ledgertest.Net, since int64, keepers ...uint64) {
 }
 
 func TestAnOutageAddsItsLengthToTheWorkPhaseAndKeepsItsClaims(t *testing.T) {
-	wantOutagesAdded(t, protocol.Version5, 6000, 10)
-	wantOutagesAdded(t, protocol.Version, window*3/4, 7) // an eighth would start the work again
+	wantOutagesAdded(t, protocol.Version5, 6000)
+	wantOutagesAdded(t, protocol.Version, window*3/4)
 }
 
-func wantOutagesAdded(t *testing.T, rules uint32, afterMs, count int64) {
+func wantOutagesAdded(t *testing.T, rules uint32, afterMs int64) {
 	tr := newTrial(t, ledgertest.Config{Rules: rules})
 	accept(t, tr.claimant.Claim(score, score))
 	usual := tr.epoch().Summary().GetSealAt()
 	tr.RunTo(tr.Now + afterMs)
-	for range count {
+	for range 10 {
 		tr.Outage(8000)
 		equal(t, "revision, which wakes hosts", tr.epoch().Summary().GetRevision() > tr.Open().Index()-5, true)
 	}
 	tr.Seal()
 	s := tr.epoch().Summary()
-	if s.GetAttempt() != 0 || s.GetSealedAt() != usual+count*8000 || s.GetOutageMs() != count*8000 || protocol.ClaimPace(s, tr.claim()) != score {
-		t.Errorf("after %d outages of 8 s: {%v}", count, s)
+	if s.GetAttempt() != 0 || s.GetSealedAt() != usual+80_000 || s.GetOutageMs() != 80_000 || protocol.ClaimPace(s, tr.claim()) != score {
+		t.Errorf("after ten outages of 8 s: {%v}", s)
 	}
 }
 
@@ -351,5 +351,19 @@ func TestASecondKeyGainsAtMostHalfFromAnOutageThatKeepsTheWork(t *testing.T) {
 	n.Seal()
 	for i, pace := range []uint64{score, score / 2} {
 		equal(t, "pace", protocol.ClaimPace(n.Open().Summary(), n.Hosts[i].In(n.Open()).GetClaim()), pace)
+	}
+}
+
+func TestAnOrderAtOnceTakesBackNoTimeThatAnOutageAdded(t *testing.T) {
+	for _, afterMs := range []int64{1000, window + 1000} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Tune: func(p *pb.Params) { p.ValidationMs, p.EscalationMs = window/3, window/3 }})
+		accept(t, n.Hosts[0].Claim(score, score))
+		n.Seal()
+		n.RunTo(n.Now + afterMs/3)
+		n.Outage(window)
+		before := n.Open().Summary()
+		accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{Params: before.GetParams(), AtOnce: true})))
+		times := func(e *pb.Epoch) [3]int64 { return [3]int64{e.GetMidpoint(), e.GetDeadline(), e.GetSecondDeadline()} }
+		equal(t, before.GetPhase().String(), times(n.Open().Summary()), times(before))
 	}
 }

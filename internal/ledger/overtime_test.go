@@ -45,14 +45,13 @@ func TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack(t *testing.T) {
 }
 
 func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
-	for _, c := range []struct{ count, outageMs, servedMs, attempt int64 }{{2, 40_000, 1000, 1}, {8, 8000, 0, 1}, {2, 40_000, 6000, 0}} {
+	for servedMs, attempt := range map[int64]int{1000: 1, 6000: 0} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 		n.RunTo(n.Open().Summary().GetWorkAt() + 30_000)
-		for range c.count {
-			n.RunTo(n.Now + c.servedMs)
-			n.Outage(c.outageMs)
-		}
-		equal(t, "the attempt", int64(n.Open().Summary().GetAttempt()), c.attempt)
+		n.Outage(40_000)
+		n.RunTo(n.Now + servedMs)
+		n.Outage(40_000)
+		equal(t, "the attempt", int(n.Open().Summary().GetAttempt()), attempt)
 	}
 }
 

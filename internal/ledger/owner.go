@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// In one epoch an owner may give spareOrders, and ordersAMachine for each of its machines. So it cannot fill the log.
+// In one epoch, or an hour of it, an owner may give spareOrders, and ordersAMachine for each of its machines. So it cannot fill the log.
 // Only the spare ones are free. Refusals are logged too, up to spareRefusals.
 const (
 	spareOrders    = 16
@@ -84,7 +85,7 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	// These come before the nonce: a reader that finds any effect of the order then finds its hash too.
 	refusal, notOwners := s.checkOwnersParts(o, owner), s.checkOwnersKey(owner, o.GetSigner(), o.GetRecovery())
 	dead := s.needLive(o, ownersSubjects(o)...)
-	switch t := owner.readTies(); {
+	switch t := s.counted(owner); {
 	case owner == nil:
 		// Any key could fill the log with these. The credit that opens the account voids the order instead.
 		return nil, errNoOwner(o, dead)
@@ -101,7 +102,7 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	case o.GetNonce() > t.nonce+1:
 		refusal = pb.Refuse(pb.Reason_REASON_CONFLICT, "this owner's next order has nonce %d, not %d", t.nonce+1, o.GetNonce())
 	case t.ordersGiven >= spareOrders+ordersAMachine*len(t.machines):
-		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in epoch %d", t.ordersGiven, s.number())
+		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has given all %d orders that it may in an hour of epoch %d", t.ordersGiven, s.number())
 	case s.hasRules6() && t.changesMade+len(o.GetChanges()) > spareChanges+ordersAMachine*len(t.machines):
 		refusal = pb.Refuse(pb.Reason_REASON_LIMIT, "this owner has made %d changes in epoch %d, so it cannot make %d more", t.changesMade, s.number(), len(o.GetChanges()))
 	}
@@ -109,6 +110,20 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return func(l *Ledger) { l.cutOffOwner(owner) }, refusal
 	}
 	return func(l *Ledger) { l.carryOutForOwner(o, hash, owner) }, nil
+}
+
+// renewCounts starts an owner's counts again an hour after their first order, since a held epoch may never end.
+func (s *state) renewCounts(t *ties) {
+	if s.hasRules6() && s.now >= t.countsEndAt {
+		t.ordersGiven, t.changesMade, t.countsEndAt = 0, 0, s.now+time.Hour.Milliseconds()
+	}
+}
+
+// counted returns a copy of an owner's ties, with the counts that its next order adds to.
+func (s *state) counted(owner *account) *ties {
+	t := *owner.readTies()
+	s.renewCounts(&t)
+	return &t
 }
 
 // leastFleet returns the last step that a fleet passes before it has as many machines as an order changes.
@@ -234,7 +249,7 @@ func checkCovers(owner *account, missing, fee uint64) error {
 
 // ownersFee is charged because an owner's or a machine's account, and every order, is kept for good.
 func (s *state) ownersFee(o *pb.OwnerOrder, owner *account) uint64 {
-	switch t := owner.readTies(); {
+	switch t := s.counted(owner); {
 	case len(o.GetChanges()) > 0:
 		return s.feeOfChanges(len(o.GetChanges()))
 	case o.GetConsent() == nil && t.nonce > 0 && t.ordersGiven < spareOrders:
@@ -249,6 +264,7 @@ func (l *Ledger) carryOutForOwner(o *pb.OwnerOrder, hash []byte, owner *account)
 	fee := l.ownersFee(o, owner)
 	l.remember(owner)
 	owner.changeTies(func(t *ties) {
+		l.renewCounts(t)
 		t.nonce, t.ordersGiven = o.GetNonce(), t.ordersGiven+1
 		t.changesMade += len(o.GetChanges())
 		t.lastOrders = append(t.lastOrders, hash)

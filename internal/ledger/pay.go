@@ -25,7 +25,7 @@ func (l *Ledger) pay(e *pb.Epoch, a *account, next *pb.Account, p *pb.Payout) {
 	}
 	next.Weight = p.GetNextWeight()
 	l.settleEarnings(a, next, p)
-	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.read().moving {
+	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.read().keepsAllowance() {
 		next.Allowance = 0
 	}
 	p.Balance, p.Bond = next.GetBalance(), next.GetBond() // guard: payout

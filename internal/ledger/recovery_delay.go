@@ -69,8 +69,11 @@ func (s *state) stretched(r *pb.Recovery, lastStamp int64) *pb.Recovery {
 	}
 	r = proto.CloneOf(r)
 	lostBefore := func(end int64) int64 {
-		if end <= countedUntil {
+		switch {
+		case end <= countedUntil:
 			return 0
+		case lastStamp == 0: // a genesis has no time, and none of the delay has run
+			return s.now + r.GetKey().GetDelayMs() - end
 		}
 		return s.now - countedUntil
 	}

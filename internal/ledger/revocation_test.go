@@ -3,6 +3,9 @@ package ledger_test
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -64,6 +67,34 @@ func TestAQuotaReturnsUnderAHold(t *testing.T) {
 	passRunning(n, 25*anHourMs)
 	wantRefusal(t, n.Post(refused), conflict)
 	accept(t, n.Post(debit()))
+}
+
+func TestAnOwnersOrdersReturnUnderAHold(t *testing.T) {
+	n, o := ownerWithToken(t, 1)
+	holdNext(t, n)
+	for range 2 {
+		for range 16 {
+			accept(t, o.Give(&pb.OwnerOrder{Withdrawal: new(uint64)}))
+		}
+		passRunning(n, anHourMs-1000)
+		wantRefusal(t, o.Give(&pb.OwnerOrder{Withdrawal: new(uint64)}), pb.Reason_REASON_LIMIT)
+		passRunning(n, 1000)
+	}
+}
+
+func TestADelayInAGenesisBeginsWithTheFirstEntry(t *testing.T) {
+	key := &pb.RecoveryKey{Key: make([]byte, 32), DelayMs: recoveryDelayMs}
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	genesis := proto.CloneOf(n.Genesis)
+	genesis.Recovery = &pb.Recovery{Key: key, TakeoverAt: n.Now + 1}
+	l, err := ledger.New(n.Network, genesis, ledgertest.Combine)
+	must(t, err)
+	var first *pb.Entry
+	n.OnEntry = func(e *pb.Entry) { first = e }
+	n.Log()
+	_, err = l.Apply(first)
+	must(t, err)
+	equal(t, "the takeover", l.View().Recovery().GetTakeoverAt(), first.GetStamp()+recoveryDelayMs)
 }
 
 func TestATakeoverRipensOnlyWhileTheLogRuns(t *testing.T) {

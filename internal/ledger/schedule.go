@@ -87,13 +87,15 @@ func (l *Ledger) shortenWindows(to windows) {
 	if cut {
 		l.summary.DutiesExcused = true
 	}
+	// A window that stays as long keeps the time that outages have added to it.
+	keepsValidation, keepsEscalation := to.validationMs >= l.windows.validationMs && l.hasRules6(), to.escalationMs >= l.windows.escalationMs && l.hasRules6()
 	l.windows = windows{min(l.windows.validationMs, to.validationMs), min(l.windows.escalationMs, to.escalationMs), to.periodMs}
-	switch e, deadline := l.summary, l.now+l.windows.validationMs; l.phase() {
-	case pb.Phase_PHASE_VALIDATION:
+	switch e, deadline := l.summary, l.now+l.windows.validationMs; {
+	case l.phase() == pb.Phase_PHASE_VALIDATION && !keepsValidation:
 		e.DutiesExcused = e.GetDutiesExcused() || deadline < e.GetDeadline()
 		l.bringForward(theMidpoint, l.now+l.windows.validationMs/2)
 		l.bringForward(theDeadline, deadline)
-	case pb.Phase_PHASE_ESCALATION:
+	case l.phase() == pb.Phase_PHASE_ESCALATION && !keepsEscalation:
 		l.bringForward(theSecondDeadline, l.now+l.windows.escalationMs/2)
 	}
 	l.revise()

@@ -36,7 +36,7 @@ func (l *Ledger) settle() (Record, error) {
 			class.excuse(l.payouts[a.position], a)
 			l.pay(class.summary, a, next, l.payouts[a.position])
 			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
-		} else if h := a.read(); h.leaving && !h.moving {
+		} else if h := a.read(); h.leaving && !h.keepsAllowance() {
 			next.Allowance = 0
 		}
 		l.settleAbsence(a, next, class)

@@ -21,6 +21,8 @@ type ties struct {
 	ordersGiven int
 	// changesMade counts the changes in those orders.
 	changesMade int
+	// countsEndAt is when ordersGiven and changesMade start again.
+	countsEndAt int64
 	recovery    *pb.Recovery
 	// lastOrders are the hashes of the last order of earlier epochs, if any, and of each since. They are only added to.
 	lastOrders [][]byte

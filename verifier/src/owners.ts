@@ -7,6 +7,7 @@ import { cutOff, enrolmentSubject, fleetSubject, isLive, openedSubject, ownerSub
 import { isUsableKey, signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { EMPTY, MAX_INT64, greatest, hex, isRising, least, same, sum } from "./frame.js";
+import { HOUR_MS } from "./grants.js";
 import { approvalHash, consentHash, enrolmentHash, ownerOrderHash } from "./hashes.js";
 import { signedByAny } from "./joint.js";
 import { mayApprove, signingKey } from "./keys.js";
@@ -101,6 +102,8 @@ export class Owners {
   /** By owner in hex. */
   private readonly changesMade = new Map<string, number>();
   private readonly refusedEnrolments = new Map<string, number>();
+  /** When each owner's counts of orders and changes start again. */
+  private readonly countsEnd = new Map<string, bigint>();
 
   constructor(
     private readonly books: Books,
@@ -165,6 +168,11 @@ export class Owners {
 
   private enter(order: pb.OwnerOrder, owner: pb.Account, inWorkPhase: boolean): boolean {
     const { books } = this;
+    const countsAnew = books.rules >= 6 && books.now >= (this.countsEnd.get(hex(owner.key)) ?? 0n);
+    if (countsAnew) {
+      this.firstNonces.set(hex(owner.key), owner.nonce);
+      this.changesMade.delete(hex(owner.key));
+    }
     const machine = order.machine.length > 0 ? this.accountOf(order.machine) : undefined;
     const [fee, changes] = [this.feeOf(order, owner), machine ? [order] : order.changes];
     const allowed = machine
@@ -176,6 +184,7 @@ export class Owners {
     if (books.rules >= 6 && made > SPARE_CHANGES + CHANGES_PER_MACHINE * this.machinesOf(owner.key)) return false;
 
     this.changesMade.set(hex(owner.key), made);
+    if (countsAnew) this.countsEnd.set(hex(owner.key), books.now + HOUR_MS);
     owner.nonce = order.nonce;
     owner.lastOrder = ownerOrderHash(books.networkId, order);
     if (machine) machine.name ||= order.name;
@@ -236,6 +245,7 @@ export class Owners {
       owner.balance -= lack;
       machine.balance += lack;
       machine.allowance = change.allowance;
+      if (books.rules >= 6) books.funded.add(hex(machine.key));
       sweep(books, machine);
     }
     if (books.rules >= 4 && fee > owner.earnings) {
@@ -302,7 +312,7 @@ function tokensWith({ tokens }: pb.Account, token: pb.Token): pb.Token[] {
 
 export function sweepAll(books: Books): void {
   for (const [key, account] of books.accounts) {
-    if (books.leaving.get(key)?.moves === false) account.allowance = 0n;
+    if (books.leaving.get(key)?.moves === false && !books.funded.has(key)) account.allowance = 0n;
     if (account.owner.length > 0) sweep(books, account);
   }
 }

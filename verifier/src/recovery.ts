@@ -120,8 +120,11 @@ export function stretchDelays(books: Books, lastStamp: bigint): void {
     const { recovery } = holder;
     if (!recovery?.key) continue;
     const counted = lastStamp + greatest(recovery.key.delayMs / GAPS_A_DELAY, SHORTEST_GAP_MS);
-    const moved = (end: bigint) => (end > counted && books.now > counted ? end + books.now - counted : end);
     const { delayMs } = recovery.key;
+    const moved = (end: bigint) => {
+      if (end <= counted || books.now <= counted) return end;
+      return books.now + (lastStamp === 0n ? delayMs : end - counted);
+    };
     const keepersAt = recovery.keepersAt && moved(recovery.keepersAt + delayMs) - delayMs;
     holder.recovery = {
       ...recovery,

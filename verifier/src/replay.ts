@@ -362,8 +362,10 @@ export class Replay {
       takesPart &&
       (!books.leaving.has(hex(host)) || (books.rules >= 6 && !goodbye.moves)) &&
       (!goodbye.moves || mayMove(books, claim ?? account, goodbye.to))
-    )
+    ) {
       books.leaving.set(hex(host), goodbye);
+      books.funded.delete(hex(host));
+    }
   }
 
   /** The court, if a command for the given epoch can count in it. */
@@ -433,8 +435,11 @@ export class Replay {
         params.escalationMs < escalationMs || (stage.phase === "sealed" && params.validationMs < validationMs);
       const excusable = stage.phase === "sealed" ? this.summary : stage.court.sealed.deadlines;
       excusable.dutiesExcused ||= books.rules >= 4 && cuts;
-      books.timetable.shorten(params);
-      if (stage.phase === "court") stage.court.hasten();
+      const { timetable, clock } = books;
+      const window = clock.secondDeadline.due === 0n ? "validationMs" : "escalationMs";
+      const hastens = books.rules < 6 || params[window] < timetable[window];
+      timetable.shorten(params);
+      if (stage.phase === "court" && hastens) stage.court.hasten();
       return;
     }
     const overlong =

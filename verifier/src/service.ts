@@ -101,7 +101,7 @@ export class ServiceClock {
   spoilsWork(outage: Span, workAt: bigint): boolean {
     const { params, roster } = this.books;
     const lost = this.spoiltBy(outage, workAt);
-    const [before, tick] = [outage.until - workAt - lost, tickOf(params)];
+    const [before, tick] = [greatest(outage.since - workAt, 0n), tickOf(params)];
     const hidChallenge = before <= HEARING_TICKS * tick && this.told.size < threshold(roster.keepers.length);
     return (hidChallenge || lost > params.workMs) && lost > greatest(before, tick) && this.restarts < MAX_RESTARTS;
   }
