@@ -42,3 +42,19 @@ func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
 	c.commit(4)
 	knownbug.Want(t, c.keepers[4].journal.has("x"), "two sound keepers went on without a committed entry")
 }
+
+func TestKnownIssueMissedWrongClocksDeposeASoundLeader(t *testing.T) {
+	c := running(t, 5)
+	c.partition([]uint64{4, 5})
+	for _, skewMs := range []int64{3_600_000, 0} {
+		for _, id := range c.ids[:3] {
+			c.keepers[id].skewMs = skewMs
+		}
+		c.run(5 * time.Second)
+		c.commit(1)
+	}
+	c.sides = nil
+	c.stop(2, 3)
+	c.keepProposing(10*time.Second, 1)
+	knownbug.Want(t, len(c.keepers[4].deposed()) == 0, "two followers that were cut off have deposed %v for its stamps", c.keepers[4].deposed())
+}

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
@@ -24,8 +25,14 @@ const (
 	maxCarriedBytes = envelope.MaxRequest + 1<<10
 )
 
+var errNoAnswer = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper gets no answer from that one")
+
 // carry brings the signed answer of the keeper that a question names, for a client that cannot reach that one.
 func (s *Service) carry(ctx context.Context, q *pb.Question) (*pb.AskResponse, error) {
+	// A question to a keeper that hangs would keep its turn, here and at the client.
+	if !slices.Contains(s.Health.Moment().Working, q.GetKeeper()) {
+		return nil, errNoAnswer
+	}
 	if err := serve.Spend(ctx, carryWork); err != nil {
 		return nil, err
 	}
@@ -38,7 +45,7 @@ func (s *Service) carry(ctx context.Context, q *pb.Question) (*pb.AskResponse, e
 	}
 	reply := new(pb.AskResponse)
 	if err := peer.Post(ctx, s.Peers, q.GetKeeper(), CarriedPath, q, reply); err != nil {
-		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper has no answer from keeper %d", q.GetKeeper())
+		return nil, errNoAnswer
 	}
 	return reply, nil
 }
