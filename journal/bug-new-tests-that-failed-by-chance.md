@@ -7,6 +7,7 @@ In each case in the tables, the test raced the system, and the system was right.
 | --- | --- | --- |
 | `TestABodyOfUnstatedLengthIsDroppedPastItsLimit` | It takes HTTP/2's window for a sign that bodies are held. Bytes that arrive between the handler's read and its close are dropped, but Go gives their window back only when the stream ends. Our first guess, a handler that starts late, did not reproduce it; a pause before the close did, every time. | The bulk is sent after the answer's head. It still fails without `readAhead`. |
 | `TestAnOpenEpochFinishesAfterAnUpgrade` | It took the first status under the new rules for the upgraded epoch, which could have settled by then. | It reads that epoch by its number, and checks its rules. |
+| `TestAFullPoolRefusesTheNewestWithATimeAndSparesOtherConnections` | It sent a poll every 5 ms, however slow the server was. With a poll every 20 µs it failed within 40 runs: its first error was no refusal, as when a client that piles up refusals is cut off. The log of the first failure is lost, so that may have been another. | It sends each poll once the last waits or is refused. |
 | `TestAReleasedBackupRestoresAKeeper` | It asked a keeper that was still starting, once. | It waits for the keeper's first answer. |
 | `TestAnOpenEpochFinishesAfterAnUpgrade`, again | It hung once, with its process paused at random. A keeper takes the others' clocks to have run on since their last beat, so a stall of 2 s moves record time although the test's clock stands still. A claim then opened after the midpoint, and the test waited for a committee that it cannot have. Moving the clock that far hangs it the same way. | It waits for such a claim's acceptance. Every other must still pass with all its votes, and all hosts must get full pay. |
 | `TestCloseEndsTheComparisonOfAnAbandonedCall` | It took a call that is under way at `Close` to end at the second relay. About once in 600 runs, `Close` got to that relay after the call had, and the call went on to the third. Its dial counted as a rival's. | The relay at which the call ended is no rival. It still fails if a comparison ignores `Close`. |

@@ -35,6 +35,6 @@ Why keepers run more of a module's samples is not traced.
 
 ## Left unexplained
 
-- `TestAFullPoolRefusesTheNewestWithATimeAndSparesOtherConnections` failed once under the race detector, at a load of over 200. It took 10 s, which is the server's limit for a request's headers.
+- One of the three tests of the first keeper's old disk failed once on a busy machine, and its log is lost. Each then passed 92 runs on busy cores, 60 of them with the process paused at random. A guess that a slow replay makes the old disk miss its one introduction was tried, and is wrong.
 - The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. It has no replacement yet.
 - The case `thin_uplink` stops at `init`, which asks for `--total`. It passes with that.

@@ -45,8 +45,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
 	badDays := cmd.Flags().Bool("bad-days", false, "play schedules in which only keepers and relays fail, and judge honest hosts' pay too")
 	classes := cmd.Flags().Bool("classes", false, "play schedules with three classes of machine, which begin and end among the faults")
+	majorities := cmd.Flags().Bool("majorities", false, "play schedules of 1 to 7 keepers with one-way cuts, a wrong clock and a missed removal")
 	earlier := cmd.Flags().String("upgrade-from", "", "in each schedule, also upgrade from the release before this one, whose program is this `file`")
-	cmd.MarkFlagsMutuallyExclusive("classes", "bad-days")
+	cmd.MarkFlagsMutuallyExclusive("classes", "bad-days", "majorities")
 	cmd.MarkFlagsMutuallyExclusive("classes", "upgrade-from")
 	withBucket := cmd.Flags().Bool("bucket", false, "in each schedule, also keep old epochs and the backup in a bucket that fails")
 	market := cmd.Flags().Bool("market", false, "add surprise, a reward pool and leases to each schedule")
@@ -57,6 +58,9 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		config.Generate = scenario.Generate
 		if *badDays {
 			config.Generate = scenario.GenerateBadDay
+		}
+		if *majorities {
+			config.Generate = scenario.GenerateMajority
 		}
 		if *classes {
 			config.Generate = scenario.GenerateWithClasses

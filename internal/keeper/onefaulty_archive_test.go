@@ -78,6 +78,11 @@ func TestARefillWaitsForAHungDiskOnlyOnce(t *testing.T) {
 	if one, three := took(1), took(3); three > one {
 		t.Errorf("in virtual time one epoch took %v, and three took %v", one, three)
 	}
+	pruned := archiveOf(c.Disk(1).Clone())
+	get(0, pruned.Remove(archive.File{Epoch: 2, Part: archive.Openings}.Name()))
+	if late := mendtest.TimeBesideAHungSender(t, c.Network, mendtest.HeardLate(pruned), 3); late > took(1) {
+		t.Errorf("with a third keeper that is heard late and lacks a file, it took %v", late)
+	}
 }
 
 func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {

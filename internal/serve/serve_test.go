@@ -129,13 +129,16 @@ func TestAFullPoolRefusesTheNewestWithATimeAndSparesOtherConnections(t *testing.
 	known, greedy := api.NewNodeServiceClient(f.connect(0), f.url), api.NewNodeServiceClient(f.connect(0), f.url)
 	get(known.PostClaim(t.Context(), new(pb.PostClaimRequest)))
 	ended := make(chan error, maxStreams)
-	f.until("a poll is refused", func() bool {
+	// One at a time, since a client that piles up refusals is cut off.
+	for polls := int64(1); len(ended) == 0; polls++ {
 		f.calls.Go(func() {
 			_, err := greedy.Watch(t.Context(), new(pb.WatchRequest))
 			ended <- err
 		})
-		return len(ended) > 0
-	})
+		f.until("the poll waits or is refused", func() bool {
+			return len(ended) > 0 || f.memory.Used() >= polls*callBytes && f.memory.Fullness(admit.Refusals) == 0
+		})
+	}
 	wire := (<-ended).(*connect.Error) //nolint:errorlint // the client does not wrap it
 	refusal := get(wire.Details()[0].Value()).(*pb.Refusal)
 	if refusal.GetReason() != pb.Reason_REASON_OVERLOADED || refusal.GetRetryAfterMs() <= 0 || wire.Meta().Get("Retry-After") == "" {

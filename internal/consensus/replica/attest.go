@@ -87,6 +87,13 @@ func (n *Node) isMajorityOf(roster []uint64, leader uint64, has func(id uint64) 
 	return most(roster, func(id uint64) bool { return has(id) && (n.isVoter(id) || isAttested(id)) })
 }
 
+// isAttestedQuorum reports whether some keepers are most of the voters after a change that this one has missed.
+func (n *Node) isAttestedQuorum(leader uint64, has func(id uint64) bool) bool {
+	return slices.ContainsFunc(n.attestations, func(a *attestation) bool {
+		return a.index > n.applied && a.keeper != leader && n.isVoter(a.keeper) && most(a.voters, has)
+	})
+}
+
 // Attestations returns what the next run of this keeper needs as NodeConfig.Attestations.
 func (n *Node) Attestations() (data []byte) {
 	for _, a := range n.attestations {

@@ -88,3 +88,12 @@ func TestDamagedAttestationsAreReplaced(t *testing.T) {
 		k.stored = bytes.Clone(sound)
 	}
 }
+
+func TestAReplacedKeeperThatStillRunsStopsNoBareMajority(t *testing.T) {
+	t.Parallel()
+	c := replacedUnseen(t, 3, 3)
+	c.stop(2)
+	c.run(5 * time.Second)
+	c.sides = nil
+	c.commit(3)
+}

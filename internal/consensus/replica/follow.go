@@ -36,8 +36,11 @@ func (n *Node) isQuorum(leader uint64, has func(id uint64) bool) bool {
 	if n.self.standing == wiped && n.possibleSources() <= 1 {
 		return true
 	}
-	return most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) ||
-		n.self.standing < current && most(n.cfg.Members, has) || n.isLaterQuorum(leader, has)
+	if most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) ||
+		n.self.standing < current && most(n.cfg.Members, has) {
+		return true
+	}
+	return n.isAttestedQuorum(leader, has) || n.isLaterQuorum(leader, has) // guard: missed-change
 }
 
 // isLaterQuorum counts by changes of keepers that this one has missed. The operator's signature does not show that the last of

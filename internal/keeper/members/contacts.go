@@ -194,8 +194,12 @@ func (g *Group) serveRosterInForce(w http.ResponseWriter, _ *http.Request) {
 
 // LaterVoters returns the keepers of a signed roster that is later than the one in force here, if this keeper is among them.
 func (g *Group) LaterVoters() []uint64 {
-	signed := g.signed.Load()
-	if signed.GetGeneration() <= g.Latest.State().Roster.GetGeneration() || protocol.FindKeeper(signed.GetKeepers(), g.ID) == nil {
+	return LaterVoters(g.ID, g.Latest.State().Roster, g.signed.Load())
+}
+
+// LaterVoters is the same for any keeper.
+func LaterVoters(id uint64, inForce, signed *pb.Roster) []uint64 {
+	if signed.GetGeneration() <= inForce.GetGeneration() || protocol.FindKeeper(signed.GetKeepers(), id) == nil {
 		return nil
 	}
 	return setup.IDs(signed.GetKeepers())

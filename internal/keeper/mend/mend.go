@@ -142,6 +142,15 @@ func (d *donors) list() []uint64 {
 	return slices.Clone(d.ids)
 }
 
+// admit adds a keeper that may not have been heard from when the list was made.
+func (d *donors) admit(id uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !slices.Contains(d.ids, id) {
+		d.ids = append(d.ids, id)
+	}
+}
+
 func (d *donors) demote(id uint64) {
 	if id == ownBucket {
 		d.noteFailure(id)

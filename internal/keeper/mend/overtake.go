@@ -50,6 +50,7 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 		cancel()
 		donorErr := <-taken
 		if errors.Is(donorErr, context.Canceled) {
+			from.admit(rival)
 			from.demote(donor)
 		}
 		if donorErr == nil {

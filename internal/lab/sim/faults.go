@@ -166,7 +166,9 @@ func (w *world) count(matches func(*keeper) bool) (count int) {
 	return count
 }
 
-func (k *keeper) suffer(kind damage) { k.damage, k.lostProofs, k.everDamaged = kind, true, true }
+func (k *keeper) suffer(kind damage) {
+	k.damage, k.lostProofs, k.everDamaged, k.attestations = kind, true, true, nil
+}
 
 func (k *keeper) lostLog() bool { return k.damage != intact }
 
@@ -274,8 +276,7 @@ func (w *world) clog() {
 // rollBackOneOfMajority lets a bare majority commit or elect. It then gives one of them an old or
 // empty disk, and connects that one to the minority. Chance alone would seldom do all that.
 func (w *world) rollBackOneOfMajority() {
-	members := slices.Clone(w.operator.members)
-	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	members := w.shuffled(w.operator.members)
 	side := members[:protocol.Majority(len(members))]
 	forgetful := w.keepers[side[0]-1]
 	w.backUp(forgetful)

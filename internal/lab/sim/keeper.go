@@ -38,7 +38,9 @@ type keeper struct {
 	disk    *memdisk.Disk
 	log     *wal.Log // as last opened
 	backups []*memdisk.Disk
-	damage  damage
+	// attestations are lost with any damage.
+	attestations []byte
+	damage       damage
 	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
 	lostProofs, everDamaged bool
 	// failing is set while the disk is meant to give errors.
@@ -115,10 +117,11 @@ func (p *process) open() error {
 	if err != nil {
 		return err
 	}
-	members := slices.Concat(w.founders, w.operator.members)
+	members := slices.Concat(w.founders, w.operator.members, []uint64{p.id})
 	slices.Sort(members)
 	config := replica.NodeConfig{
 		ID: p.id, Members: slices.Compact(members), Keys: replicatest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
+		LaterVoters: p.laterVoters, Attestations: p.attestations,
 		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())

@@ -62,4 +62,5 @@ func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 var playedBy = map[string]string{
 	"give out a draw ahead of time": "TestMarkets", "fill an entry with a flipped copy": "TestBurstsFromBadMemory",
 	"give grace without end": "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
+	"count only by the voters that it knows": "TestABareMajorityRunsAfterAMissedChange",
 }

@@ -64,14 +64,19 @@ func (w *world) changeKeepers() {
 	if w.count((*keeper).lostData) > (len(ids)-1)/2 {
 		return
 	}
-	o.changed = true
-	w.orderStep(newRoster(1, w.founders), ids)
 	isNew := func(id uint64) bool { return !slices.Contains(w.founders, id) }
 	if slices.ContainsFunc(ids, isNew) && w.chance(0.25) {
 		w.note("new keepers never start", ids)
+		w.orderStep(newRoster(1, w.founders), ids)
 		o.undo = w.orderRoster(newRoster(3, w.founders))
 		return
 	}
+	w.changeTo(ids)
+}
+
+func (w *world) changeTo(ids []uint64) {
+	o := &w.operator
+	w.orderStep(w.auditor.ledger.View().Roster(), ids)
 	w.note("change keepers", ids)
 	o.members, o.smallest = ids, min(o.smallest, len(ids))
 	for _, id := range ids {
@@ -90,7 +95,7 @@ func (w *world) orderStep(from *pb.Roster, wanted []uint64) {
 		ids = append(ids, wanted[i])
 	}
 	slices.Sort(ids)
-	w.operator.step = newRoster(from.GetGeneration()+1, ids)
+	w.operator.changed, w.operator.step = true, newRoster(from.GetGeneration()+1, ids)
 	w.operator.order = w.orderRoster(w.operator.step)
 }
 

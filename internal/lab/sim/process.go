@@ -86,6 +86,9 @@ func (p *process) dispatch() {
 	for _, m := range out.Messages {
 		p.w.send(m)
 	}
+	if out.Attested {
+		p.attestations = p.node.Attestations()
+	}
 	p.writes = append(p.writes, out.Writes...)
 	if len(p.writes) > 0 && !p.writing {
 		p.writing = true

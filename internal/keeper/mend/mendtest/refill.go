@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -35,7 +36,13 @@ func refill(ctx context.Context, network *pb.Network, snapshot *pb.Checkpoint, i
 	}
 	m := newMender(network, into)
 	m.Peers = func() *http.Client { return &http.Client{Transport: ports} }
-	m.Others = func() (all, live []uint64) { return slices.Clone(others), slices.Clone(others) }
+	began := time.Now()
+	m.Others = func() (all, live []uint64) {
+		return slices.Clone(others), slices.DeleteFunc(slices.Clone(others), func(id uint64) bool {
+			_, isLate := from[id-1].(heardLate)
+			return isLate && time.Since(began) < time.Second
+		})
+	}
 	return m.Fill(ctx, others[0], snapshot)
 }
 
@@ -52,6 +59,9 @@ type dripping struct{ disk.FS }
 
 // hung is the folder of a keeper whose disk hangs, so that it answers nothing.
 type hung struct{ disk.FS }
+
+// heardLate is the folder of a keeper that is first heard from after the refill has begun.
+type heardLate struct{ disk.FS }
 
 func neverAnswer(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 

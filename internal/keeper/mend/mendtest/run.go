@@ -58,6 +58,9 @@ func TimeBesideAHungSender(t *testing.T, network *pb.Network, sound disk.FS, las
 	return took
 }
 
+// HeardLate marks a folder as that of a keeper which is not live yet when a refill begins.
+func HeardLate(dir disk.FS) disk.FS { return heardLate{dir} }
+
 func snapshotAfter(t *testing.T, network *pb.Network, dir disk.FS, last uint64) *pb.Checkpoint {
 	t.Helper()
 	_, snapshot, err := epochs.NewStore(archive.View(dir), protocol.NetworkID(network)).Checkpoints(last)

@@ -44,6 +44,8 @@ type Player struct {
 	Crowds   []*Member // the processes that run only fakes
 	Bucket   *buckettest.Server
 	Monitor  *monitor.Monitor
+	// Remove orders a keeper's removal.
+	Remove func(ctx context.Context, keeper uint64) error
 	// Say reports a fault as it begins and ends.
 	Say func(format string, args ...any)
 }

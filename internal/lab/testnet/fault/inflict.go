@@ -22,6 +22,8 @@ func (p *Player) inflict(ctx context.Context, index int, f scenario.Fault, victi
 		}, nil
 	case f.Action.OnLinks():
 		return p.impair(f, victims), nil
+	case f.Action == scenario.MissRemoval:
+		return p.missRemoval(ctx, index, victims[0])
 	case f.Action == scenario.Starve:
 		return starve(ctx, victims, f.Rate), nil
 	case f.Action == scenario.Skew && f.OnHosts():

@@ -10,7 +10,7 @@ import (
 // impair puts a fault's condition on the links that it reaches.
 func (p *Player) impair(f scenario.Fault, victims []*Member) (undo func() error) {
 	condition := proxy.Condition{
-		Cut: f.Action == scenario.Partition, Drop: f.Action == scenario.Isolate, Delay: f.By.Duration, Loss: f.Rate,
+		Cut: f.Action == scenario.Partition || f.Action == scenario.Mute, Drop: f.Action == scenario.Isolate, Delay: f.By.Duration, Loss: f.Rate,
 	}
 	var lifts []func()
 	for _, from := range slices.Concat(p.Keepers, p.Hosts, p.Crowds) {
@@ -40,7 +40,7 @@ func reaches(action scenario.Action, from *Member, fromVictim, toVictim bool) bo
 	switch {
 	case action == scenario.Isolate:
 		return fromVictim || toVictim
-	case from.Keeper == 0:
+	case from.Keeper == 0 || action == scenario.Mute:
 		return fromVictim
 	case action == scenario.Partition:
 		return fromVictim != toVictim

@@ -202,6 +202,7 @@ func (r *runner) playFaults(ctx context.Context, population *scenario.Population
 	player := fault.Player{
 		Scenario: r.Scenario, Keepers: r.keepers, Relays: r.relays, Hosts: r.hosts[:population.Targets()],
 		Crowds: r.hosts[population.Targets():], Bucket: r.bucket, Monitor: r.monitor, Say: r.say,
+		Remove: r.Remover(r.client),
 	}
 	return player.Record(ctx, r.Folder.History(), r.Network)
 }

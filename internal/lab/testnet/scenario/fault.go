@@ -16,14 +16,16 @@ type Action string
 
 // The actions.
 const (
-	Kill      Action = "kill"
-	Pause     Action = "pause"
-	Partition Action = "partition"
-	Wipe      Action = "wipe"
-	Rollback  Action = "rollback"
-	Skew      Action = "skew"
-	Delay     Action = "delay"
-	Loss      Action = "loss"
+	Kill        Action = "kill"
+	Pause       Action = "pause"
+	Partition   Action = "partition"
+	Wipe        Action = "wipe"
+	Rollback    Action = "rollback"
+	Skew        Action = "skew"
+	Delay       Action = "delay"
+	Loss        Action = "loss"
+	Mute        Action = "mute"
+	MissRemoval Action = "miss_removal"
 )
 
 // The gray failures, in which a process neither ends nor reports an error.
@@ -37,7 +39,7 @@ const (
 )
 
 var actions = []Action{
-	Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss, BlockLog, CloseLog, HangLoop, HangDisk, Starve, Isolate,
+	Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss, Mute, MissRemoval, BlockLog, CloseLog, HangLoop, HangDisk, Starve, Isolate,
 }
 
 // SpoilsDisk reports whether the target comes back without data that it had.
@@ -47,7 +49,9 @@ func (a Action) SpoilsDisk() bool { return a == Wipe || a == Rollback }
 func (a Action) Restarts() bool { return a == Kill || a.SpoilsDisk() }
 
 // OnLinks reports whether the action works on the target's connections.
-func (a Action) OnLinks() bool { return a == Partition || a == Isolate || a == Delay || a == Loss }
+func (a Action) OnLinks() bool {
+	return a == Partition || a == Mute || a == Isolate || a == Delay || a == Loss
+}
 
 // OnLog reports whether the action works on the target's standard error.
 func (a Action) OnLog() bool { return a == BlockLog || a == CloseLog }
@@ -80,10 +84,14 @@ func (s *Scenario) Strikes(hosts bool, kind func(Action) bool) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return kind(f.Action) && hosts == f.OnHosts() })
 }
 
+func (s *Scenario) removals() int {
+	return len(slices.DeleteFunc(slices.Clone(s.Faults), func(f Fault) bool { return f.Action != MissRemoval }))
+}
+
 // NeedsLinks reports whether a fault or a lasting condition works on the connections that hosts make, or else keepers.
 func (s *Scenario) NeedsLinks(hosts bool) bool {
 	delay, loss := s.Network.OnLinks(hosts)
-	return delay > 0 || loss > 0 || s.Strikes(hosts, Action.OnLinks) || s.Strikes(false, Isolate.Is)
+	return delay > 0 || loss > 0 || s.Strikes(hosts, Action.OnLinks) || s.Strikes(hosts, MissRemoval.Is) || s.Strikes(false, Isolate.Is)
 }
 
 // Is reports whether other is the same action. It makes one action a kind for Strikes.
@@ -119,6 +127,8 @@ func (f Fault) check(s *Scenario) error {
 		return errors.New("a keeper cannot be isolated from relays; use partition, or no relays")
 	case a.SpoilsDisk() && !f.Target.oneKeeper():
 		return fmt.Errorf("%s takes one keeper, not %q", a, f.Target)
+	case a == MissRemoval && (!f.Target.oneKeeper() || f.For == nil || s.Keepers < fewestToMissRemoval || s.removals() > 1):
+		return fmt.Errorf("%s takes one of at least %d keepers, needs for, and can come only once", a, fewestToMissRemoval)
 	case a == Skew && f.By.Duration == 0:
 		return errors.New("skew needs by")
 	case a == Delay:

@@ -24,6 +24,9 @@ func (s *Scenario) AddRollout(from string) {
 	later := s.Random("rollout", 0).Uint64N(RolloutEpochs - s.Epochs + 1)
 	for i := range s.Faults {
 		s.Faults[i].Epoch += later
+		if s.Faults[i].Action == MissRemoval { // a bare majority bears no restart
+			s.Faults[i].Epoch = RolloutEpochs
+		}
 	}
 	s.UpgradeFrom, s.Epochs = from, RolloutEpochs
 }

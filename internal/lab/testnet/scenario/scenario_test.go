@@ -275,8 +275,23 @@ func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 			}
 		}
 	}
-	const keepersOnly = 3 // wipe, rollback and skew
-	if len(onKeepers) != len(actions) || len(onHosts) != len(actions)-keepersOnly || len(targets) != 5 {
+	const keepersOnly = 3     // wipe, rollback and skew
+	plain := len(actions) - 2 // only GenerateMajority has mute and miss_removal
+	if len(onKeepers) != plain || len(onHosts) != plain-keepersOnly || len(targets) != 5 {
 		t.Errorf("covered only %v on keepers, %v on hosts and %v", onKeepers, onHosts, targets)
+	}
+}
+
+func TestSchedulesOfMajoritiesRepeatAndCoverOneToSevenKeepers(t *testing.T) {
+	for seed := int64(1); seed <= 7; seed++ {
+		s := GenerateMajority(seed)
+		text, err := s.Format()
+		if err != nil || !reflect.DeepEqual(mustParse(t, string(text)), GenerateMajority(seed)) {
+			t.Fatalf("seed %d does not give the schedule that it prints: %v\n%s", seed, err, text)
+		}
+		has := func(a Action) bool { return s.Strikes(false, a.Is) }
+		if int64(s.Keepers) != seed || (has(Mute) && has(Skew)) != (seed > 1) || has(MissRemoval) != (seed > 3) {
+			t.Errorf("seed %d gives:\n%s", seed, text)
+		}
 	}
 }

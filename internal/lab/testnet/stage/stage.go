@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -204,8 +205,20 @@ func (st *Stage) Change(ctx context.Context, c *client.Client, epoch uint64) err
 	return st.order(ctx, c, &pb.Order{Id: fmt.Sprint("change-", epoch), Epoch: epoch - 1, Params: params, Module: st.Scenario.ModuleIn(epoch)})
 }
 
+// Remover returns a function that orders a keeper's removal.
+func (st *Stage) Remover(c *client.Client) func(context.Context, uint64) error {
+	return func(ctx context.Context, id uint64) error {
+		signer, keyErr := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
+		genesis, err := setup.LoadGenesis(st.Layout.Genesis(), st.Network)
+		if err = errors.Join(keyErr, err); err == nil {
+			_, _, err = operator.Operator{Client: c, Signer: signer}.ChangeKeepers(ctx, operator.Change{Leave: id, Genesis: genesis})
+		}
+		return err
+	}
+}
+
 func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) error {
-	operator, err := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
+	signer, err := setup.LoadOperator(st.Layout.OperatorKey(), st.Network)
 	if err != nil {
 		return err
 	}
@@ -214,7 +227,7 @@ func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) e
 		return err
 	}
 	order.Epoch, order.SeenIndex = max(order.GetEpoch(), now.GetEpoch().GetNumber()), now.GetIndex()
-	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: operator.Order(order)}); err != nil {
+	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: signer.Order(order)}); err != nil {
 		return fmt.Errorf("post the order %q: %w", order.GetId(), err)
 	}
 	return nil

@@ -124,7 +124,7 @@ func (w *world) play(procedures []Procedure) error {
 		defer close(faultsOver)
 		player := fault.Player{
 			Scenario: w.Scenario, Keepers: w.keepers, Relays: w.relays, Hosts: w.hosts[:population.Targets()], Crowds: w.hosts[population.Targets():],
-			Monitor: status, Say: func(format string, args ...any) { w.log.Info(fmt.Sprintf(format, args...)) },
+			Monitor: status, Remove: w.Remover(operator), Say: func(format string, args ...any) { w.log.Info(fmt.Sprintf(format, args...)) },
 		}
 		return player.Record(ctx, w.Folder.History(), w.Network)
 	})
