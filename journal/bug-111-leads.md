@@ -17,6 +17,9 @@ The testers, who are models, listed what they suspected and had no time to show.
 | One keeper logged a claim for an invented challenge, or a ballot that fits no seal. Both verifiers stopped there, named nobody, and checked nothing after it. | They took a command that counts for nothing for a broken history. | They name the batch's keeper and go on, and anything worse is reported first. The exit code stays 1: a majority that drops a claim and keeps the votes can make the same export. A false ruling still stops the audit, and names its keeper. | `TestAStrayCommandNamesItsKeeperAndHidesNothing`, `strays.test.ts` |
 | With two keepers, or two of three, a leader whose clock gained 500 ppm stopped the record after 66 minutes. | Between two clocks, each keeper's record time ran at its own rate. | A follower that is over 250 ms from its leader's time moves 1 ms a second towards it, within the range of the clocks. So a faulty leader can shift the time by 0.1% while it is needed for a majority. Keepers with no leader still part. | `TestABareMajorityRunsOnThoughOneClockDrifts` |
 | Any page of `ListOrders` decoded all of an epoch's orders. | It looked through all for those of an upgrade. | Those come first, so it reads one, and then the page. | `TestAPageOfOrdersDecodesNoOthers` |
+| A lost file that was put back by hand reached the bucket only after a restart. | Only a fetched file was stored again. | Each repaired epoch is. | `TestAFileThatIsPutBackByHandReachesTheBucketWithNoRestart` |
+| A refill that waited for its bucket showed only "catching up". | Only its log said why. | It is the bucket's trouble in the status. | `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` |
+| A ninth backup was never listed, and nothing said so. | The list has eight places. | Its keeper's status says so. | none |
 | Three warnings about the host's folder had no `advice`. | | They have. | none |
 
 ## Leads that another fix removed
@@ -40,5 +43,7 @@ By reading, too.
 | A faulty keeper accuses an unbonded sample of a fake, so that no bond burns. | The fake is rejected, and costs what leaving it unopened would. |
 | `assay watch` goes blind once all keepers are replaced. | It says so at every round, and following a keeper's roster would let that keeper choose its witnesses. |
 | `class retire` needs no `--force` once leases have faded all weight. | No weight is then lost, which is what the flag guards. |
+| A refounding opens the list of backups again. | The new backup must get on it. The manual's steps now close it afterwards. |
+| `keeper restore` behind a proxy's 404 skips files. | `TestWhicheverCallToTheStoreFailsARefoundingAndARestoreAreWholeOrFail` gives each call that answer. |
 | The first newcomer to an emptied `main` holds all its committees. | It holds all the weight, which `security.md` states. |
 | A store needs `Content-MD5`, answers 403 for a missing key, takes minutes to finish a file of over 1 GiB, or is in another region than the URL says. | Each fails the upload, raises `AssayBucketFailing`, and leaves the epoch on the disk. None was played: only SeaweedFS is at hand. |

@@ -3,6 +3,7 @@ package mend
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -116,14 +117,24 @@ func (m *Mender) moveOrPutBack(from *donors, number uint64) {
 	err := m.claimOnce(from.toMove)
 	if err == nil {
 		if err = m.move(number, archive.KeptFilesOf(number)); !errors.Is(err, bucket.ErrFailed) {
+			m.moveFailure.Store(nil)
 			return // the mover reports any other failure
 		}
 	}
+	m.moveFailure.Store(&err)
 	from.demote(ownBucket)
 	from.toMove.add(number, bucketPause+time.Since(start))
 	from.toMove.warnings.Do(func() {
 		m.Logger.Warn("the refill cannot move old epochs to the bucket, and may have to wait for it", "reason", err)
 	})
+}
+
+// MoveFailure says why a refill that is under way cannot move old epochs to the bucket, or returns nil.
+func (m *Mender) MoveFailure() error {
+	if failure := m.moveFailure.Load(); failure != nil {
+		return fmt.Errorf("the refill may have to wait for the bucket: %w", *failure)
+	}
+	return nil
 }
 
 // claimOnce must succeed before a refill writes to the bucket.

@@ -25,6 +25,7 @@ var filledParts = []archive.Part{archive.Record, archive.Proofs, archive.Opening
 // The error is an epochs.ForeignError if an epoch that this keeper has served does not lead there, and that
 // epoch then stays. It is one too if the snapshot's own epoch is not of the network of this keeper's network file.
 func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoint) error {
+	defer m.moveFailure.Store(nil)
 	_, live := m.Others()
 	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
 	from := &donors{ids: slices.Concat([]uint64{sender}, others), snapshot: snapshot, firstKept: m.FirstKept(snapshot), toMove: newBacklog()}

@@ -65,6 +65,7 @@ type Mender struct {
 	Config
 	// stuckSince is when fetches of openings began to fail, with none stored since. It is nil if they have not.
 	stuckSince        atomic.Pointer[time.Time]
+	moveFailure       atomic.Pointer[error]
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
 	stalls            stalls

@@ -146,6 +146,9 @@ func (m *Mender) noteRepair(number uint64, failure error) {
 	m.bad[number] = failure
 	if failure == nil {
 		delete(m.bad, number)
+		if m.Shelf != nil {
+			m.replaced[number] = true // it may have been by hand
+		}
 	}
 }
 

@@ -76,6 +76,7 @@ func (m *Mover) Status() (s Status) {
 	if failure := m.failure.Load(); failure != nil {
 		s.Trouble = *failure
 	}
+	s.Trouble = cmp.Or(m.Mender.MoveFailure(), s.Trouble)
 	copied := m.copiedUpTo.Load()
 	s.Lacks, s.BadCopies, s.ProbeTook = m.archived()-copied, m.Shelf.BadCopies(), time.Duration(m.probeTook.Load())
 	return s

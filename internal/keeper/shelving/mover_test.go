@@ -306,6 +306,9 @@ func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T)
 		go func() { filled <- k.Mender.Fill(t.Context(), 2, a.end) }()
 		time.Sleep(10 * time.Minute)
 		during := onDisk()
+		if k.Status().Trouble == nil {
+			t.Error("the status does not say what the refill waits for")
+		}
 		k.server.Fail(buckettest.None)
 		if err := <-filled; err != nil || during > room || onDisk() > count-during {
 			t.Errorf("the disk had %d epochs in the outage, and has %d after the refill, which gives %v", during, onDisk(), err)
@@ -333,6 +336,23 @@ func TestWhicheverCallToItsStoreFailsARefillEndsWhole(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+func TestAFileThatIsPutBackByHandReachesTheBucketWithNoRestart(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		lost := archive.File{Epoch: 2, Part: archive.Index}
+		for _, k := range a.keepers {
+			k.server.Set(pathOf(lost), nil)
+		}
+		k := a.restartFirst()
+		a.runAWhile(k)
+		get(0, archive.View(k.disk).Copy(t.Context(), archive.FolderSource(a.sound), lost))
+		a.runAWhile(k)
+		if k.server.Get(pathOf(lost)) == nil {
+			t.Errorf("the bucket lacks it, and the keeper says %v", k.Mender.Trouble())
 		}
 	})
 }
