@@ -24,12 +24,12 @@ All keepers were rolled back to just before a debit. Their next epoch replaced t
 
 **Test.** `TestAnEpochReplacesAnEntryThatItLacksOnlyIfTheRulesSkipThat`. **Cost.** One replay of an epoch in that rare case. If an earlier piece of that epoch is damaged too, the copy stops and names it.
 
-## Not mended
+## A faulty feeder
 
-Three faults of one keeper stay. Fixes were weighed, and none was built.
+Three faults of one keeper stay. Two fixes were [built](../experiments/faulty-feeder), and lost.
 
-| a faulty keeper can | why the others cannot stop it |
-| --- | --- |
-| spoil a backup that it feeds (`TestKnownIssueAFeederSpoilsItsBackup`) | They [write again](bug-94d-rot-in-a-backup-stayed.md) what is missing or damaged, but it can delete the last orders once they are lost. Only a store that keeps old versions helps, or a second backup that it cannot write. |
-| release a payment early, if fewer than three feed the backup (`TestKnownIssueALoneFeederReleasesAPaymentEarly`) | Only feeders see the backup. Waiting for both of two would let one that is down stop all payments. With the shipped unit, all feed it. |
-| invent a backup while the list is open (`TestKnownIssueAKeeperInventsABackup`) | That looks just like the only feeder of a real one. Closing the list after the first backup needs a rule, and [lets a liar keep the real one out](payouts-on-four-keepers.md#what-stays). |
+**It can spoil a backup that it feeds** (`TestKnownIssueAFeederSpoilsItsBackup`). While sound feeders run, they [write again](bug-94d-rot-in-a-backup-stayed.md) what is missing or damaged. Once they are lost, no program can keep a process from deleting files that it may write. `init` now [refuses](bug-83c-a-stale-copy-founded-a-network.md) what that test leaves, but not a log whose last 20 s are gone or whose end is forged. Only a store that keeps old versions helps, or a second backup that the keeper cannot write.
+
+**It can release a payment early, if fewer than three feed the backup** (`TestKnownIssueALoneFeederReleasesAPaymentEarly`). With `witnesses.patch`, every keeper wanted two sightings. The false debit was withheld, but so was each debit beside a sound lone feeder: `TestABackupThatIsDownCountsUntilTheOperatorForgetsIt` got none in 134 s. No rule can do better, since a lone feeder that lies sends the very messages of one that writes. With two, a sound one that is down and one that is ignored look alike, so either one could stop all payments. With the shipped unit, all feed it.
+
+**It can invent a backup while the list is open** (`TestKnownIssueAKeeperInventsABackup`). That looks just like the only feeder of a real one, so only the operator's word tells them apart, which is `assay backups close`. With `closing.patch` the list closed itself after the first backup. The invention failed, but 2 of 14 tests waited in vain for a real backup to be listed. A liar that is first would also keep the real one out while payments go on. That trades a loud stop, in which nothing is lost, for confirmed orders that no backup has.
