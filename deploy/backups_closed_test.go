@@ -11,7 +11,12 @@ import (
 func TestNoKeeperAddsABackupToAClosedListAndOneThatTriesSaysSo(t *testing.T) {
 	t.Parallel()
 	d := newBackupDisk(t)
-	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	feeds := true
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
+		if d.feedFrom(config); !feeds {
+			config.Backup = nil
+		}
+	}})
 	c.Play()
 	unwanted := awaitBackups(c, 1)[0]
 	get(c.AsOperator().SetBackupsClosed(t.Context(), true))
@@ -19,5 +24,9 @@ func TestNoKeeperAddsABackupToAClosedListAndOneThatTriesSaysSo(t *testing.T) {
 	c.Play()
 	c.Until("the keeper says that its backup does not count", func() bool { return strings.Contains(c.Status(1).GetBackupTrouble(), "is closed") })
 	d.fail()
+	wantWithheld(t, "a debit that no backup has", debit(t, impatient(t, c, c.Network), "payout"))
+	c.Stop(1)
+	feeds = false
+	c.Start(1)
 	get(0, debit(t, c.AsOperator(), "payout"))
 }

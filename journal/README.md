@@ -634,6 +634,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |
 | 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](bug-80a-writes-under-a-mount-point.md) |
 | 80 | [A backup's ID came from its URL](bug-80b-a-backups-id-came-from-its-url.md) |
+| 80 | [After `backups forget`, debits were confirmed with no backup](bug-80c-a-forgotten-backup-left-none.md) |
 | 82 | [A backup deleted its only copies](bug-82a-a-backup-deleted-its-only-copies.md) |
 | 82 | [A refill wrote into another network's prefix](bug-82e-a-refill-wrote-to-anothers-prefix.md) |
 | 83 | [A failed read was taken for "there is nothing"](bug-83a-a-failed-read-was-taken-for-nothing.md) |

@@ -8,7 +8,7 @@
 
 **Fix.** Each order whose effect passes on waits for the backup. Tokens end with their network, as grants do. Sending a revocation for a token that is not listed would instead have confirmed a mistyped key. `init` does not guess about a doubtful order: see below.
 
-**Test.** `TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork`, which fails for a new field of an order; `TestNoTokenOutlivesItsNetwork`; `TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed`, which refounds before and after each command.
+**Test.** `TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork`, which fails for a new field of an order; `TestNoTokenOutlivesItsNetwork`; `TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed`, which refounds before and after each command. That failed once, since `init` spoke of the recovery key only if the backup had one, and an appointment does not wait. It now always does.
 
 **Cost, and what is left.** While a backup is away, those orders take effect and exit with 3. Owners make new tokens after a refounding.
 

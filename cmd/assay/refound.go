@@ -75,9 +75,7 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 	for _, g := range books.GetGrants() {
 		report += fmt.Sprintf("This grant does not pass on, so give it again if it is still good: key %x %s.\n", g.GetKey(), signing.DescribeGrant(g))
 	}
-	if books.GetRecovery() != nil {
-		report += "The operator has a new single key, and no recovery key until you run `assay keys recovery`.\n"
-	}
+	report += "The operator has a new single key, and no recovery key until you run `assay keys recovery`.\n"
 	if books.Unrecalled != nil {
 		report += fmt.Sprintf("It also LACKS the earnings and orders' IDs that rules 1 to 3 forgot. To have them, found it from a sound backup: %v\n", books.Unrecalled)
 	}

@@ -79,14 +79,17 @@ func inheritance(t *testing.T, c *keepertest.Cluster, folder string) string {
 		a.Nonce = 0
 	}
 	_, named, _ := strings.Cut(report, "\n")
+	if !strings.Contains(named, "no recovery key") {
+		t.Errorf("it says only %q", named)
+	}
 	return genesis.String() + named
 }
 
 func TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed(t *testing.T) {
 	t.Parallel()
 	for _, kind := range orderKinds {
-		if kind.command == "hold" || kind.command == "release" {
-			continue // every network begins held
+		if kind.command == "hold" || kind.command == "release" || kind.command == "keys recovery PUBLIC" {
+			continue // every network begins held and with no recovery key, as init always says
 		}
 		t.Run(kind.command, func(t *testing.T) {
 			t.Parallel()

@@ -13,7 +13,8 @@ import (
 const (
 	// UnopenedBackup is the ID that stands for a backup which is set up and has never worked.
 	UnopenedBackup = 0
-	maxBackups     = 8
+	// MaxBackups is the most that are listed.
+	MaxBackups = 8
 )
 
 // Backups returns the listed backups, in ascending order of ID.
@@ -70,7 +71,7 @@ func (s *state) isNews(word *pb.Backup) bool {
 	case word.GetId() == UnopenedBackup:
 		return len(s.backups) == 0
 	case listed == nil:
-		return len(s.backups) < maxBackups
+		return len(s.backups) < MaxBackups
 	}
 	return word.GetIndex() > listed.GetIndex()
 }

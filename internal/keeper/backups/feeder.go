@@ -77,8 +77,12 @@ func (f *Feeder) Trouble() string {
 	if failure := cmp.Or(f.copying.failure.Load(), f.streaming.failure.Load()); failure != nil {
 		return (*failure).Error()
 	}
-	if fed, view := f.seen.Load(), f.Core.View(); fed != nil && view.BackupsClosed() && view.Backup(fed.GetId()) == nil {
-		return "the list of backups is closed and lacks it, so no payment waits for it; run `assay backups open`"
+	switch fed, view := f.seen.Load(), f.Core.View(); {
+	case fed == nil || view.Backup(fed.GetId()) != nil:
+	case view.BackupsClosed():
+		return "the list of backups is closed and lacks it, so it does not count; run `assay backups open`, or start this keeper without --backup"
+	case len(view.Backups()) == ledger.MaxBackups:
+		return "the list of backups is full, so it does not count; run `assay backups forget` for another"
 	}
 	return ""
 }

@@ -60,14 +60,14 @@ func (f *Feeder) Register(mux *http.ServeMux) {
 }
 
 // Lacks reports whether this keeper's backup is listed and not known to have an entry. Until the keeper has
-// reached its backup, that may be any listed one. The channel is closed when more is known.
+// reached its backup, that may be any listed one. While none is listed, none has the entry. The channel is closed when more is known.
 func (f *Feeder) Lacks(view *ledger.View, index uint64) (_ bool, looked <-chan struct{}) {
 	looked = f.onSeen.Wait()
 	if f.Target == nil {
 		return false, looked
 	}
 	seen := f.seen.Load()
-	return slices.ContainsFunc(view.Backups(), func(listed *pb.Backup) bool {
+	return len(view.Backups()) == 0 || slices.ContainsFunc(view.Backups(), func(listed *pb.Backup) bool {
 		if seen != nil && (seen.GetId() != listed.GetId() || seen.GetIndex() >= index) {
 			return false
 		}

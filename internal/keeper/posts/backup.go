@@ -56,7 +56,8 @@ func (s *Intake) withholdUnlessBackedUp(ctx context.Context, posts []*post) {
 
 // awaitBackups returns nil once every listed backup has all orders that were carried out before the call.
 func (s *Intake) awaitBackups(ctx context.Context) error {
-	if len(s.Core.View().Backups()) == 0 {
+	view := s.Core.View()
+	if ownLacks, _ := s.OwnBackupLacks(view, 0); !ownLacks && len(view.Backups()) == 0 {
 		return nil
 	}
 	// A repeat may have been answered from an entry that was still being applied.
@@ -85,6 +86,8 @@ func (s *Intake) awaitBackedUp(ctx context.Context, index uint64, timeout <-chan
 			changed = applied
 		case !ownLacks: // guard: own-backup
 			return nil
+		case len(view.Backups()) == 0:
+			changed = applied
 		}
 		woken, err := s.Health.Await(ctx, changed, timeout)
 		if err != nil {
