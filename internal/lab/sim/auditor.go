@@ -75,10 +75,13 @@ func (a *auditor) proposed(p *process, data []byte) {
 	}
 }
 
-// checkHeartbeat fails if a keeper vouches for a time at which it had no leader. Its reading of record time may step back a little.
+// checkHeartbeat fails if a keeper vouches for a time at which it had no leader, or had yet to recover. Its reading of record time may step back a little.
 func (a *auditor) checkHeartbeat(p *process, h *pb.Heartbeat) {
 	if h != nil && h.GetSince()+replica.MaxClockErrorMs < p.leaderlessAt && p.leaderlessAt < h.GetUntil() {
 		a.w.fail("time", "keeper %d had no leader at %d ms, and says that it served then", p.id, p.leaderlessAt-startMs)
+	}
+	if h.GetSince() < h.GetUntil() && h.GetSince()+replica.MaxClockErrorMs < p.unreadyUntil {
+		a.w.fail("time", "keeper %d was not ready before %d ms, and says that it served from %d ms", p.id, p.unreadyUntil-startMs, h.GetSince()-startMs)
 	}
 }
 

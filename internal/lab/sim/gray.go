@@ -35,7 +35,9 @@ func (w *world) planGrayFault() {
 }
 
 // cripple gives one keeper a lasting fault. The others must carry on, and of the members it alone must send its hosts away and say why.
+// If draws leave no time for two epochs, the keeper gets another fault.
 func (w *world) cripple(crippled *process) {
+	const epochs, mostFaults = 2, 6
 	w.note("crippled", crippled.id)
 	length, from, drawn := grayLength, w.auditor.ledger.View().Number(), w.timeDrawn()
 	if w.genesis.GetParams().GetSurprise() {
@@ -43,7 +45,7 @@ func (w *world) cripple(crippled *process) {
 	}
 	pick(w, w.slowLink, w.jamLink, w.cutOneWay, w.hangDisk)(length, crippled)
 	w.after(length-time.Millisecond, func() {
-		goal := from + uint64(2*(length-(w.timeDrawn()-drawn))/grayLength)
+		goal := from + uint64(epochs*(length-(w.timeDrawn()-drawn))/grayLength)
 		if open := w.auditor.ledger.View().Number(); open < goal {
 			w.fail("progress", "one keeper's fault holds the record in epoch %d", open)
 		}
@@ -54,7 +56,14 @@ func (w *world) cripple(crippled *process) {
 				w.fail("progress", "keeper %d has the fault, and keeper %d has %+v", crippled.id, p.id, s)
 			}
 		}
-		w.heal()
+		switch {
+		case goal >= from+epochs:
+			w.heal()
+		case w.counts["crippled"] < mostFaults:
+			w.cripple(crippled)
+		default:
+			w.fail("progress", "beside one keeper's fault, draws keep taking most of the time")
+		}
 	})
 }
 

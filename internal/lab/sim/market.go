@@ -20,10 +20,12 @@ func RunMarket(seed uint64, trace io.Writer) (Result, error) {
 		w.planFaults()
 		w.every(3*time.Second, w.excuseHost)
 	}
-	return run(seed, trace, phase, plan, func(_ *world, p *pb.Params) ([]*pb.Account, []*pb.Class) {
-		p.Surprise, p.RewardPool = true, marketPool
-		return nil, nil
-	})
+	return run(seed, trace, phase, plan, asMarket)
+}
+
+func asMarket(_ *world, p *pb.Params) ([]*pb.Account, []*pb.Class) {
+	p.Surprise, p.RewardPool = true, marketPool
+	return nil, nil
 }
 
 // excuseHost has some keeper take a lease or a pause of one of two hosts, which claims nothing while that lasts.

@@ -34,3 +34,18 @@ func TestMarkets(t *testing.T) {
 		})
 	}
 }
+
+// Only a tenth of the markets' schedules cripple a keeper.
+func TestEpochsSettleByDrawsBesideAGrayFault(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*markets; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result, err := run(seed, nil, phase, (*world).planGrayFault, asMarket)
+			if err != nil {
+				t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+			}
+			t.Log(result.Counts["crippled"], "faults")
+		})
+	}
+}

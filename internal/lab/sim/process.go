@@ -27,6 +27,9 @@ type process struct {
 
 	// leaderlessAt is the record time at which it last had no leader.
 	leaderlessAt int64
+	// unreadyUntil follows the log's last stamp until wasReady is set. No clock of this keeper's has a part in it.
+	unreadyUntil int64
+	wasReady     bool
 
 	paused bool
 	held   []func() // what became due during the pause
@@ -168,6 +171,9 @@ func (p *process) step() {
 	}
 	if now.Ready() {
 		p.leaderlessAt = min(p.leaderlessAt, now.Record) // a new leader's time may be behind this keeper's guess
+	}
+	if p.wasReady = p.wasReady || now.Ready(); !p.wasReady {
+		p.unreadyUntil = p.w.auditor.ledger.View().Now()
 	}
 	if !now.Recovering {
 		p.damage = intact
