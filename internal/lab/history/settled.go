@@ -25,14 +25,11 @@ func (e *Epoch) Settled() (*pb.Epoch, []*pb.HostRecord) {
 	return nil, nil
 }
 
-// HeartbeatLagMs is how long a deadline may wait for heartbeats before the log must show why.
-const HeartbeatLagMs = 1000
-
 // Lengthened reports whether a settled epoch has a seal or deadlines that only its log can justify.
 func Lengthened(e *pb.Epoch) bool {
 	p := e.GetParams()
-	usualSecondDeadline := e.GetSeedAt() + p.GetValidationMs() + p.GetEscalationMs()/2
-	return e.GetSealAt()-e.GetWorkAt() > p.GetWorkMs() || e.GetSecondDeadline()-usualSecondDeadline > HeartbeatLagMs
+	usualDeadline := e.GetSeedAt() + p.GetValidationMs()
+	return e.GetSealAt()-e.GetWorkAt() > p.GetWorkMs() || e.GetDeadline() > usualDeadline || e.GetSecondDeadline() > usualDeadline+p.GetEscalationMs()/2
 }
 
 // Facts yields each fact from the stream, with the time at which it arrived.

@@ -94,7 +94,7 @@ func checkDeadlineStays(rec *record, read *history.Event, deadline func(*pb.Epoc
 	case rec.closedOut() && final == rec.summary.GetClosedOutAt():
 	case final < shown || seen.GetPhase() > phase || !rec.hasServiceClock():
 		result.broken(rec.Number, "keeper %d published the deadline %d, and it moved to %d", read.GetKeeper(), shown, final)
-	case rec.log == nil && final-shown > history.HeartbeatLagMs:
+	case rec.log == nil:
 		result.unproven("a deadline of epoch %d moved %d ms later, and its log was not read back", rec.Number, final-shown)
 	}
 }

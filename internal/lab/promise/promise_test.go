@@ -181,7 +181,7 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Phase: pb.Phase_PHASE_ESCALATION, Deadline: p.summary.GetDeadline() - 1}
 		}},
 		{"under a deadline that was put off with no log to say why", "was not read back", func(p patient) {
-			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - history.HeartbeatLagMs - 1}
+			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{Deadline: p.summary.GetDeadline() - 1}
 		}},
 		{"under a deadline that vanished", "and it moved to 0", func(p patient) {
 			p.EpochReads[0].GetEpochRead().Summary = &pb.Epoch{SecondDeadline: p.summary.GetSecondDeadline()}
