@@ -189,13 +189,24 @@ func (r *runner) play(ctx context.Context) error {
 	if r.Begun != nil {
 		r.Begun()
 	}
+	// Keepers with a bucket prune openings, so the earlier epochs cannot wait for the end.
+	var pruned uint64
+	if r.Scenario.Bucket {
+		pruned = r.Scenario.Epochs - min(r.Scenario.Epochs, scenario.BucketKeepsEpochs)
+	}
+	exported := make(chan error, 1)
+	go func() { exported <- r.exportAsTheySettle(ctx, pruned) }()
 	if err := r.OrderChanges(ctx, r.client, r.monitor, r.sayOrdered); err != nil {
 		return err
 	}
 	if err := observer.Wait(ctx); err != nil {
 		return fmt.Errorf("the observer: %w", err)
 	}
-	return r.export(ctx)
+	err = <-exported
+	for epoch := pruned + 1; epoch <= r.Scenario.Epochs && err == nil; epoch++ {
+		err = r.export(ctx, epoch)
+	}
+	return err
 }
 
 func (r *runner) playFaults(ctx context.Context, population *scenario.Population) error {
@@ -284,26 +295,33 @@ func (r *runner) awaitKeepers(ctx context.Context) error {
 	})
 }
 
-func (r *runner) export(ctx context.Context) error {
+func (r *runner) exportAsTheySettle(ctx context.Context, last uint64) error {
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		if err := r.monitor.Await(ctx, func(view monitor.View) bool { return view.Open.GetNumber() > epoch }); err != nil {
+			return err
+		}
+		if err := r.export(ctx, epoch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *runner) export(ctx context.Context, epoch uint64) error {
 	if r.Dir == "" {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(r.Folder.Export(1)), 0o700); err != nil {
+	out := r.Folder.Export(epoch)
+	if err := os.MkdirAll(filepath.Dir(out), 0o700); err != nil {
 		return err
 	}
-	for epoch := uint64(1); epoch <= r.Scenario.Epochs; epoch++ {
-		args := []string{"export", "--network", r.Layout.Network(), "--epoch", strconv.FormatUint(epoch, 10), "--out", r.Folder.Export(epoch)}
-		if r.Scenario.Bucket && epoch+scenario.BucketKeepsEpochs <= r.Scenario.Epochs {
-			args = append(args, "--without-openings")
-		}
-		p, err := process.Start(r.spec("export", args, 0))
-		if err == nil {
-			err = p.Wait(ctx)
-			p.Kill()
-		}
-		if err != nil {
-			return fmt.Errorf("export epoch %d: %w", epoch, err)
-		}
+	p, err := process.Start(r.spec("export", []string{"export", "--network", r.Layout.Network(), "--epoch", strconv.FormatUint(epoch, 10), "--out", out}, 0))
+	if err == nil {
+		err = p.Wait(ctx)
+		p.Kill()
+	}
+	if err != nil {
+		return fmt.Errorf("export epoch %d: %w", epoch, err)
 	}
 	return nil
 }
