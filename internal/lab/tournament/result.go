@@ -27,6 +27,8 @@ type Settlement struct {
 	Share float64
 	// CartelNet is the cartel's rewards, less its fees and burnt bonds.
 	CartelNet int64
+	// CartelPace is what the cartel's claims were paid for. The weights are those of the next table.
+	CartelPace, CartelWeight, OthersWeight uint64
 	// Displaced is how many honest claims lost their place.
 	Displaced int
 }
@@ -61,8 +63,12 @@ func (m *match) scoreEpoch(e ledger.Record) {
 	s, before := Settlement{Epoch: e.Summary()}, m.Cartel.Net
 	weight := m.scorePayouts(e)
 	s.Share, s.CartelNet = float64(weight)/float64(m.Open().Table().Total()), m.Cartel.Net-before
+	s.CartelWeight, s.OthersWeight = weight, m.Open().Table().Total()-weight
 	for _, p := range m.players {
 		m.earningsOf(p).Worth += int64(protocol.RateOf(s.GetParams(), s.GetPeakPace()).Earned(p.done))
+		if p.side == cartelSide {
+			s.CartelPace += p.In(e).GetPayout().GetPace()
+		}
 		if p.side == cartelSide && p.done > 0 && p.done < p.score {
 			m.PaddedExpected += m.chanceOf(float64(p.done) / float64(p.score))
 		}

@@ -94,7 +94,8 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					case s.Bug == tournament.ValidatorsBug:
 						checkBait(t, r, honest)
 					case s.Name == doublingByABug && share == half:
-						checkOthersPay(t, r, honest) // its weight is a known issue
+						checkOthersPay(t, r, honest)
+						checkLuckyWeight(t, r, honest)
 					case s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace:
 						checkHarm(t, r, honest)
 					}
@@ -143,13 +144,24 @@ func TestKnownIssueASharedEngineBugPassesPadding(t *testing.T) {
 		"%d doubled claims are paid, and the cartel reaches %.3f of the weight, against %.3f", r.Padded, r.PeakShare, honest.PeakShare)
 }
 
+func TestKnownIssueBaitForARunnersBugCostsValidatorsPay(t *testing.T) {
+	t.Parallel()
+	s := strategy(t, "bait for a bug in validators' runners")
+	setting := tournament.Setting{Hosts: 8, Share: half, Epochs: 2}
+	r, honest := tournament.Play(t, s, setting), tournament.Play(t, tournament.Strategy{Events: s.Events}, setting)
+	share := percent(r.Others.Net, honest.Others.Net)
+	knownbug.Want(t, share >= leastOthersPercent, "honest hosts get %.2f%% of what they get beside honest play", share)
+}
+
+// The first settlement scales the weights by the pace of all that score, so the cartel's moves a little pay.
+const leastOthersPercent = 99.9
+
 func checkOthersPay(t *testing.T, r, honest tournament.Result) {
 	t.Helper()
 	if r.Displaced > 0 {
 		t.Errorf("%d honest claims were displaced", r.Displaced)
 	}
-	// The first settlement scales the weights by the pace of all that score, so the cartel's moves a little pay.
-	if share := percent(r.Others.Net, honest.Others.Net); share < 99.9 {
+	if share := percent(r.Others.Net, honest.Others.Net); share < leastOthersPercent {
 		t.Errorf("honest hosts get %.2f%% of what they get beside honest play", share)
 	}
 }
@@ -164,9 +176,32 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	}
 }
 
+// checkLuckyWeight lets a cartel's share rise only by the claims that luck has passed, whose number checkGain holds to the odds.
+func checkLuckyWeight(t *testing.T, r, honest tournament.Result) {
+	t.Helper()
+	var sum, fairSum float64
+	for i, e := range r.Epochs {
+		fair := honest.Epochs[i]
+		sum, fairSum = sum+e.Share, fairSum+fair.Share
+		if 100*e.OthersWeight < 99*fair.OthersWeight {
+			t.Errorf("epoch %d leaves honest hosts a weight of %d, not %d", e.GetNumber(), e.OthersWeight, fair.OthersWeight)
+		}
+		// The first settlement also scales all weights.
+		if i > 0 && 5*e.CartelWeight > 4*r.Epochs[i-1].CartelWeight+e.CartelPace {
+			t.Errorf("a pace of %d takes its weight from %d to %d", e.CartelPace, r.Epochs[i-1].CartelWeight, e.CartelWeight)
+		}
+	}
+	if sum > 1.01*fairSum {
+		t.Errorf("on average it has %v times the share of honest play", sum/fairSum)
+	}
+}
+
 // checkBait checks that honest hosts lose about a fifth of one epoch's pay to a bug, and no weight.
 func checkBait(t *testing.T, r, honest tournament.Result) {
 	t.Helper()
+	if r.Displaced > 0 {
+		t.Errorf("%d honest claims were displaced", r.Displaced)
+	}
 	// It is somewhat more, since a machine's new owner takes the bait again.
 	lost := (100 - percent(r.Others.Net, honest.Others.Net)) * float64(len(r.Epochs))
 	if most := 22 + float64(len(r.Epochs))/2; lost < 10 || lost > most || r.PeakShare > honest.PeakShare {
