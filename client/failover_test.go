@@ -193,9 +193,14 @@ func TestOnlyTheFirstCallIsHedgedWhenAllKeepersAreSlow(t *testing.T) {
 					slow(m)
 				}
 				var dials []int32
-				for range 10 {
+				for call := range 10 {
+					before := total(mocks, claimsOf)
 					if err := claim(t, c); err != nil {
 						t.Fatal(err)
+					}
+					// A slow keeper may read its copy of the first call only during the second.
+					if posts := total(mocks, claimsOf) - before; call > 1 && posts != 1 {
+						t.Errorf("call %d took %d posts", call, posts)
 					}
 					dials = append(dials, total(mocks, dialsOf))
 				}

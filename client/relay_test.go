@@ -106,7 +106,7 @@ func TestOverloadOfEveryRelayCostsOnlyTime(t *testing.T) {
 			}
 		}
 		time.Sleep(queue)
-		if total(mocks, claimsOf) > posts+1 || preferred[0].claims.Load() != posts || total(mocks, liveOf) != 1 {
+		if total(mocks, claimsOf) != posts+1 || preferred[0].claims.Load() != posts || total(mocks, liveOf) != 1 {
 			t.Errorf("%d calls took %d posts, and left %d connections", posts, total(mocks, claimsOf), total(mocks, liveOf))
 		}
 	})

@@ -581,7 +581,7 @@ A model that wrote none of them read each change to an existing test, rig or che
 | --- | --- |
 | `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt` | **It passed, and is now a known issue.** [The fix of a stall](bug-90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
 | `TestAColdStartCostsOnlyTheTimeToConnect` | It is new, and looser than the test that it stands for. Its limit was chosen after the loss was seen. |
-| That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. Nothing bounds that weight now. |
+| That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. [Another bound](bug-108-loosened-tests.md#two-more-from-this-round) came later. |
 | The ledger's other tests | Most run only under rules 6. Four of five simulated schedules start under rules 5. |
 | `TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain` | It replays no address, since under rules 6 an address keeps its account open. |
 | `TestALowerDelayCutsEveryWaitToItselfAndNoFurther` | A granted key debits, since the operator's debit now ends the hold. |

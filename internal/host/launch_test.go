@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -70,6 +71,38 @@ func TestARunnersStartTakesNoPaidTimeInAnyEpoch(t *testing.T) {
 			h.stop()
 			if starts, closes, pauses := played.starts.Load(), played.closes.Load(), job.pauses.Load(); starts != 1 || closes != 1 || pauses != 2 {
 				t.Errorf("%s, two epochs took %d starts, %d closes and %d pauses of the job", name, starts, closes, pauses)
+			}
+		})
+	}
+}
+
+func TestAChallengeDuringARunnersStartAndTrialCostsNoWorkOrVote(t *testing.T) {
+	const trialTime = 2 * slowStart
+	for _, ahead := range []time.Duration{0, slowStart / 2, slowStart + trialTime/2} {
+		synctest.Test(t, func(t *testing.T) {
+			r, played := heldRecord(t, ledgertest.Config{Weights: equalWeights(1), Module: wasmtest.Mix()}), new(playedRunner)
+			firstSample := sync.OnceValue(time.Now)
+			played.wrongSample = func(puzzle.Job, uint64) bool {
+				time.Sleep(trialTime - time.Since(firstSample()))
+				return false
+			}
+			r.start(0, tireless, played.install, startsSlowly)
+			time.Sleep(ahead)
+			challengeAt := time.Now()
+			r.release()
+			// A played host would make up for lost time later, so its first post is judged too.
+			time.Sleep(slowStart - time.Second)
+			var score uint64
+			r.read(func() { score = r.net.View().Standing(r.net.Hosts[0].Public()).GetScore() })
+			if score < tirelessScore*29/100 {
+				t.Errorf("a host that started %v ahead has claimed %d after 30%% of the phase", ahead, score)
+			}
+			p := r.net.Hosts[0].In(r.settle()).GetPayout()
+			if p.GetPace() < tirelessScore*998/1000 || p.GetSlotsDone() != p.GetSlotsOwed() {
+				t.Errorf("a host that started %v ahead has {%v}", ahead, p)
+			}
+			if began := firstSample().Sub(challengeAt); ahead > slowStart && (began > 0 || began < -trialTime) {
+				t.Errorf("the trial began %v after the challenge", began)
 			}
 		})
 	}

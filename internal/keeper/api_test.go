@@ -413,8 +413,9 @@ func TestAnExportOf75000AccountsFitsGRPCsDefaultLimit(t *testing.T) {
 	if size := proto.Size(c.Genesis); size <= grpcLimit {
 		t.Fatalf("a checkpoint has only %d bytes", size)
 	}
-	// This comes first, since it waits until so large an epoch is archived.
-	items := awaitExport(t, c, 1, 1)
+	if underRaceDetector() { // it makes so large an archive take longer than an export waits
+		awaitExport(t, c, 1, 1)
+	}
 	client, url := web(t, c, true)
 	records := api.NewRecordServiceClient(client, url, connect.WithGRPC(), connect.WithReadMaxBytes(grpcLimit))
 	stream := get(records.Export(t.Context(), &pb.ExportRequest{Epoch: 1}))
@@ -426,6 +427,7 @@ func TestAnExportOf75000AccountsFitsGRPCsDefaultLimit(t *testing.T) {
 	if stream.Err() != nil || streamed != 2*accounts {
 		t.Errorf("the stream gave %d accounts, and ended with %v", streamed, stream.Err())
 	}
+	items := get(exportOf(t, c, 1, 1))
 	if !proto.Equal(items[1].GetBefore(), c.Genesis) || len(items[len(items)-1].GetAfter().GetAccounts()) != accounts {
 		t.Error("the client does not give the checkpoints whole")
 	}

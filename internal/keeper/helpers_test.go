@@ -3,6 +3,8 @@ package keeper_test
 import (
 	"io"
 	"net/http"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,6 +97,11 @@ func awaitExport(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (ite
 		return pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || strings.Contains(err.Error(), "it can be exported without")
 	})
 	return get(items, err)
+}
+
+func underRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func verdictOf(t *testing.T, c *keepertest.Cluster, keeper, epoch uint64) (*pb.Fact, error) {

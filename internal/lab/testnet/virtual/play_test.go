@@ -24,15 +24,15 @@ var (
 )
 
 // play fails the test unless every promise held, and honest hosts got their pay.
-func play(t *testing.T, s *scenario.Scenario) *report.Report {
-	r := playOut(t, s)
+func play(t *testing.T, s *scenario.Scenario, procedures ...virtual.Procedure) *report.Report {
+	r := playOut(t, s, procedures...)
 	if failure := soak.Judge(s, r, nil); failure != "" {
 		t.Error(failure)
 	}
 	return r
 }
 
-func playOut(t *testing.T, s *scenario.Scenario) (r *report.Report) {
+func playOut(t *testing.T, s *scenario.Scenario, procedures ...virtual.Procedure) (r *report.Report) {
 	dir := t.TempDir()
 	if *keep != "" {
 		dir = filepath.Join(*keep, t.Name())
@@ -40,7 +40,7 @@ func playOut(t *testing.T, s *scenario.Scenario) (r *report.Report) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // the last timers and connections end
 		var err error
-		r, err = virtual.Play(t.Context(), s, dir, t.Output())
+		r, err = virtual.Play(t.Context(), s, dir, t.Output(), procedures...)
 		if err != nil {
 			t.Error(err)
 		}
