@@ -171,7 +171,7 @@ func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
 // steer changes one keeper at a time. Newcomers catch up as learners and
 // vote before anyone leaves, so no step lowers the number of good copies.
 func (n *Node) steer(wanted Members) {
-	if n.role != raft.StateLeader || n.self.standing < current {
+	if n.role != raft.StateLeader || n.self.standing < current || !n.lastChangeIsKnown() {
 		return
 	}
 	change := n.nextArrival(wanted)
@@ -184,6 +184,13 @@ func (n *Node) steer(wanted Members) {
 	if err := n.raft.ProposeConfChange(change); err != nil {
 		n.cfg.Logger.Debug("dropped a change of keepers", "reason", err)
 	}
+}
+
+// lastChangeIsKnown reports whether most voters have committed the last change. A follower commits only on proof, so holding
+// the next change would not tell it. Keepers that were two changes behind could then make a majority of their own.
+func (n *Node) lastChangeIsKnown() bool {
+	last := n.members[len(n.members)-1].index
+	return most(n.voters(), func(id uint64) bool { return id == n.cfg.ID || n.link(id).report.commit.index >= last })
 }
 
 func (n *Node) nextArrival(wanted Members) *pb.ConfChangeV2 {
