@@ -25,6 +25,10 @@ const (
 	feedLoadMs = 5000
 	// feedPagesAtOnce share a round trip within a large epoch. One of 100,000 hosts has 49 pages.
 	feedPagesAtOnce = 8
+	// A source is first asked for leastFeedItems, and then for what it can bring in feedRoundTime.
+	// On a thin link, more would be given up before it had arrived, again and again.
+	leastFeedItems = 1024
+	feedRoundTime  = 4 * time.Second
 )
 
 // Feed yields every outcome, every line of every statement and each epoch's books, in one order and once each, a page at a time.
@@ -94,27 +98,30 @@ func (f *follower) askEachKeeper(ctx context.Context) {
 
 // drain takes pages from one source for as long as they are full, and it is the first to bring them.
 func (f *follower) drain(ctx context.Context, source *Client) error {
-	for count := 1; ctx.Err() == nil; {
-		for page, err := range source.feedPages(ctx, f.next.Load(), count) {
+	for size, count := leastFeedItems, 1; ctx.Err() == nil; {
+		start, items, goesOn := time.Now(), 0, false
+		for page, err := range source.feedPages(ctx, f.next.Load(), size, count) {
 			if err != nil || len(page) == 0 {
 				return err
 			}
-			count = 1
-			if isWithinEpoch(page) {
-				count = feedPagesAtOnce
-			}
-			full := isFull(page)
+			items, goesOn = items+len(page), isWithinEpoch(page, size)
+			full := isFull(page, size)
 			isNew := f.take(ctx, page)
 			if !isNew || !full {
 				return nil
 			}
+		}
+		fit := items * int(feedRoundTime.Milliseconds()) / int(time.Since(start).Milliseconds()+1)
+		size, count = min(max(fit, leastFeedItems), proof.MaxFeedItems), 1
+		if goesOn {
+			count = min(max(fit/size, 1), feedPagesAtOnce)
 		}
 	}
 	return nil
 }
 
 // feedPages asks for several pages of one epoch at once, and yields them up to the one in which the epoch ends.
-func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, count int) iter.Seq2[[]proof.Item, error] {
+func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, size, count int) iter.Seq2[[]proof.Item, error] {
 	return func(yield func([]proof.Item, error) bool) {
 		var asking sync.WaitGroup
 		defer asking.Wait()
@@ -122,20 +129,20 @@ func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, count int) i
 		defer cancel()
 		pages, asked := make([][]proof.Item, count), make([]chan error, count)
 		for i := range pages {
-			source, place := c, &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex() + uint64(i)*proof.MaxFeedItems}
+			source, place := c, &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex() + uint64(i*size)}
 			if i > 0 {
 				source = c.unobserved() // the epoch may not be that long
 			}
 			asked[i] = make(chan error, 1)
 			asking.Go(func() {
 				var err error
-				pages[i], err = source.GetFeed(ctx, &pb.GetFeedRequest{From: place})
+				pages[i], err = source.GetFeed(ctx, &pb.GetFeedRequest{From: place, PageSize: uint32(size)})
 				asked[i] <- err
 			})
 		}
 		for i := range pages {
 			err := <-asked[i]
-			goesOn := isWithinEpoch(pages[i])
+			goesOn := isWithinEpoch(pages[i], size)
 			if !yield(pages[i], err) || !goesOn {
 				return
 			}
@@ -144,12 +151,12 @@ func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, count int) i
 }
 
 // isWithinEpoch reports whether a page is full, and its first epoch has more.
-func isWithinEpoch(page []proof.Item) bool {
-	return len(page) == proof.MaxFeedItems && page[len(page)-1].Next().GetEpoch() == page[0].Cursor.Epoch
+func isWithinEpoch(page []proof.Item, size int) bool {
+	return len(page) == size && page[len(page)-1].Next().GetEpoch() == page[0].Cursor.Epoch
 }
 
-func isFull(page []proof.Item) bool {
-	return len(page) >= proof.MaxFeedItems || page[len(page)-1].Next().GetEpoch()-page[0].Cursor.Epoch >= proof.MaxFeedEpochs
+func isFull(page []proof.Item, size int) bool {
+	return len(page) >= size || page[len(page)-1].Next().GetEpoch()-page[0].Cursor.Epoch >= proof.MaxFeedEpochs
 }
 
 // take passes on the items of a page that are new, and reports whether it has any.

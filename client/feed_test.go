@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -101,30 +102,69 @@ func sameItems(got []proof.Item, want []*pb.FeedItem) bool {
 	return slices.EqualFunc(got, want, func(g proof.Item, w *pb.FeedItem) bool { return proto.Equal(g.FeedItem, w) })
 }
 
+// startLargeFeed returns a client of a feed whose first epoch has so many items, and the items of two epochs. carry takes the time that a page needs.
+func startLargeFeed(t *testing.T, items int, carry func(_ context.Context, items int)) (*Client, []*pb.FeedItem) {
+	c, mocks, f := startFeed(t)
+	var all []*pb.FeedItem
+	for i := range items - itemsAnEpoch {
+		all = append(all, &pb.FeedItem{Kind: &pb.FeedItem_Line{Line: &pb.Line{Epoch: 1, Amount: int64(i)}}})
+	}
+	all = append(all, f.items[:2*itemsAnEpoch]...)
+	serve := func(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+		from := r.GetFrom()
+		if from.GetEpoch() > 1 {
+			return f.serve(ctx, r)
+		}
+		if from.GetIndex() >= uint64(items) {
+			return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND})
+		}
+		rest := all[from.GetIndex():]
+		return f.sign(from, rest[:min(cmp.Or(int(r.GetPageSize()), proof.MaxFeedItems), len(rest))]), nil
+	}
+	for _, m := range mocks {
+		m.feed = func(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
+			page, err := serve(ctx, r)
+			carry(ctx, len(page.GetItems()))
+			return page, err
+		}
+	}
+	return c, all
+}
+
+func TestAThinLinkCarriesTheFeedWithLittleWaste(t *testing.T) {
+	// All calls share a link of about 256 kbit/s.
+	const items, itemsAPacket, packetTime = 20_000, 20, 50 * time.Millisecond
+	follow := func(t *testing.T) {
+		link := time.Tick(packetTime)
+		c, all := startLargeFeed(t, items, func(ctx context.Context, left int) {
+			for ; left > 0 && ctx.Err() == nil; left -= itemsAPacket {
+				select {
+				case <-link:
+				case <-ctx.Done():
+				}
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*packetTime/2*items/itemsAPacket)
+		defer cancel()
+		var got []proof.Item
+		for page, err := range c.Feed(ctx, proof.Cursor{}, 2) {
+			if err != nil {
+				t.Error(err)
+			}
+			got = append(got, page...)
+		}
+		if !sameItems(got, all) {
+			t.Errorf("it has %d of %d items", len(got), len(all))
+		}
+	}
+	t.Run(onlyConnect, func(t *testing.T) { synctest.Test(t, follow) })
+}
+
 func TestThePagesOfALargeEpochShareRoundTrips(t *testing.T) {
 	const pages, roundTrip = 5, 300 * time.Millisecond
 	for _, lastPage := range []int{1, proof.MaxFeedItems} {
 		follow := func(t *testing.T) {
-			c, mocks, f := startFeed(t)
-			var large []*pb.FeedItem
-			for i := range (pages-1)*proof.MaxFeedItems + lastPage - itemsAnEpoch {
-				large = append(large, &pb.FeedItem{Kind: &pb.FeedItem_Line{Line: &pb.Line{Epoch: 1, Amount: int64(i)}}})
-			}
-			all := slices.Concat(large, f.items[:2*itemsAnEpoch])
-			for _, m := range mocks {
-				m.feed = func(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeedResponse, error) {
-					sleep(ctx, roundTrip)
-					from := r.GetFrom()
-					if from.GetEpoch() > 1 {
-						return f.serve(ctx, r)
-					}
-					if from.GetIndex() >= uint64(len(large)+itemsAnEpoch) {
-						return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_NOT_FOUND})
-					}
-					rest := all[from.GetIndex():]
-					return f.sign(from, rest[:min(proof.MaxFeedItems, len(rest))]), nil
-				}
-			}
+			c, all := startLargeFeed(t, (pages-1)*proof.MaxFeedItems+lastPage, func(ctx context.Context, _ int) { sleep(ctx, roundTrip) })
 			began := time.Now()
 			items, err := followAll(t, c, proof.Cursor{}, 2)
 			if took := time.Since(began); err != nil || !sameItems(items, all) || took >= (pages-1)*roundTrip {
