@@ -20,6 +20,9 @@ The testers, who are models, listed what they suspected and had no time to show.
 | A lost file that was put back by hand reached the bucket only after a restart. | Only a fetched file was stored again. | Each repaired epoch is. | `TestAFileThatIsPutBackByHandReachesTheBucketWithNoRestart` |
 | A refill that waited for its bucket showed only "catching up". | Only its log said why. | It is the bucket's trouble in the status. | `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` |
 | A ninth backup was never listed, and nothing said so. | The list has eight places. | Its keeper's status says so. | none |
+| Two followers that held two changes of voters, with no proof of either's commit, elected a leader under the oldest voters and forked the log. The test hides the commit from them, which a sound leader does only while they catch up. | In Raft, holding a change shows that the one before is committed. Here a commit needs proof. | A leader makes the next change only once most voters report the last as committed, which takes about a beat. A faulty leader need not wait: see below. | `TestKeepersThatAreTwoChangesBehindMakeNoFork` |
+| At 256 kbit/s, `assay follow` got one page of 20,000 items in 180 s, and fetched 5.8 MB. | Several full pages shared the link, and each was given up before it had arrived. | A source is asked for 1,024 items, and then for what it brings in 4 s. The same run ends in 90 s, with 2.9 MB for a feed of 1.5. A large epoch takes one more round trip. | `TestAThinLinkCarriesTheFeedWithLittleWaste` |
+| A key could spend a day's quota in one epoch. Keepers held 565 bytes for each lease and 671 for each credit, so about 6 GB. | Only rows a day were bounded. Cutoffs are the smaller part: each row also keeps a copy of its account. | Rules 6 bound a key's rows in an epoch. A hold adds 10,000 an hour, so no key is barred for good. | `TestAKeyCannotFillOneEpochWithItsWholeQuota` |
 | Three warnings about the host's folder had no `advice`. | | They have. | none |
 
 ## Leads that another fix removed
@@ -32,6 +35,8 @@ By reading the present code.
 | A refusal quoted a grant's whole list of rights. | It quotes two. |
 | The image had no certificate authorities. | It has the build stage's. |
 | `relays add` took its quorum, and `debit --receipt` a past order, from one keeper. | Two must agree on `GetSettings`. |
+| A relay's repeat of an instruction or a goodbye got `TOO_LATE`, though it had counted. | An instruction's repeat is known before its epoch is looked at. The host and its commands look again after that answer to a goodbye. |
+| Back pay in the feed was never tried. | The upgrade tests add the feed up on version 2's network, which has some. |
 | A sound keeper was named faulty as one keeper became two. | Bug 100. |
 
 ## Leads that do no harm
@@ -46,4 +51,22 @@ By reading, too.
 | A refounding opens the list of backups again. | The new backup must get on it. The manual's steps now close it afterwards. |
 | `keeper restore` behind a proxy's 404 skips files. | `TestWhicheverCallToTheStoreFailsARefoundingAndARestoreAreWholeOrFail` gives each call that answer. |
 | The first newcomer to an emptied `main` holds all its committees. | It holds all the weight, which `security.md` states. |
+| A move to another class ends a lease, so `--rest-when-leased` stops resting. | The rules say so, only the host's own `--class` causes it, and it needs claims to gain weight there. |
 | A store needs `Content-MD5`, answers 403 for a missing key, takes minutes to finish a file of over 1 GiB, or is in another region than the URL says. | Each fails the upload, raises `AssayBucketFailing`, and leaves the epoch on the disk. None was played: only SeaweedFS is at hand. |
+
+## Leads that are open
+
+| lead | state |
+| --- | --- |
+| A faulty leader makes two changes of voters, and hides their commit from a majority of the old voters, who reach none of the new. | Shown, by `TestKnownIssueALeaderThatHidesTwoChangesForks`. No fix was tried. If a keeper that holds two uncommitted changes did not stand, two junk changes would stop all elections. If it refused the second, it could not catch up. |
+| Two keepers never agree on `assay earnings` while many hosts with `--restake` raise their claims. | Not played. By reading it can fail: a claim that stakes earnings changes the list, and each keeper lists as of its own moment. The command then pays nobody, and works after the seal. |
+
+## Leads that nobody has tried
+
+Other journal files have those that led to a numbered bug.
+
+- **Keepers.** A lone keeper's folder marked as outgrown before its first tick; slow recoveries after power cuts in a change of keepers; floods of spares at the seal; debits beside idle module classes on starved cores.
+- **Backups and stores.** A lease, a setting or a revocation with the backup down; a refill that traces all history again; the exit code of `export --from-backup`; slow debits with five feeders; TLS, files over 1 GB and network file systems.
+- **Clients.** `Client.Close` leaves connections open; `facts.js` after a quiet connection; large debits beside a frozen keeper; a late feed under two faults; `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
+- **Hosts.** A suspension during the last poll; pace lost under two faults at once; no alert for a host that makes no claim; stakes in old units after a change of puzzle; `AssayWorkFell` for leased newcomers; a twin with the same `--max-score`.
+- **Keys and payouts.** A leftover `operator.key.next`; a payout file made with no grant; repeats of `keys recovery`; a row with the amount 0; one bounce credited under two IDs.

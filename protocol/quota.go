@@ -14,6 +14,12 @@ const (
 	QuotaRows = 10_000_000
 	// LastingRows is what an order and a new account each count as, since checkpoints keep those.
 	LastingRows = 32
+	// EpochRows bounds a key's transfers, leases and freezes in one epoch, since keepers hold those in memory.
+	EpochRows = 400_000
+	// EpochRowsAnAccount are added for each account that the epoch began with.
+	EpochRowsAnAccount = 8
+	// EpochRowsAnHour are added in each further hour, since a held epoch may never end.
+	EpochRowsAnHour = MaxTransfers
 	// usualQuota lets a key open 15,000 accounts a day, with an order for each.
 	usualQuota = 1_000_000
 	// spareOrders are for refusals and names.

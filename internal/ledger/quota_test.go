@@ -136,3 +136,35 @@ func TestKnownIssueAThiefTakesTheIDOfACredit(t *testing.T) {
 	err := n.Post(orderCommand(n.Operator.Order(invoice))).Err
 	knownbug.Want(t, err == nil, "the true credit gives %v", err)
 }
+
+func TestAKeyCannotFillOneEpochWithItsWholeQuota(t *testing.T) {
+	t.Parallel()
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	n.Unsigned = true
+	clerk := inOperatorsName(n, "clerk")
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PaymentsKey: clerk.SigningKey(), HoldEpoch: new(uint64(2))})))
+	n.Seal()
+	n.Settle()
+	// These are refused, which is quick, and count all the same.
+	stranger := n.NewHost("stranger").Public()
+	large := func() ledger.Result {
+		o := debitsOf(n.Hosts[0].Public(), protocol.MaxTransfers)
+		o.Transfers[0] = &pb.Transfer{Host: stranger, Debit: 1}
+		return n.Log(orderBy(n, clerk, o))[0]
+	}
+	for range protocol.EpochRows / protocol.MaxTransfers {
+		wantRefusal(t, large(), pb.Reason_REASON_UNFUNDED)
+	}
+	wantRefusal(t, large(), overLimit)
+
+	n.Now = protocol.NextHour(n.Now)
+	n.Log()
+	wantRefusal(t, large(), pb.Reason_REASON_UNFUNDED)
+	wantRefusal(t, large(), overLimit)
+
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{HoldEpoch: new(uint64(0))})))
+	n.RunTo(n.Now + 1000)
+	n.Seal()
+	n.Settle()
+	wantRefusal(t, large(), pb.Reason_REASON_UNFUNDED)
+}

@@ -40,6 +40,7 @@ type state struct {
 	module, nextModule []byte
 	// paymentsKey is empty if there is none.
 	paymentsKey []byte
+	epochUses   *lookup[string, epochUse]
 	// grants, usage and recovery are replaced whole.
 	grants   []*pb.Grant
 	usage    []*pb.Usage
@@ -125,6 +126,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
 	}
 	l.bank.seat(table)
+	l.epochUses = newLookup[string, epochUse](0)
 	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)
 	for _, c := range before.GetCutoffs() {
 		l.addCutoff(c)

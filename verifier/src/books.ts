@@ -88,6 +88,8 @@ export class Books {
   grants: Map<string, pb.Grant>;
   readonly formerGrants: Map<string, pb.Grant>;
   usage: pb.Usage[];
+  /** The rows that each key has listed in this epoch, and the hour of its first order, by key in hex. */
+  readonly epochUses = new Map<string, { rows: number; firstHour: bigint }>();
   /** The operator's. */
   recovery: pb.Recovery | undefined;
   payoutDelayMs: bigint;

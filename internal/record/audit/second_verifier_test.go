@@ -7,11 +7,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestTheSecondVerifierCatchesTheSameForgeries(t *testing.T) {
@@ -47,5 +51,27 @@ func TestTheSecondVerifierRefusesADamagedListOfKeepers(t *testing.T) {
 	f.network.GetKeepers()[0].Address += "0"
 	if !runSecondVerifier(t, Options{}, []*file{f}) {
 		t.Error("it passed")
+	}
+}
+
+func TestBothVerifiersBoundAKeysRowsInAnEpochAlike(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, ledger.CombineBLS)
+	clerk := protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key("clerk"), For: w.Network.GetOperatorKey()}
+	must(0, w.Order(&pb.Order{Id: "key", PaymentsKey: clerk.SigningKey()}).Err)
+	order := func(rows int, transfer *pb.Transfer) error {
+		o := &pb.Order{Id: fmt.Sprint(w.Open().Index()), Epoch: 1, SeenIndex: w.Open().Index(), Transfers: slices.Repeat([]*pb.Transfer{transfer}, rows)}
+		return w.Log(&pb.Command{Kind: &pb.Command_Order{Order: clerk.Order(o)}})[0].Err
+	}
+	host := w.Hosts[0].Public()
+	for left := protocol.EpochRows + protocol.EpochRowsAnAccount*len(w.Hosts) - 1; left > 0; left -= protocol.MaxTransfers {
+		_ = order(min(left, protocol.MaxTransfers), &pb.Transfer{Host: host, Debit: 2 * ledgertest.Funds}) // a refusal counts too
+	}
+	debit := &pb.Transfer{Host: host, Debit: 1}
+	if last, next := order(1, debit), order(1, debit); last != nil || pb.ReasonOf(next) != pb.Reason_REASON_LIMIT {
+		t.Fatalf("the orders miss the bound: %v, %v", last, next)
+	}
+	if runSecondVerifier(t, Options{Network: w.Network}, []*file{w.play()}) {
+		t.Error("the second verifier fails an honest epoch")
 	}
 }
