@@ -8,6 +8,8 @@
 
 **Fix.** None. To search only the disk would let that slip take earnings. The error now names the flags that need no search.
 
+A rule could keep each account's largest recent credit, and its epoch, in the checkpoint. That was weighed on paper, and not built. It needs three new fields, and the search would remain for 30 days after an upgrade.
+
 **Cost.** None.
 
 **Tests.** `TestKnownIssueAPlainDebitNeedsTheBucket`.

@@ -1,6 +1,6 @@
 # A revocation was undone or forgotten, and a takeover ripened in an outage
 
-Model testers found these on real processes. All fixes but the last two need rules 6, and have their tests in `internal/ledger/revocation_test.go`. The pause and the relay were found by reading.
+Model testers found these on real processes. All fixes but the last three need rules 6, and have their tests in `internal/ledger/revocation_test.go`. The pause and the last two were found by reading.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -14,6 +14,7 @@ Model testers found these on real processes. All fixes but the last two need rul
 | The pause between two changes of keepers ran out in an outage. | It ran on record time too. | It is counted as those delays are. | `TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage` |
 | A frozen key listed one dead relay, and all pay stopped. | Calls outside the log looked only at successions. | Keepers refuse its lists, reservations, proposals, renewals and vouches. | `TestAFrozenKeyListsNoRelayAndRenewsNoCertificate` |
 | A relay renewed its certificate for a frozen key. | It asked the keepers only for successions. | It takes no renewal while they tell of a takeover. | `TestARelayTakesNoRenewalFromAFrozenKey` |
+| One faulty keeper could spread a frozen key's list of relays. | Keepers took any later list from each other. | During a freeze they take one only from two. | `TestWhileAKeyIsFrozenOnlyTwoKeepersPassOnItsListOfRelays` |
 
 ## Designs that lost
 
@@ -24,20 +25,14 @@ None of these was built.
 
 ## Cost
 
-A takeover comes later by the length of each outage, and so does a second change of keepers that is not countersigned. A relay's renewal waits for the takeover. A barred key can log one more refusal an hour.
+A takeover comes later by the length of each outage, and so does a second change of keepers that is not countersigned. A relay's renewal waits for the takeover. Meanwhile a keeper that missed the last list serves no relay until two others give it. A barred key can log one more refusal an hour.
 
 At first nobody could renew or vouch while a takeover waited. A model tester showed that a power cut then stopped the record for good. The recovery key now signs both (`TestTheRecoveryKeyVouchesAndRenewsWhileItsTakeoverWaits`).
 
 ## Left
 
-- A frozen key can sign a succession that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix needs the keepers' signature on every succession, which today's clients do not ask for. It was not tried.
-- A keeper takes a list of relays from another keeper, which may be faulty.
+A frozen key can sign a roster that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix exists, and was not built.
 
-## A second reading
+A second reader proposed that keepers sign each logged succession, as they sign a takeover. That is too little, since the same key can sign a later roster or list of relays with no succession. Clients would have to demand the keepers' signature on all three.
 
-A model that did not write these arguments checked them by reading. It built none of the fixes below.
-
-Neither is shown to be beyond a fix.
-
-- **The succession.** Keepers already sign a takeover together, and could sign each logged succession. New clients would demand that, and earlier successions would need it added. Only clients that are never upgraded stay exposed.
-- **The list.** A keeper could refuse another's new list while it knows of a freeze, unless a second has that list too.
+Nor can that wait behind rules 6. A client learns which rules are in force from the very servers that the roster names, so a liar would say 5. The demand must come from the network file. It therefore protects a running network only once every host has a new file, and keepers must first sign all that is in force.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -127,8 +129,26 @@ func (s *Service) askPeer(ctx context.Context, id uint64) error {
 	if !protocol.Extends(s.Latest.State().Roster.GetSuccessions(), list.GetSuccessions()) {
 		return errors.New("its list of relays is signed by a key that this keeper's record does not have")
 	}
+	if err := s.checkSeconded(id, list); err != nil {
+		return err
+	}
 	if err := s.follow(list); err != nil {
 		s.Logger.Warn("cannot store the list of relays", "reason", err)
 	}
 	return nil
+}
+
+// checkSeconded refuses a list that only one keeper has, while the operator's key is frozen. The key may have signed it since.
+func (s *Service) checkSeconded(id uint64, list *pb.RelayList) error {
+	view, err := s.Health.ViewInService()
+	if err != nil || view.CheckOperatorUnfrozen() == nil {
+		return err
+	}
+	s.offered.Store(id, list)
+	for other, offer := range s.offered.Range {
+		if its, _ := offer.(*pb.RelayList); other != id && proto.Equal(its, list) {
+			return nil
+		}
+	}
+	return errors.New("no second keeper has its list of relays, and the operator's key is frozen")
 }

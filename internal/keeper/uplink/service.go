@@ -56,6 +56,8 @@ type Service struct {
 	// current is set while the list is known to be as late as any that a majority of keepers has.
 	current   atomic.Bool
 	onCurrent wake.Signal
+	// offered has, by keeper, the last list that each gave while the operator's key was frozen.
+	offered sync.Map
 	// storing guards what is on disk: the list's generation, and the highest that is reserved.
 	storing          sync.Mutex
 	stored, reserved uint64
