@@ -10,7 +10,7 @@
 
 **Fix.** The mender itself remembers who has stalled, for five minutes or until it delivers a file. A donor has stalled once it sends no byte for 5 s, and a second is then asked at once. The case now takes 6 s.
 
-**It came back,** in 2 of 5 runs of that case, and in none of 20 more whose logs were kept. So the cause was found by reading. A refill lists as donors those that it hears as it begins, which just after a start may be the sender alone. Every file then went to the hung disk first, and one that the third keeper lacked was awaited for good. A keeper that overtakes the donor now joins the list. The test below hung without that. Not tried: a disk that first hangs on openings which no other keeper has.
+**It came back,** in 2 of 5 runs of that case, and in none of 20 more whose logs were kept. So the cause was found by reading. A refill lists as donors those that it hears as it begins, which just after a start may be the sender alone. Every file then went to the hung disk first, and one that the third keeper lacked was awaited for good. A keeper that overtakes the donor now joins the list. The test below hung without that, and the case then passed 10 of 10 runs. Not tried: a disk that first hangs on openings which no other keeper has.
 
 **Cost.** Among three keepers, a refill checks by replay for up to five minutes after the third was silent for 5 s.
 

@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 )
 
 // RolloutEpochs is the first epoch under the new rules, in a scenario with UpgradeFrom.
@@ -29,4 +30,16 @@ func (s *Scenario) AddRollout(from string) {
 		}
 	}
 	s.UpgradeFrom, s.Epochs = from, RolloutEpochs
+}
+
+// ForHosts returns the scenario as a run's hosts read it. To those of version 5, the later kinds of cut between keepers are partitions.
+func (s *Scenario) ForHosts() *Scenario {
+	read := *s
+	read.Faults = slices.Clone(s.Faults)
+	for i, f := range s.Faults {
+		if s.UpgradeFrom != "" && (f.Action == Mute || f.Action == MissRemoval) {
+			read.Faults[i].Action = Partition
+		}
+	}
+	return &read
 }
