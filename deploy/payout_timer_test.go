@@ -114,11 +114,44 @@ func TestATimersPayoutsSendOrReturnEveryDebit(t *testing.T) {
 	}
 }
 
-func TestADepositCanBeRepeatedAfterARefounding(t *testing.T) {
-	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+func depositRecipe() string {
 	_, after, _ := strings.Cut(readText("../docs/deployment.md"), "\ndeposit() {")
 	body, _, _ := strings.Cut(after, "\njoin() {")
-	p.recipe = "deposit() {" + body + "\n"
+	return "deposit() {" + body + "\n"
+}
+
+func TestABounceReachesAHostThatWasAdoptedAfterItsDebit(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.grant("deposit.key", 10_000_000, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_NAME)
+	p.grant("bounce.key", 10_000, pb.Right_RIGHT_REWARD)
+	p.recipe += depositRecipe() + `send() { false; }
+key() { assay host init --dir $1; }
+adopt() { assay owner add "$(assay approve --operator-key ` + p.Layout.OperatorKey() + ` $(key $1) acme $(assay host consent acme --dir $1))" 0 "${@:2}"; }
+`
+	p.wantExit(`set -e; deposit a acme $(assay owner init --name acme) 5000000
+		for h in named early; do assay credit --operator-key deposit.key --id name-$h --name $h $(key $h) 1; done
+		for h in named early nameless; do assay credit --operator-key bounce.key --id $h --earnings --force $(key $h) 100; done`, 0, "")
+	p.wantExit("payout first", 4, "3 debited now")
+	// One bounce is killed between its credit and its mark.
+	p.wantExit("bounce first $(key early) && : >payouts/first.sent", 0, "1 credited now")
+	p.wantExit("adopt named && adopt nameless --name m1 && adopt early", 0, "")
+	p.wantExit("assay account acme", 0, "earnings 0 ") // the last adoption's fee has used up what that machine brought
+
+	p.wantExit("bounce first $(key early)", 0, "1 already before")
+	p.wantExit("bounce first $(key nameless)", 2, "credit the owner")
+	for _, outcome := range []string{"1 credited now", "1 already before"} {
+		p.wantExit("bounce first $(key named)", 0, outcome)
+		p.wantExit("bounce first $(key nameless) acme", 0, outcome)
+	}
+	p.wantExit("bounce first $(key named) acme", 2, "a different order")
+	p.RunTo(2, pb.Phase_PHASE_WORK)
+	p.wantExit(`send() { echo "sent $3"; }; payout second`, 0, "sent 200\n")
+}
+
+func TestADepositCanBeRepeatedAfterARefounding(t *testing.T) {
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.recipe = depositRecipe()
 	application := p.NewHost("golf").Application("golf")
 	p.wantExit("deposit invoice golf "+application+" 500", 2, "deposit.key")
 
@@ -126,6 +159,7 @@ func TestADepositCanBeRepeatedAfterARefounding(t *testing.T) {
 	p.Cluster = keepertest.New(t, keepertest.Options{From: p.lastCheckpoint()})
 	p.grant("deposit.key", 1000, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_NAME)
 	p.wantExit("deposit other rival "+application+" 500", 1, "has not applied")
+	p.wantExit("deposit invoice host-0 "+p.NewHost("late").Application("host-0")+" 500", 2, "belongs to another key")
 	p.wantExit("deposit invoice golf "+application+" 500", 0, "1 credited now")
 	p.wantExit("deposit invoice golf "+application+" 500", 0, "1 already before")
 }
