@@ -10,3 +10,14 @@ Model testers found these on real processes.
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
 
 **Cost.** More sound files need a total. A list of hosts doubts a number after any currency's code or symbol of several letters, as in `b,RM1,200,70`. `b,R1,200,70` is still read by the CSV standard there, since `b,T4,850,72` is ordinary and has the same shape (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`).
+
+## Files saved in other ways
+
+The hosts', amounts', fleet's and bank's files were each saved again in about 60 ways, 245 in all. None was misread. Two ordinary forms were refused, and both tests fail without their fixes.
+
+| form | cause | fix | test |
+| --- | --- | --- | --- |
+| A fleet's file with a column `Remarks` | Any unknown title was taken for a mistyped one. | It is so only if the title or a cell suits a column that the file lacks. | `TestAFleetsFileMayHaveColumnsThatHoldNoChange` |
+| `1.500000E+06` | All scientific notation was refused, as it can drop digits. | It is read if it shows every digit. | `TestScientificNotationIsReadOnlyIfItShowsEveryDigit` |
+
+`81,000`, `81.000` and `$1500` are still refused by line, since each could mean another sum.

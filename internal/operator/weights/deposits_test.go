@@ -59,3 +59,23 @@ func TestAFleetsTotalsRowIsNoMachine(t *testing.T) {
 		expectError(t, label, err, want)
 	}
 }
+
+func TestAFleetsFileMayHaveColumnsThatHoldNoChange(t *testing.T) {
+	for text, want := range map[string]string{
+		"machine,allowance,Remarks,rack\nm1,7,as agreed,12\n":        "",
+		"machine,new_key,site\nm1,abc,Oslo 2\n":                      "",
+		"machine,allowance,signer\nm1,7\nm2,5," + usableKey + "\n":   "may be meant as",
+		"machine,new_key,site,funds\nm1,abc\nm2,def,Oslo,USD 5000\n": `"funds" may be meant as`,
+	} {
+		_, _, err := ReadFleetFile(saved(t, text))
+		expectError(t, text, err, want)
+	}
+}
+
+func TestScientificNotationIsReadOnlyIfItShowsEveryDigit(t *testing.T) {
+	for text, want := range map[string]uint64{"1.500000E+06": 1_500_000, "7,0000e2": 700, "1.5E+06": 0, "1.2345E+03": 0, "1.000E-03": 0, "1E+03": 0} {
+		if got, err := parseWhole(text); got != want || (err == nil) != (want > 0) {
+			t.Errorf("%s gives %d, %v", text, got, err)
+		}
+	}
+}

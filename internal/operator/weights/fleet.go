@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strings"
+	"unicode"
 )
 
 // FleetRow is one row of an owner's file of changes.
@@ -14,8 +17,12 @@ type FleetRow struct {
 }
 
 var fleetLayout = layout{
-	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", wary: true, figures: []string{"allowance"},
+	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", figures: []string{"allowance"},
 	columns: []string{"machine", "allowance", "new_key"}, required: [][]string{{"machine"}, {"allowance", "new_key"}},
+	suits: map[string]func(string) bool{
+		"allowance": func(text string) bool { return strings.IndexFunc(afterSign(text), unicode.IsDigit) == 0 },
+		"new_key":   regexp.MustCompile(`(?i)key|[\w+/-]{43}`).MatchString,
+	},
 }
 
 // ReadFleetFile reads a file with the columns machine, and allowance or new_key or both. It takes all the spellings that Read does.

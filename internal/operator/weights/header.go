@@ -1,6 +1,7 @@
 package weights
 
 import (
+	"encoding/csv"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,8 +20,8 @@ type layout struct {
 	escaped bool
 	// nameTitle is the title of the column of names, if that is not "name".
 	nameTitle string
-	// wary is set if an unknown title may be a misspelling of any column that the file lacks, with no other sign of it.
-	wary bool
+	// suits has the columns whose loss to a mistyped title would not show, and reports whether a text may belong in each.
+	suits map[string]func(text string) bool
 }
 
 // spellings gives each column's other titles, without case, spaces or punctuation.
@@ -93,8 +94,20 @@ func (l layout) locate(h header) (positions map[string]int, others []string, err
 		}
 	}
 	others = slices.DeleteFunc(others, func(title string) bool { return title == "" })
-	if lacking := slices.DeleteFunc(slices.Clone(l.columns), h.has); l.wary && len(others) > 0 && len(lacking) > 0 {
-		return nil, nil, fmt.Errorf("the column %.40q may be meant as %q: rename it, or add an empty column of that name", others[0], lacking[0])
-	}
 	return positions, others, nil
+}
+
+// checkOthers refuses a column that is not read, if its title or any of its cells suits a column that the file lacks.
+func (l layout) checkOthers(h header, others []string, rows *csv.Reader) error {
+	// An error is reported in its row's own turn.
+	for cells, err := []string(h), error(nil); err == nil && l.suits != nil; cells, err = rows.Read() {
+		for column, suits := range l.suits {
+			for i, cell := range cells[:min(len(cells), len(h))] {
+				if slices.Contains(others, h[i]) && suits(cell) && !h.has(column) {
+					return fmt.Errorf("the column %.40q may be meant as %q: rename it, or add an empty column of that name", h[i], column)
+				}
+			}
+		}
+	}
+	return nil
 }

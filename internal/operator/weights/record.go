@@ -83,13 +83,27 @@ var (
 		`)$`)
 	ambiguousNumber  = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	scientificNumber = regexp.MustCompile(`^[\d.,]+[eE][+-]?\d+$`)
+	exponentNumber   = regexp.MustCompile(`^([1-9])[.,](\d+)[eE]\+?(\d\d?)$`)
 	notDigit         = regexp.MustCompile(`\D`)
 )
+
+// withoutExponent spells out a whole number in scientific notation, if that shows every digit. It leaves any other text.
+func withoutExponent(text string) string {
+	groups := exponentNumber.FindStringSubmatch(text)
+	if groups == nil {
+		return text
+	}
+	places, _ := strconv.Atoi(groups[3])
+	if decimals := groups[2]; len(decimals) >= places && strings.Trim(decimals[places:], "0") == "" {
+		return groups[1] + decimals[:places]
+	}
+	return text
+}
 
 // parseWhole reads a whole number. Its errors complete a sentence about the value.
 func parseWhole(text string) (uint64, error) {
 	const fix = "format the column as plain whole numbers"
-	if groups := wholeNumber.FindStringSubmatch(text); groups != nil {
+	if groups := wholeNumber.FindStringSubmatch(withoutExponent(text)); groups != nil {
 		value, err := strconv.ParseUint(notDigit.ReplaceAllString(strings.Join(groups[1:], ""), ""), 10, 63)
 		if err != nil {
 			return 0, errors.New("is above 2^63-1")

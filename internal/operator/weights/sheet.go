@@ -1,6 +1,7 @@
 package weights
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -82,7 +83,8 @@ func openSheet(r io.Reader, l layout, c *control) (*sheet, error) {
 		line, rest, _ = strings.Cut(rest, "\n")
 		if header, separator, ok := l.parseHeader(line); ok {
 			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped, text: rest, figures: l.figures, control: c}
-			if s.positions, s.others, err = l.locate(header); err != nil {
+			s.positions, s.others, err = l.locate(header)
+			if err := cmp.Or(err, l.checkOthers(header, s.others, newReader(rest, separator))); err != nil {
 				return nil, fmt.Errorf("line %d: %w", s.above, err)
 			}
 			if at, found := s.positions[l.nameTitle]; found {
