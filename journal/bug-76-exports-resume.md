@@ -14,7 +14,7 @@ Behind that balancer the export now takes 19 s with 2 cuts, and the link carries
 
 Reading the beginning again had one use: the client compared it with what the relay before had sent. So the request carries that digest, and the keeper compares it. The cases of lying relays pass unchanged. A server of an earlier release ignores the new fields, so a resumed stream that starts with the network ends with `ErrExportAgain`.
 
-The keeper still reads and hashes what it skips, and charges the client for it as for bytes sent. An export that is not cut costs the same as before. A single message that outlasts every connection still cannot pass.
+The keeper still reads and hashes what it skips, and charges the client for it as for bytes sent. An export that is not cut costs the same as before. A single message that outlasts every connection still cannot pass (`TestKnownIssueAMessageThatOutlastsEveryConnectionStopsAnExport`). The export then ends with an error. A fix must resume inside a message, which needs a new kind of message from keepers and relays. None was built.
 
 ## Making way
 

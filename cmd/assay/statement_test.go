@@ -2,11 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -61,4 +63,27 @@ func TestAStatementAddsUpAndItsAmountsAreProvenOffline(t *testing.T) {
 	expectOn(t, c, verifyCommand(), exitBadAnswer, "", fileHolding(t, strings.Replace(verdict, `"2560"`, `"2561"`, 1)))
 	expectOn(t, c, auditCommand(), 0, "2 proven lines", export, "--proof", fileHolding(t, verdict))
 	expectOn(t, c, auditCommand(), exitBadInput, "epoch 2", export, "--proof", fileHolding(t, debit))
+}
+
+func TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold(t *testing.T) {
+	t.Parallel()
+	const credits, least = 2*proof.MaxLines + 20, 1000
+	c, order := keepertest.New(t, keepertest.Options{}), &pb.Order{Id: "many", Epoch: 1}
+	for i := range uint64(credits) {
+		order.Transfers = append(order.Transfers, &pb.Transfer{Host: c.Hosts[0].Public(), Credit: least + i})
+	}
+	_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+	noError(t, err)
+	expectOn(t, c, statementCommand(), exitBadInput, "--skip", "host-0", "--epoch", "1", "--proof")
+	var proven string
+	for part := range 3 {
+		text := expectOn(t, c, statementCommand(), 0, "", "host-0", "--epoch", "1", "--proof", "--skip", fmt.Sprint(part*proof.MaxLines))
+		proven += expectOn(t, c, verifyCommand(), 0, "", fileHolding(t, text))
+	}
+	for i := range credits {
+		if times := strings.Count(proven, fmt.Sprintf("credit +%d,", least+i)); times != 1 {
+			t.Fatalf("credit %d is proven %d times", i, times)
+		}
+	}
+	expectOn(t, c, statementCommand(), exitBadAnswer, "no such line", "host-0", "--epoch", "1", "--proof", "--skip", fmt.Sprint(3*proof.MaxLines))
 }

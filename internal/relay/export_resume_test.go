@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +35,21 @@ func (c *shortConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func exportOverShortConnections(t *testing.T, file *pb.Network, direct bool, connectionBytes int) ([]*pb.ExportResponse, int64, error) {
+	var cuts atomic.Int64
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &shortConn{conn, connectionBytes, &cuts}, nil
+	}
+	c := get(client.New(file, client.Options{Direct: direct, Dial: dial, Patience: 5 * time.Second}))
+	got, err := exportThrough(t.Context(), c, 1)
+	c.Close()
+	return got, cuts.Load(), err
+}
+
 func TestAnExportOutlastsItsConnections(t *testing.T) {
 	t.Parallel()
 	const connectionBytes = 96 << 10
@@ -48,19 +65,22 @@ func TestAnExportOutlastsItsConnections(t *testing.T) {
 	n.RunTo(2, pb.Phase_PHASE_WORK)
 	whole := get(exportThrough(t.Context(), n.Client, 1))
 	for _, direct := range []bool{true, false} {
-		var cuts atomic.Int64
-		dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, network, address)
-			if err != nil {
-				return nil, err
-			}
-			return &shortConn{conn, connectionBytes, &cuts}, nil
-		}
-		c := get(client.New(n.file(), client.Options{Direct: direct, Dial: dial, Patience: 5 * time.Second}))
-		got, err := exportThrough(t.Context(), c, 1)
-		c.Close()
-		if cuts.Load() < 2 || !slices.EqualFunc(got, whole, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
-			t.Errorf("direct %v: after %d cuts the export has %d of %d items, and the error %v", direct, cuts.Load(), len(got), len(whole), err)
+		got, cuts, err := exportOverShortConnections(t, n.file(), direct, connectionBytes)
+		if cuts < 2 || !slices.EqualFunc(got, whole, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
+			t.Errorf("direct %v: after %d cuts the export has %d of %d items, and the error %v", direct, cuts, len(got), len(whole), err)
 		}
 	}
+}
+
+func TestKnownIssueAMessageThatOutlastsEveryConnectionStopsAnExport(t *testing.T) {
+	t.Parallel()
+	n, order := newNetwork(t, keepertest.Options{}, 1), &pb.Order{Id: "long", Epoch: 1}
+	for i := range 3000 {
+		order.Transfers = append(order.Transfers, &pb.Transfer{Host: n.NewHost(fmt.Sprint("payee-", i)).Public(), Credit: 1})
+	}
+	get(n.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: n.Operator.Order(order)}))
+	n.Play()
+	whole := get(exportThrough(t.Context(), n.Client, 1))
+	got, cuts, err := exportOverShortConnections(t, n.file(), true, proto.Size(order)/2)
+	knownbug.Want(t, len(got) == len(whole), "after %d cuts the export has %d of %d items, and the error %v", cuts, len(got), len(whole), err)
 }
