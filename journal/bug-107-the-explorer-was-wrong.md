@@ -16,3 +16,5 @@ A model tester found these in a browser, on a network with classes, pools and le
 **Cost.** If a quorum returns without the lone keeper, the next page can still say "No quorum". It updates itself.
 
 Another model then opened 11,943 pages with eight viewers, eight epochs and three keepers killed or frozen, and no verdict went. It found that an open epoch showed a rate that its pool then cut, so that rate is now "at most". The keepers' page still takes about 3 s while some are frozen, since it must ask them.
+
+**In a browser.** `TestBrowsersLoseNoVerdictWithThreeKeepersKilledOrFrozen` has three viewers open eight epochs. `TestBrowserAgreesWithTheCommandsUnderClassesPoolsAndLeases` compares pages with the output of the commands. It showed that `assay explain --epoch` gave a leased host's loss as 1,707, where its page gave 2,142. The command left out the weight that a lease keeps for pay. It now counts that, and the test fails without the fix.

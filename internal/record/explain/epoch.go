@@ -91,7 +91,7 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 		full := p.GetEarned()
 		// Weights that stand may be in another puzzle's units.
 		if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-			full = max(full, rateOf(epoch).Earned(p.GetWeight()))
+			full = max(full, rateOf(epoch).Earned(protocol.PaidWeight(p)))
 		}
 		cause := causeOfLoss(host)
 		if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
@@ -137,7 +137,7 @@ func causeOfLoss(host *pb.HostRecord) string {
 		return "had a claim that could not be checked"
 	case p.GetSlotsDone() < p.GetSlotsOwed():
 		return "left votes undone"
-	case p.GetPace() < p.GetWeight():
+	case p.GetPace() < protocol.PaidWeight(p):
 		return "claimed less than usual"
 	}
 	return ""
