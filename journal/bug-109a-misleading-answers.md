@@ -13,5 +13,5 @@ Model testers found these on real processes.
 | `assay books --to` needed a quorum. | It learned the roster from the settings, and now does from a status. | `TestTheBooksOfASettledEpochNeedNoQuorum` |
 | `puzzle check --runner` advised three times too many claims. | It did not say that keepers need the runner too. | `TestAdviceThatRestsOnARunnerAsksForItOnTheKeepers` |
 | An alert on a class's pool named a remedy that was refused. | `assay status` showed only the main pool. It shows each, and the alert names both remedies. | `TestStatusShowsTheRateOfEachClassWithAPool` |
-| Over 100 lines of one epoch could not be proven. | No flag chose among them. `--skip` does. | `TestAStatementAddsUpAndItsAmountsAreProvenOffline` |
+| Over 100 lines of one epoch could not be proven. | No flag chose among them. `--skip` does. | `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` |
 | A sound granted key was told that it had been replaced. | That was added to every `WRONG_KEY`. It is left out for a key with a grant. | `TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse` |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -53,6 +54,7 @@ var orderKinds = []orderKind{
 	{command: "keys payments PUBLIC", later: "keys revoke PUBLIC"},
 	{command: "keys revoke-payments", before: "keys grant PUBLIC --may debit --limit 5", later: "keys payments PUBLIC"},
 	{command: "keys recovery PUBLIC", later: "keys recovery none --countersign SECRET"},
+	{command: "owner revoke TOKENKEY", before: "owner token TOKEN 2 5", later: "owner fund m1 7"},
 	{command: "owner add CONSENT 150000 --name m2", unlock: "credit --id u acme 900000", later: "owner fund m2 7"},
 	{command: "owner fund m1 150000", unlock: "credit --id u acme 900000", later: "owner fund m1 7"},
 	{command: "owner replace m1 NEWKEY", later: "owner fund m1 7"},
@@ -69,7 +71,7 @@ var orderKinds = []orderKind{
 // otherFields are those that no kind has to set: they go with any message, or their commands take several steps and have tests of their own.
 var otherFields = strings.Fields(`Order.signature Order.signer Order.prepared Order.list_hash Order.leave_out Order.already_paid Order.replaces_params
 	Order.module Order.recall Order.roster Order.upgrade Order.forget_backup Order.close_backups Order.keeps
-	OwnerOrder.signer OwnerOrder.token Instruction.follows`)
+	OwnerOrder.signer Instruction.follows`)
 
 func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 	t.Parallel()
@@ -94,6 +96,14 @@ func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 	})
 }
 
+func TestRevokingAnEndedTokenBesideAnotherIsNeitherDoneNorRefused(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	s.do("owner token TOKEN 2 5; owner token STRANGER 2 5; owner revoke TOKENKEY")
+	cmd, args := s.parse("owner revoke TOKENKEY")
+	expectOn(t, s.c, cmd, exitBadAnswer, "no token with the key", args...)
+}
+
 // A shop is a network with the host golf, and the owner acme with its machine m1.
 type shop struct {
 	t       *testing.T
@@ -108,7 +118,7 @@ func newShop(t *testing.T, covered *sync.Map) *shop {
 
 func shopOn(t *testing.T, c *keepertest.Cluster, covered *sync.Map) *shop {
 	s, dir := &shop{t, c, map[string]string{}, covered}, t.TempDir()
-	for _, file := range strings.Fields("SECRET OWNER GOLF M1 FRESH SPARE TOKEN") {
+	for _, file := range strings.Fields("SECRET OWNER GOLF M1 FRESH SPARE TOKEN STRANGER") {
 		s.words[file] = filepath.Join(dir, file)
 	}
 	s.words["ROWS"], s.words["CHANGES"] = fileHolding(t, "name,amount\ngolf,5\n"), fileHolding(t, "machine,allowance\nm1,9\n")
@@ -129,6 +139,8 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	for i, word := range args {
 		if text, stands := s.words[word]; stands {
 			args[i] = text
+		} else if word == "TOKENKEY" {
+			args[i] = hex.EncodeToString(s.token().Key())
 		}
 	}
 	return map[string]func() *cobra.Command{
@@ -149,6 +161,7 @@ func (s *shop) do(lines string) (out string) {
 
 func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 	s.do(kind.before)
+	s.changesNothing("a stranger's try", func() { s.refuseStranger(kind.command) })
 	if kind.unlock != "" {
 		arrive := s.stall(kind)
 		cmd, args := s.parse(kind.command)
@@ -174,6 +187,16 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 		s.c.Play()
 	}
 	s.changesNothing("a try that was overtaken", late)
+}
+
+// refuseStranger has a command fail under a key that the record does not know.
+func (s *shop) refuseStranger(line string) {
+	s.do("keys new STRANGER")
+	key := map[string]string{"owner": " --owner-key STRANGER", "host": " --dir SPARE"}[strings.Fields(line)[0]]
+	cmd, args := s.parse(line + cmp.Or(key, " --operator-key STRANGER"))
+	if _, err := tryOn(s.c, cmd, args...); err == nil || exitCode(err) == exitUnavailable {
+		s.t.Errorf("a stranger's try gives %v", err)
+	}
 }
 
 func (s *shop) changesNothing(what string, step func()) {
@@ -271,9 +294,14 @@ func (s *shop) hostIn(dir string) protocol.Signer {
 	return protocol.Signer{Network: s.c.Operator.Network, Key: key}
 }
 
-func (s *shop) enrolment() *pb.Enrolment {
+func (s *shop) token() owner.Token {
 	token, err := owner.ParseToken([]byte(textOf(s.t, s.words["TOKEN"])))
 	noError(s.t, err)
+	return token
+}
+
+func (s *shop) enrolment() *pb.Enrolment {
+	token := s.token()
 	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
 	noError(s.t, err)
 	return s.hostIn("FRESH").Enrolment(&pb.Enrolment{Epoch: now.GetEpoch().GetNumber(), SeenIndex: now.GetIndex(), Owner: token.Owner, Name: "acme/m2"}, token.Secret)

@@ -31,7 +31,11 @@ func (f *ownerFlags) fleetCommands() []*cobra.Command {
 		f.giveOrder(&cobra.Command{
 			Use: "revoke TOKEN-KEY", Short: "End a token, by the key that 'assay owner show' lists", Args: cobra.ExactArgs(1),
 		}, func(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-			return d.Revoke(args[0])
+			order, err := d.Revoke(args[0])
+			if errors.Is(err, owner.ErrOtherTokens) {
+				err = exitError{exitBadAnswer, err}
+			}
+			return order, err
 		}),
 		ownerApplyCommand(f),
 		f.giveOrder(&cobra.Command{

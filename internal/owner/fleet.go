@@ -3,7 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // lookUpsAtOnce is how many machines are asked about at once.
@@ -78,16 +79,22 @@ func (d Drafter) change(ctx context.Context, c Change) (*pb.MachineChange, error
 	return &pb.MachineChange{Machine: key, Allowance: c.Allowance, NewSigner: c.NewKey.Signer}, nil
 }
 
+// ErrOtherTokens means that a token is not in force and others are. So it has ended already, or its key is mistyped.
+var ErrOtherTokens = errors.New("`assay owner show` lists those that are")
+
 // Revoke drafts the order that ends a token, which is given by its key in hex.
 func (d Drafter) Revoke(token string) (*pb.OwnerOrder, error) {
-	for _, t := range d.owner.GetTokens() {
-		if hex.EncodeToString(t.GetKey()) == token {
-			order := d.Fleet()
-			order.Token = &pb.Token{Key: t.GetKey()}
-			return order, nil
-		}
+	key, isKey := protocol.ParseKey(token)
+	if !isKey {
+		return nil, fmt.Errorf("%.80q is not a token's key, which `assay owner show` lists", token)
 	}
-	return nil, fmt.Errorf("no token with the key %.80q is in force; `assay owner show` lists those that are", token)
+	hasKey := func(t *pb.Token) bool { return slices.Equal(t.GetKey(), key[:]) }
+	if inForce := d.owner.GetTokens(); len(inForce) > 0 && !slices.ContainsFunc(inForce, hasKey) {
+		return nil, fmt.Errorf("no token with the key %x is in force; %w", key, ErrOtherTokens)
+	}
+	order := d.Fleet()
+	order.Token = &pb.Token{Key: key[:]}
+	return order, nil
 }
 
 // DescribeToken says what a token allows.
