@@ -104,6 +104,12 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} is down or not ready."}
+      - alert: AssayDebitsStopped
+        # With fewer than five keepers, a debit needs no more than a quorum.
+        expr: count(assay_keeper_ready == 1) < floor(((max(assay_keeper_roster_keepers and assay_keeper_ready == 1) > 4) + 1) / 2) + 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Too few keepers are ready to confirm a debit, so no host is paid. Run assay status."}
       - alert: AssayKeeperRemoved
         expr: up{job="assay-keeper"} and on(job, instance) assay:removed unless assay_keeper_ready == 1
         for: 15m

@@ -130,6 +130,19 @@ func (n *network) wantReady(id uint64, ready bool) {
 	})
 }
 
+func TestTooFewKeepersForADebitAlert(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 5})
+	p := n.prometheus()
+	n.Stop(5)
+	n.awaitKeepers()
+	p.scrape(6).wantFiring("AssayKeeperDown")
+
+	n.Stop(4)
+	n.awaitKeepers()
+	p.scrape(6).wantFiring("AssayKeeperDown", "AssayDebitsStopped")
+}
+
 func TestKeepersThatAreDownAlert(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3})

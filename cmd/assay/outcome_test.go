@@ -107,8 +107,13 @@ func TestADebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	before := balanceOf(t, c, "host-0")
 	c.Stop(4)
+	c.Leader()
+	if said := expectOn(t, c, statusCommand(), 0, ""); strings.Contains(said, "Debits") {
+		t.Errorf("with one keeper down the status is %s", said)
+	}
 	c.Stop(5)
 	c.Leader()
+	expectOn(t, c, statusCommand(), 0, "Debits and payouts need 4 keepers, and only 3 serve")
 	expectOn(t, c, debitCommand(), exitUnavailable, "--keepers", "--id", "a", "host-0", "5")
 	expectBalance(t, c, "host-0", before)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "a", "host-0", "5", "--keepers", "3")

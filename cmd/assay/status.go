@@ -151,11 +151,21 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 			}
 		}
 	}
-	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), backupNotes(status))
+	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
+}
+
+// debitNotes says so if the record runs, but too few keepers serve to confirm a debit.
+func debitNotes(status *pb.NetworkStatus) []string {
+	serving := slices.DeleteFunc(reportsOf(status), func(r *pb.NetworkStatus_Report) bool { return !client.Serves(r.GetStatus()) })
+	needed := protocol.DebitKeepers(len(status.GetKeepers()))
+	if !status.GetReady() || len(serving) >= needed {
+		return nil
+	}
+	return []string{fmt.Sprintf("Debits and payouts need %d keepers, and only %d serve. Start another, or see --keepers in assay debit --help.", needed, len(serving))}
 }
 
 // faultNotes says which keepers have behaved badly, and by whose word, since a faulty keeper can name any.
