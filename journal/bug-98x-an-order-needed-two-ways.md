@@ -11,3 +11,5 @@
 **Cost.** A handshake between the keepers for each question, of which a keeper carries 8 at a time. An answer may have 1 MiB. Both keepers need this release. A recovery of the operator's key still needs a way to two.
 
 **Tests.** `TestAnOrderNeedsAWayToOnlyOneKeeper` fails without the fix. `TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier` has the carrier answer in their place.
+
+**The two cases.** `slow_follower_stalls_the_log` passes. `deaf_follower_pins_the_log` ran out of its 200 s in both tries, on four cores of a busy machine. Each of its 420 large credits took about 0.45 s through one keeper, and 0.37 s with a way to all, as at 42241152. A copy with 300 s finished, with 43 MiB in the leader's log and 42 in the follower's. The case itself has yet to pass.

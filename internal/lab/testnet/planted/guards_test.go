@@ -63,7 +63,7 @@ var guardsOfTheLog = map[string]bt.Mutation{
 	"the size of a term":         bt.Never("term-is-possible"),
 	"a second complaint":         bt.Rewrite("two-complaints", "$count < 2", "$count < 1"),
 	"the end of excuses":         bt.Never("starved-follower"),
-	"a slow leader's relief":     bt.Rewrite("weary-follower", "$late >= $limit", "false"),
+	"a slow leader's relief":     bt.Rewrite("weary-follower", "$late >= $limit", "$late < 0"),
 	"a dropped leader's time":    bt.Rewrite("dropped-leader", "$ticks > $limit", "false"),
 	"pleas":                      bt.Never("plead"),
 	"their ration":               bt.Never("ration-pleas"),
