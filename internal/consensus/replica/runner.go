@@ -119,6 +119,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	if r.node, err = NewNode(nodeConfig); err != nil {
 		return nil, err
 	}
+	r.commit.Store(r.node.hard.GetCommit())
 	r.view.Store(&view{leaderChanged: make(chan struct{})})
 	r.publish()
 	return r, nil

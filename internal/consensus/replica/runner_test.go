@@ -455,3 +455,14 @@ func TestRunnerWhoseNodeHangsSaysThatItLags(t *testing.T) {
 		}
 	})
 }
+
+func TestARunnerThatHasNotRunSaysThatItsLogIsUnapplied(t *testing.T) {
+	c := running(t, 1)
+	c.commit(1)
+	c.commit(1)
+	log := must(wal.Open(c.keepers[1].disk.Clone(), wal.Options{}))
+	r := must(NewRunner(Config{Data: memdisk.New(), Keys: replicatest.Keys(1), ID: 1, Members: c.ids, Log: log}))
+	if s := r.Status(); s.Applied >= s.Commit {
+		t.Errorf("its status is %+v", s)
+	}
+}
