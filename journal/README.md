@@ -625,12 +625,13 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 99 | [One item of the feed took all keepers past their memory](bug-99c-the-feed-loaded-whole-epochs.md) |
 | 99 | [One failed call made a refill fill the disk](bug-99d-a-refill-gave-its-bucket-up.md) |
 | 99 | [A refill waited for its bucket though the disk had room](bug-99g-a-refill-waited-though-it-had-room.md) |
+| 99 | [Memory under a real cap](bug-99m-memory-under-a-real-cap.md) |
 | 105 | [The newest epoch needed the bucket for its export](bug-105d-kept-epochs-needed-the-bucket.md) |
 | 88 | [An archive's rows were decoded with no bound](bug-88r-rows-were-decoded-unbounded.md) |
 | 99 | [An owner's orders were counted, but not their size](bug-99e-owners-orders-had-no-bound-in-size.md) |
 | 105 | [A plain debit needs the bucket (open)](bug-105e-a-plain-debit-needs-the-bucket.md) |
 | 99 | [A limited key stores orders, and takes IDs (open for credits)](bug-99f-a-limited-key-takes-ids.md) |
-| 105 | [An overload does more harm than at 6be6c20 (open)](bug-105f-overload-got-worse.md) |
+| 105 | [An overload does more harm than at 6be6c20](bug-105f-overload-got-worse.md) |
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |
 | 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](bug-80a-writes-under-a-mount-point.md) |
 | 80 | [A backup's ID came from its URL](bug-80b-a-backups-id-came-from-its-url.md) |

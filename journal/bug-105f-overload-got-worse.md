@@ -1,4 +1,4 @@
-# An overload does more harm than at 6be6c20 (open)
+# An overload does more harm than at 6be6c20
 
 **Found by** a model, in the journal's own figures.
 
@@ -13,10 +13,27 @@
 | 60,000 hosts, accepted by the midpoint, one run | 15,684 | 5,090 |
 | CPU seconds of keepers, relays and hosts by then, of 144 | 62, 30, 48 | 53, 33, 54 |
 
-**Cause.** In the flood, the stranger stays within its eighth of each keeper's cores. But the cores are full, the hosts have the lowest priority, and they need 2.4 times as much processor time as before. We suspect their cross-checks, and did not profile them. A fifth of a flooded keeper's time goes to unpacking the archive, for which a look-up is not charged. With 60,000 hosts the cores are full in both builds. [An earlier profile](starved-swarms.md#what-binds-now) blames small batches.
+**Cause.** We profiled both builds with `perf`, once each, on four threads at loads of up to 180.
 
-**Fix.** None. The network does recover. We held 8,000 hosts, five keepers and two relays to one core beside eight busy loops, through a validation window. That cost 5,777 claims. In the next epoch all 8,000 were accepted, and paid in full.
+| CPU seconds, unless it says otherwise | 6be6c20 | now |
+| --- | --- | --- |
+| two calm epochs of `bench/flood`: hosts; keepers | 12.2; 37.6 | 22.9; 41.4 |
+| of the hosts': writing calls; testing what a keeper has said | 1.0; 0 | 2.9; 1.9 |
+| a calm and a flooded run: keepers; their look-ups in the archive | 90; 2.0 | 106; 7.4 |
+| its p99 in seconds: calm; flooded | 1.12; 2.35 | 1.53; 2.92 |
+| 60,000 hosts, in 36 s from the seal: keepers; relays; hosts | 56; 30; 47 | 52; 32; 52 |
+| of the hosts': testing what a keeper has said | 0 | 8.1 |
+| batches from relays since the start | 70,191 | 121,040 |
+| claims sealed; opened by then | 48,171; 20,200 | 45,687; 15,200 |
 
-**Cost.** None.
+Most of it is the price of trusting no one keeper. Hosts put each answer to a second keeper, and relays carry those calls in batches of their own. The cores are full in both builds, so that time is taken from openings. There was no election, no dominant function, and a third as many log entries.
 
-**Tests.** None: both show only as speed. The recovery was one run by hand.
+One part was a fault. The packed archive made a look-up cost about 270 µs, and a call by name makes two. Its client was charged only the 100 µs of any call.
+
+**Fix.** Each look-up in the archive is charged 250 µs. We did not play the flood again after that. The cross-checks stay, and 60,000 hosts fit four threads in neither build.
+
+**Recovery.** We held 4,000 hosts, three keepers and two relays to one core beside twelve busy loops, until an epoch had settled. That cost 3,972 claims. In the next epoch all 4,000 passed, and pay was 6% below a calm epoch's, all for the weight that they had lost. An earlier run lost 5,777 of 8,000 claims, and then none.
+
+**Cost.** One address gets about 1,700 look-ups of settled hosts by name a second from a keeper of 8 cores.
+
+**Tests.** `TestLookUpsInTheArchiveCountAgainstTheReadersShare` failed before the fix. `TestTheEpochAfterAnOverloadLosesNoClaim` has 1,400 real hosts fill one keeper's queue, and passed from the start. Its clock is moved by hand, so it shows that nothing stays stuck, and nothing about speed.

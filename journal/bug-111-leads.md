@@ -23,6 +23,7 @@ The testers, who are models, listed what they suspected and had no time to show.
 | Two followers that held two changes of voters, with no proof of either's commit, elected a leader under the oldest voters and forked the log. The test hides the commit from them, which a sound leader does only while they catch up. | In Raft, holding a change shows that the one before is committed. Here a commit needs proof. | A leader makes the next change only once most voters report the last as committed, which takes about a beat. A faulty leader need not wait: see below. | `TestKeepersThatAreTwoChangesBehindMakeNoFork` |
 | At 256 kbit/s, `assay follow` got one page of 20,000 items in 180 s, and fetched 5.8 MB. | Several full pages shared the link, and each was given up before it had arrived. | A source is asked for 1,024 items, and then for what it brings in 4 s. The same run ends in 90 s, with 2.9 MB for a feed of 1.5. A large epoch takes one more round trip. | `TestAThinLinkCarriesTheFeedWithLittleWaste` |
 | A key could spend a day's quota in one epoch. Keepers held 565 bytes for each lease and 671 for each credit, so about 6 GB. | Only rows a day were bounded. Cutoffs are the smaller part: each row also keeps a copy of its account. | Rules 6 bound a key's rows in an epoch. A hold adds 10,000 an hour, so no key is barred for good. | `TestAKeyCannotFillOneEpochWithItsWholeQuota` |
+| Until its first tick, a keeper's status said that it had applied its whole log. By reading, an introduction just then could mark a lone keeper's folder as outgrown. | The commit index began at 0. | It begins at the stored one. | `TestARunnerThatHasNotRunSaysThatItsLogIsUnapplied` |
 | Three warnings about the host's folder had no `advice`. | | They have. | none |
 
 ## Leads that another fix removed
@@ -65,7 +66,7 @@ By reading, too.
 
 Other journal files have those that led to a numbered bug.
 
-- **Keepers.** A lone keeper's folder marked as outgrown before its first tick; slow recoveries after power cuts in a change of keepers; floods of spares at the seal; debits beside idle module classes on starved cores.
+- **Keepers.** Slow recoveries after power cuts in a change of keepers; floods of spares at the seal; debits beside idle module classes on starved cores.
 - **Backups and stores.** A lease, a setting or a revocation with the backup down; a refill that traces all history again; the exit code of `export --from-backup`; slow debits with five feeders; TLS, files over 1 GB and network file systems.
 - **Clients.** `Client.Close` leaves connections open; `facts.js` after a quiet connection; large debits beside a frozen keeper; a late feed under two faults; `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
 - **Hosts.** A suspension during the last poll; pace lost under two faults at once; no alert for a host that makes no claim; stakes in old units after a change of puzzle; `AssayWorkFell` for leased newcomers; a twin with the same `--max-score`.

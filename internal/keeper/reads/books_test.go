@@ -57,3 +57,25 @@ func TestAWaitForStorageIsNotChargedToTheReader(t *testing.T) {
 	read(ctx)
 	read(ctx)
 }
+
+func TestLookUpsInTheArchiveCountAgainstTheReadersShare(t *testing.T) {
+	// Each takes over half a millisecond in a large epoch, and a client gets an eighth of the cores.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const lookUps, least = 500, 1500 * time.Millisecond
+	c := keepertest.New(t, keepertest.Options{Hosts: 1})
+	c.Play()
+	c.Play()
+	// This waits for the archive.
+	if _, err := c.Client.ListFigures(t.Context(), &pb.ListFiguresRequest{Epochs: []uint64{2}}); err != nil {
+		t.Fatal(err)
+	}
+	start := time.Now()
+	for range lookUps {
+		if _, err := c.Client.GetHost(t.Context(), &pb.GetHostRequest{Epoch: 1, Host: c.Hosts[0].Name}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := time.Since(start); took < least {
+		t.Errorf("the reader was not slowed: it took %v", took)
+	}
+}

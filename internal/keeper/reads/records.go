@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -16,6 +17,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+// unpackWork is what a client is charged for a look-up in the archive, which unpacks a block.
+const unpackWork = 250 * time.Microsecond
 
 // Service is the RecordService, but for GetStatus.
 type Service struct {
@@ -51,6 +55,9 @@ func peek[T any](ctx context.Context, s *Service, number uint64, read func(epoch
 		epoch, err := s.Core.Epoch(number)
 		if err != nil {
 			return none, err
+		}
+		if s.Core.InMemory(number) == nil {
+			serve.Charge(ctx, unpackWork)
 		}
 		return read(epoch)
 	})
