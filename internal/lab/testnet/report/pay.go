@@ -73,7 +73,7 @@ func (s settled) pay() Pay {
 		if s.summary.GetParams().GetTrial() {
 			continue
 		}
-		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestBefore(posts[index], record.GetClaim().GetScore()))
+		payout, calmPace := record.GetPayout(), s.calmPace(role, quickestOf(posts[index]))
 		calm := s.calmReward(role, calmPace, payout) - int64(s.summary.GetParams().GetFee())
 		reward, costs := int64(payout.GetReward()), int64(payout.GetFee()+payout.GetBurnt())
 		// What an outage pays a silent host for duties that it never meant to do must hide no other host's loss.
@@ -156,11 +156,11 @@ func calmTimes(p *pb.Params, steady *history.SteadyWork) (post, hearing time.Dur
 // calmHandling is the most that keepers and relays which are not busy add to a post.
 const calmHandling = 50 * time.Millisecond
 
-// quickestBefore returns the least time in which a post below some score was acknowledged, or 0.
-func quickestBefore(posts []*history.Event, score uint64) (quickest time.Duration) {
+// quickestOf returns the least time in which one of some posts was acknowledged, or 0.
+func quickestOf(posts []*history.Event) (quickest time.Duration) {
 	for _, e := range posts {
 		took := time.Duration(e.GetTookUs()) * time.Microsecond
-		if e.OK() && e.GetClaimed().GetScore() < score && (quickest == 0 || took < quickest) {
+		if e.OK() && (quickest == 0 || took < quickest) {
 			quickest = took
 		}
 	}

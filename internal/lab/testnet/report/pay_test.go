@@ -105,7 +105,6 @@ func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
 		h.Roles[victim].Steady = &history.SteadyWork{HostDelayUs: 100_000, KeeperDelayUs: 40_000}
 		for _, claim := range h.Epochs[1].Claims {
 			claim.TookUs = postMs * usPerMs
-			claim.GetClaimed().Score-- // it is the post before the sealed one
 		}
 		same(t, "calm pay", New(h).Epochs[1].HonestCalmPay, calmPay-10*(calmScore-score))
 	}
