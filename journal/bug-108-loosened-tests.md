@@ -36,7 +36,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L18 | flipped bits and a wrong clock | cannot be | Among three keepers, that is a faulty majority. Five have both. |
 | L19 | a crippled keeper under surprise | restored | If draws leave no time for two epochs, the keeper gets another fault, and the sixth such fails. `TestEpochsSettleByDrawsBesideAGrayFault` plays more of them. It catches draws that win a twentieth as often. |
 | L20 | the planted flipped copy | replaced earlier | `TestBurstsFromBadMemory` always runs, and must catch it. |
-| L21 | race tests under load | not reached | |
+| L21 | race tests under load | restored outside CI | CONTRIBUTING has a run with two tests for each core. CI does without it, since one true outage can fail a test there. A first run, on four busy cores, found no stall or race. `TestNoOtherKeyRunsAnOperatorsCommand` failed, as an outage of 2 ms had moved the seal. It now takes just that move out. |
 | L22 | a refill from a hung keeper | replaced | [Two tests](bug-90e-a-hung-disk-was-asked-again.md) play it every time. |
 | L23 | hosts of `keepertest` after an outage | replaced | A busy machine causes true outages, so those tests must forgive them. `TestCalmKeepersReportNoOutageAndRefuseNoCall` forgives none, with whole keepers in virtual time. Its first form missed a planted break of 1 s, which adds no time in the middle of the work. It now reads the heartbeats, and catches that. |
 | L24 | tests that ask again | replaced | The same test asks every keeper every 50 ms, and repeats no call. It catches an export that is refused for 300 ms. |
@@ -66,3 +66,5 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 **The tournament's weight at 49.9%,** under a bug in every engine, had lost its bound. The old one fails by luck: 25 doubled claims passed where 20 were expected, many of them early. It stays in the known issue. `checkLuckyWeight` now holds the mean share to the old 1%, each step of the cartel's weight to its paid pace, and honest hosts to their weight. It catches 5% of extra weight for a doubled claim. A first try modelled the share alone, and was up to 2% off.
 
 **The case `refused_debit_is_carried_out_later`** of [bug 13](bug-13a-refused-order-carried-out.md) no longer reaches its trigger. `TestARefusedDebitStaysRefusedWhenAKeeperThatWasCutOffLogsIt` plays it in virtual time, and fails unless the keeper that was cut off logs its copy last. With the comparison of cutoffs taken out, the 500 are debited.
+
+L7, L13 to L15, L19, L21, L23 to L25, L30, L35, L41, L43, L44 and these two have had no second reader yet.

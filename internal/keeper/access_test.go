@@ -45,6 +45,10 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 		lateMs := int64(e.GetToldAfterMs())
 		e.WorkAt, e.SealAt, e.ToldAfterMs, e.Revision = e.GetWorkAt()-lateMs, e.GetSealAt()-lateMs, 0, was.GetRevision()
 	}
+	// And they put the seal off by any outage, which a busy machine can cause.
+	if e, was := after.GetEpoch(), before.GetEpoch(); e.GetOutageMs() != was.GetOutageMs() {
+		e.SealAt, e.OutageMs, e.Revision = e.GetSealAt()-e.GetOutageMs()+was.GetOutageMs(), was.GetOutageMs(), was.GetRevision()
+	}
 	wantEqual(t, after, before)
 }
 
