@@ -83,3 +83,10 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 	expectOn(t, c, creditCommand(), exitBadInput, "2210 rows a day", "--id", "many", "--csv", many, "--operator-key", file)
 	expectOn(t, c, keysCommand(), 0, "a quota of 9000 rows", "grant", key, "--may", "hold", "--quota", "9000")
 }
+
+func TestALeaseByAKeyWithNoRightIsNotRefusedForGood(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	file, _ := newKeyFile(t, c)
+	expectOn(t, c, leaseCommand(), exitBadAnswer, "may still count", "--id", "x", "host-0", "--epochs", "2", "--operator-key", file)
+}

@@ -28,6 +28,6 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 			order.Leases = append(order.Leases, &pb.Lease{Host: a.GetKey(), Epochs: epochs})
 		}
 	}
-	answer, err := o.give(ctx, now, order)
+	answer, err := o.giveUnderID(ctx, now, order)
 	return answer.GetRepeated(), err
 }
