@@ -32,8 +32,8 @@ type race struct {
 	restUntil map[*endpoint]time.Time
 	// doubted is set once a refusal by another endpoint has had the first one probed.
 	doubted bool
-	// exhausted is set once every endpoint has been late, which leaves only a new connection to the first.
-	exhausted bool
+	// redialled is set once others have been late or have refused, which leaves a new connection to the first.
+	redialled bool
 }
 
 // entrant is one attempt of a race. Its goroutine sets the outcome, and then hands it to the supervisor.
@@ -219,11 +219,18 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 		r.enter(e, paid)
 		return true
 	}
-	if first := r.first; s.Hedge && !r.exhausted && !r.doubted && first.running && first.Stage == hedge.Sent {
-		r.exhausted = true
-		go first.lane().test(first.ctx, r.terms.Redial())
+	if s.Hedge && !r.doubted {
+		r.redialFirst()
 	}
 	return false
+}
+
+// redialFirst races a new connection against the first endpoint's, once, if that stays silent.
+func (r *race) redialFirst() {
+	if first := r.first; !r.redialled && first.running && first.Stage == hedge.Sent {
+		r.redialled = true
+		go first.lane().test(first.ctx, r.terms.Redial())
+	}
 }
 
 // mustPay reports whether even a hedge from a silent server waits for the next token.
@@ -364,6 +371,9 @@ func (r *race) noteFailure(n *entrant) {
 	// The caller is to hear of a refusal in good time. Only an upload may rightly be silent for long.
 	if first := r.first; n.Stage == hedge.Sent && first.running && r.terms.Segments == 0 && !r.doubted {
 		r.doubted = true
+		if r.due.left > 0 {
+			r.redialFirst() // it may be the one sound server, and this its one turn
+		}
 		go func() {
 			if err := first.requireLife(); err != nil {
 				first.endpoint.avoid()
