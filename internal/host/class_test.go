@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -130,4 +131,24 @@ func TestAHostVotesUnderNoSettingsButThoseSealedForItsSeat(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestartInAnotherClassDuringAnOutageRaisesNoAlarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := recordWithClasses(t), memdisk.New()
+		r.settle()
+		first := r.start(0, honest, onDisk(dir))
+		for r.account(0).GetStaked() == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		first.stop()
+		backAt := time.Now().Add(3 * recallAfter)
+		frozen := tap{before: func(proto.Message) error { return sleep(t.Context(), time.Until(backAt)) }}
+		second := r.start(0, honest, toldToWorkIn("gpu"), onDisk(dir), frozen.install)
+		r.wantAcceptedIn(protocol.MainClass, 0)
+		second.log.want(t, "read the saved outputs")
+		if second.twinEpoch.Load() != 0 {
+			t.Error("it took its own claim for another machine's")
+		}
+	})
 }

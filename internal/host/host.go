@@ -116,8 +116,7 @@ func (h *Host) Run(ctx context.Context) error {
 		go h.recallChallenge(ctx)
 	}
 	for pause := newRetrier(); ctx.Err() == nil; {
-		known := h.view.Load()
-		if err := h.watch(ctx, known.epoch.GetRevision(), known.pollMs()); err != nil {
+		if err := h.poll(ctx); err != nil {
 			pause.wait(ctx, h.log, "follow the record", err)
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -71,6 +72,18 @@ func TestAFastRunnerGetsGoingAndItsScoreIsForecast(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestKnownIssueAVeryUnevenRunnersForecastIsRough(t *testing.T) {
+	const copies, least, most = 8, 200 * time.Millisecond, 2400 * time.Millisecond
+	var ratio float64
+	synctest.Test(t, func(t *testing.T) {
+		score := float64(workFor(t, deviceWork(t, copies, least, most, time.Minute), 0, time.Minute))
+		trial := deviceWork(t, copies, least, most, 0)
+		trial.endsAt = time.Time{}
+		ratio = trial.measureRunner(4*time.Second, time.Minute) * time.Minute.Seconds() / score
+	})
+	knownbug.WantByChance(t, math.Abs(ratio-1) <= 0.1, "the forecast is %.2f of the score", ratio)
 }
 
 func TestARunnerWithLatencyWorksOnWhileTheSealIsOverdue(t *testing.T) {

@@ -7,8 +7,8 @@ const readPatience = time.Second
 
 // resume takes up what an earlier process left on the record and on disk.
 func (c *claimant) resume(v *view) {
-	// Only a process's first claim can have been begun by an earlier one.
-	if c.host.resumed.Swap(true) {
+	// Only a process's first claim that rests on the record, or one before that, can have been begun by an earlier one.
+	if c.host.resumed.Load() {
 		return
 	}
 	c.inherited = true
@@ -28,6 +28,7 @@ func (c *claimant) resumeClaim(v *view) {
 		return
 	}
 	c.sawRecord = true
+	c.host.resumed.Store(true)
 	score := v.standing.GetScore()
 	c.sent = score
 	c.score.Store(score)

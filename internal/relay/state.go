@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
-	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -20,6 +19,9 @@ var errDamagedFeed = errors.New("the claims in the feed do not fit its table or 
 
 // relaysNews is how long a new list of relays ends the polls of clients that lack it.
 const relaysNews = 2 * time.Second
+
+// seedWait is how long watchers are not told that keepers are signing a seed. To wake them twice would delay it.
+const seedWait = time.Second
 
 // state is the relay's copy of the open epoch. It is immutable.
 type state struct {
@@ -113,12 +115,13 @@ func (s *state) addClaims(message *pb.FollowResponse) error {
 }
 
 // announce lets watchers learn of the epoch's revision, unless a more useful one is about to follow.
+// A host that was woken just before the challenge would still be asking again when that came.
 func (s *state) announce(before *state) {
 	if s.epoch.GetRevision() != before.epoch.GetRevision() {
 		s.revisedAt = s.fedAt
 	}
-	signing := s.epoch.GetPhase() == pb.Phase_PHASE_CHALLENGE || s.epoch.GetPhase() == pb.Phase_PHASE_SEALED
-	if !signing || s.fedAt.Sub(s.revisedAt) >= envelope.SigningWait {
+	signing := s.epoch.GetPhase() == pb.Phase_PHASE_CHALLENGE || s.epoch.GetPhase() == pb.Phase_PHASE_SEALED && s.fedAt.Sub(s.revisedAt) < seedWait
+	if !signing {
 		s.announced = s.epoch.GetRevision()
 	}
 }

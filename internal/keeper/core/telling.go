@@ -31,9 +31,9 @@ func (t *telling) noteBreak(now, length time.Duration) {
 }
 
 // untilHostsListen returns how long the keeper holds its share of a challenge back. After each break in its service,
-// hosts get as long again to come back, up to the time in which a challenge must be told. A network's first epoch waits for the operator instead.
+// hosts get as long again to come back, up to the time in which a challenge must be told. A genesis that is not held begins at once.
 func (p *pulse) untilHostsListen(now Moment, view *ledger.View) (wait time.Duration) {
-	if view.Number() == 1 {
+	if view.Number() == 1 && view.Before().GetHoldEpoch() == 0 {
 		return 0
 	}
 	spans := p.spans

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -22,5 +21,5 @@ func (s *Service) awaitNews(ctx context.Context, after uint64, wait time.Duratio
 	if e.GetPhase() != pb.Phase_PHASE_CHALLENGE {
 		return nil
 	}
-	return s.Health.AwaitRevision(ctx, e.GetRevision(), min(time.Until(dueAt), envelope.SigningWait))
+	return s.Health.AwaitRevision(ctx, e.GetRevision(), time.Until(dueAt))
 }

@@ -20,9 +20,6 @@ const (
 	LongestQueue = 150 * time.Second
 	// FeedBeat is the longest that a keeper's feed to a relay is silent.
 	FeedBeat = 250 * time.Millisecond
-	// SigningWait is how long watchers are not told that keepers are signing a challenge or a seed.
-	// Hosts can do nothing until it exists, and to wake them twice would delay that.
-	SigningWait = time.Second
 )
 
 // Kind groups the questions that take about equally long, and so can share a batch.

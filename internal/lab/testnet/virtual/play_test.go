@@ -77,6 +77,11 @@ func TestASlowCommitOfTheChallengeCostsNoPay(t *testing.T) {
 	play(t, s)
 }
 
+func TestAChallengeThatTakesOverASecondToSignCostsFarHostsNoPay(t *testing.T) {
+	t.Parallel()
+	play(t, withFault(t, 2, 300*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`))
+}
+
 func TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay(t *testing.T) {
 	t.Parallel()
 	// The scenario's seed gives each of the two faults another relay.
@@ -114,14 +119,12 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 	}
 }
 
-func TestAColdStartCostsOnlyTheTimeToConnect(t *testing.T) {
+func TestAColdStartCostsNoPay(t *testing.T) {
 	t.Parallel()
-	const delay, roundTrips = 300 * time.Millisecond, 3
-	s := withFault(t, 0, delay, "")
+	s := withFault(t, 0, 300*time.Millisecond, "")
 	s.ColdStart = true
-	r := playOut(t, s)
-	if limit := float64(roundTrips*2*delay) / float64(s.Timing.Work.Duration); len(r.Violations) > 0 || r.HonestPayLostWorst > limit {
-		t.Errorf("a host lost %.2f%% of its pay, and may lose %.2f%%; violations: %v", 100*r.HonestPayLostWorst, 100*limit, r.Violations)
+	if r := play(t, s); r.HonestPayLostWorst > 0.005 {
+		t.Errorf("a host lost %.2f%% of its pay", 100*r.HonestPayLostWorst)
 	}
 }
 
@@ -167,16 +170,17 @@ func TestBadDays(t *testing.T) {
 	}
 }
 
-// Seeds 51 and 56 lose pay in about one run of two. journal/spare-copies.md has the causes.
-func TestKnownIssueSomeBadDaysCostPay(t *testing.T) {
+// Most keepers die 46 ms after the challenge. journal/bug-103c-late-challenges.md has why the work starts again.
+func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	t.Parallel()
 	s := scenario.GenerateBadDay(72)
 	r := playOut(t, s)
-	if len(r.Violations) > 0 {
-		t.Fatal(r.Violations)
+	attempts := r.Epochs[0].Attempts
+	r.Epochs[0].Attempts = 1
+	if failure := soak.Judge(s, r, nil); failure != "" {
+		t.Fatal(failure)
 	}
-	failure := soak.Judge(s, r, nil)
-	knownbug.WantByChance(t, failure == "", "%s", failure)
+	knownbug.WantByChance(t, attempts == 1, "the work started again")
 }
 
 func TestAFile(t *testing.T) {
