@@ -20,6 +20,8 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, tell a client nothing, and its choice is then no better than chance. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
 
+The test of mixed faults then failed now and then. If the one sound server came first in a race, on a dead connection, another's refusal ended its turn with no redial. It now gets one.
+
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
 
 The layers keep one job each: standbys get a copy at once, a race passes silent servers, failover passes those that refuse, and the host acts on what keepers say. A server that answers probes keeps its patience, since copies of queued posts are what made starved swarms collapse.

@@ -8,6 +8,7 @@ Model testers showed these on real processes.
 | `assay host leave` before the first post forfeited the epoch. | Only a posted claim was finished. | Work that has begun is finished. | `TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch` |
 | Under a module, a restarted host still idled in an outage, and got 71%. | Only keepers had the module. | The folder keeps it under its hash. | `TestAHostKeepsItsModuleForARestartInAnOutage` |
 | Leaving still forfeited the epoch if the host or the work restarted. | Only the term knew that work had begun, and `--now` said goodbye at once. | The folder keeps the epoch's number. `--now` leaves the goodbye to a host that is at work. | `TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts` |
+| A restart with another `--class` in an outage raised a false alarm, and lost the saved outputs. | Work on the saved challenge counted as the process's first claim. | Only a claim that has seen the record does. After a quarter of a phase with no keeper, the other class's outputs still replace the saved ones. | `TestARestartInAnotherClassDuringAnOutageRaisesNoAlarm` |
 | Keepers that paused for 1.2 s across the seal cost every host 4%. | The pause counted as served, but the claims that waited were late. | Across the seal, 250 ms of standing still is a break. | `TestAShortPauseMovesTheSealOnlyIfItSpansIt` |
 | A leader that froze at the challenge seemed to cost every host 1.4%. | The work had begun again, and each runner was still busy with an old request. | The host restarts a runner if that is over three times as quick as waiting. | `TestWorkThatBeginsAgainWaitsForNoOldRequest` |
 
@@ -17,4 +18,4 @@ The last was first put down to a quorum read in `Watch`, which has none. It alwa
 
 Outages in a row [needed a rule](bug-103s-outages-in-a-row.md).
 
-**Open.** The losses of crowds with no fault, on busy cores and at a cold start were not traced.
+**Open.** [Another page](bug-103c-late-challenges.md) has crowds and the cold start.

@@ -27,7 +27,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L9 | relays beside a change of key | cannot be | A new key cancels a change of relays by rule. This is the rig's set-up, and nothing judged it. |
 | L10 | numbers that a comma splits | restored for funds | All six shapes are refused before an amount or a balance. Before a weight, only a guess tells `RM1,200` from `H100,500`, which the old test wanted read. |
 | L11 | a key's stored orders | known issue | `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` |
-| L12 | a cold start | replaced | `TestAColdStartCostsOnlyTheTimeToConnect` allows three round trips. The old limit cannot hold at 300 ms each way, where a host that starts with the epoch loses 1.6 to 1.9%. At 100 ms nothing was lost. |
+| L12 | a cold start | replaced | `TestAColdStartCostsNoPay` holds the old limit again, at 300 ms each way. |
 | L13 | the baseline of lost pay | restored | It goes by the quickest of all posts again. That charges hosts for a margin that they could not know, so it errs towards a loss. In about 80 runs in virtual time, the most under the limit of 0.1% was 0.074%. |
 | L14 | a first challenge during a trial | replaced | `TestAChallengeDuringARunnersStartAndTrialCostsNoWorkOrVote`. It catches a host that waits for its runner. Virtual time cannot show the core that a trial takes. The collection of garbage stays out, as only the rig did that. |
 | L15 | `target.toml` with 60 s of work | restored | `scenarios/target-minute.toml` has the old values. It needs a whole machine, and was not played again: crowds still lose pay, which is a known issue. CI plays its phases, faults and seed with 40 hosts and no module, in `TestTheTargetsFaultsCostNoPayWithAMinuteOfWork`. |

@@ -1,0 +1,21 @@
+# Bug 103: hosts heard the challenge late
+
+Random bad days showed these, in virtual time. Of seeds 1 to 100, 56, 62 and 72 failed.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| Seeds 56 and 62 lost 0.16 to 0.34%. | The challenge took 1.2 s to sign. After 1 s servers told of the signing, so hosts were asking again when it came. | That news ends no poll. | `TestAChallengeThatTakesOverASecondToSignCostsFarHostsNoPay` |
+| The same, by reading. | A poll also ends 1 s after the challenge is due, and for a round trip no server holds one. | A short poll bridges that gap whenever a challenge may come. | only seed 56 |
+| A cold start cost far hosts up to 1.9%, and seed 72 up to 0.2%. | Keepers gave hosts time to connect before every challenge but those of epoch 1. | They do so in epoch 1 too. | `TestAColdStartCostsNoPay` |
+
+In three runs each, seeds 51, 56, 62 and 72 then lost at most 0, 0.066, 0.022 and 0%. Seed 51's earlier loss, under a leader that was starved at the seal, did not come back before the fixes either.
+
+**Cost.** An idle host polls twice as often while an epoch is held or may come by surprise. Other watchers hear of a settlement only with the challenge, if that follows at once. A first challenge waits until keepers have served for up to 3 s.
+
+**Open: seed 72 still starts its work again.** Three of five keepers die 46 ms after the challenge. With two keepers' word in place of a majority's, it restarted all the same. With no such restart at all, six runs lost nothing. But the record cannot tell this from keepers that died before they woke their hosts, who would then lose up to the whole outage, a tenth of the pay. The restart loses 0.000%, so the rule stays.
+
+## Crowds
+
+One epoch in virtual time, before these fixes: 20,000 steady hosts of weights `pareto:1.2`, 100 ms from six relays. All 20,000 claims passed, and the hosts lost 0.000%, the worst 0.23%. By cause: challenge -0.046%, margin 0.008%, weight 0.007%, and nothing by raises, votes or claims.
+
+So no timer, window or limit loses pay at that size. Virtual time charges nothing for CPU, which leaves a lack of cores as the likely cause of the 1 to 4% on one machine. Whether keepers or the swarm lack them was not traced.
