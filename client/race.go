@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -33,7 +34,7 @@ type race struct {
 	// doubted is set once a refusal by another endpoint has had the first one probed.
 	doubted bool
 	// redialled is set once others have been late or have refused, which leaves a new connection to the first.
-	redialled bool
+	redialled atomic.Bool
 }
 
 // entrant is one attempt of a race. Its goroutine sets the outcome, and then hands it to the supervisor.
@@ -64,6 +65,11 @@ func (r *race) run(e *endpoint, wait time.Duration) (proto.Message, error) {
 	decided := make(chan *entrant)
 	late := time.AfterFunc(lookAfter, func() { decided <- r.supervise(a.start.Add(lookAfter)) })
 	r.exchange(first)
+	// A new connection ends the calls on the old one, which must not cost the server its turn.
+	if r.due.left > 0 && r.redialled.Load() && a.ctx.Err() == nil && pb.ReasonOf(first.err) == pb.Reason_REASON_UNAVAILABLE {
+		first.report(nil, first.err)
+		r.exchange(first)
+	}
 	outcome := first
 	if late.Stop() {
 		r.conclude(first)
@@ -227,8 +233,7 @@ func (r *race) addEntrant(now time.Time, s *hedge.Step) bool {
 
 // redialFirst races a new connection against the first endpoint's, once, if that stays silent.
 func (r *race) redialFirst() {
-	if first := r.first; !r.redialled && first.running && first.Stage == hedge.Sent {
-		r.redialled = true
+	if first := r.first; first.running && first.Stage == hedge.Sent && !r.redialled.Swap(true) {
 		go first.lane().test(first.ctx, r.terms.Redial())
 	}
 }

@@ -656,7 +656,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 94 | [Two more kinds of damage blocked payments](bug-94e-damage-that-still-blocks-payments.md) |
 | 98 | [Keepers without their mount confirmed too much, or too little](bug-98b-keepers-without-their-mount.md) |
 | 103 | [Running hosts lost pay at the seal, in an outage and on leaving](bug-103-running-hosts-lost-pay.md) |
-| [Bug 103: late challenges](bug-103c-late-challenges.md) | No challenge falls between two polls, or before hosts have connected. |
+| 103 | [Hosts heard the challenge late](bug-103c-late-challenges.md) |
 | 109 | [A removed pool still barred old hosts](bug-109h-a-removed-pool-barred-old-hosts.md) |
 | 97 | [Root wrote through a folder that a service had swapped for a link](bug-97k-root-wrote-through-a-swapped-folder.md) |
 | 83 | [A pause and a repeated retirement did not wait for the backup](bug-83e-a-pause-and-a-repeat-did-not-wait.md) |

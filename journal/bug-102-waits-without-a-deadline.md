@@ -20,7 +20,7 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, tell a client nothing, and its choice is then no better than chance. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
 
-The test of mixed faults then failed now and then. If the one sound server came first in a race, on a dead connection, another's refusal ended its turn with no redial. It now gets one.
+The test of mixed faults then failed now and then. If the one sound server came first in a race, on a dead connection, another's refusal ended its turn with no redial. It now gets one. That alone was not enough, as the new connection ended the post on the old one, so the post is repeated there.
 
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.
 

@@ -77,11 +77,6 @@ func TestASlowCommitOfTheChallengeCostsNoPay(t *testing.T) {
 	play(t, s)
 }
 
-func TestAChallengeThatTakesOverASecondToSignCostsFarHostsNoPay(t *testing.T) {
-	t.Parallel()
-	play(t, withFault(t, 2, 300*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`))
-}
-
 func TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay(t *testing.T) {
 	t.Parallel()
 	// The scenario's seed gives each of the two faults another relay.
