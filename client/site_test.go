@@ -3,6 +3,8 @@ package client
 import (
 	"fmt"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // choosePaths lets a sample of clients choose among relays, of which each site has some. It returns
@@ -57,4 +59,9 @@ func TestPathsLeaveTheSiteThoughRelaysShareADomainOrAreNearlyFull(t *testing.T) 
 	if unnamed+full+fullInTwo > 0 {
 		t.Errorf("%.2f of the hosts have one site if relays share a domain, and %.2f or %.2f if they are nearly full", unnamed, full, fullInTwo)
 	}
+}
+
+func TestKnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite(t *testing.T) {
+	inOneSite, _ := choosePaths("relay-%[2]d-%[1]d.invalid:7400", 12_000, 2, 2, 2)
+	knownbug.Want(t, inOneSite == 0, "%.2f of the hosts have all their paths in one site", inOneSite)
 }

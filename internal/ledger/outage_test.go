@@ -129,6 +129,7 @@ func TestNoWindowClosesWithoutAMajoritysHeartbeats(t *testing.T) {
 func TestOneFaultyKeeperNeitherStretchesNorShortensAWindow(t *testing.T) {
 	wantTrueWindow(t, protocol.Version5, window/4, window/2)
 	wantTrueWindow(t, protocol.Version, window/3, window/12)
+	wantTrueWindow(t, protocol.Version, window*3/4, window/2)
 }
 
 func wantTrueWindow(t *testing.T, rules uint32, afterMs, addedMs int64) {
@@ -140,7 +141,7 @@ func wantTrueWindow(t *testing.T, rules uint32, afterMs, addedMs int64) {
 				n.Now += afterMs
 				n.Beat()
 				from := n.Now
-				n.Now += window - afterMs
+				n.Now += max(window-afterMs, outageMs+window/6)
 				beat(n, from+outageMs, others[:turn]...)
 				n.LogAs(liar, ledgertest.Heartbeat(from+window/2-outageMs, 1<<62))
 				beat(n, from+outageMs, others[turn:]...)

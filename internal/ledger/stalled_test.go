@@ -128,6 +128,22 @@ func TestARefusedInstructionNeverCounts(t *testing.T) {
 	accept(t, n.Post(closing))
 }
 
+func TestKnownIssueARefusedUndatedInstructionCountsLater(t *testing.T) {
+	n := smallNet(t)
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
+	n.Settle()
+	h := n.Hosts[0]
+	undated := func(address string, follows []byte) *pb.Command {
+		i := h.Instruction(&pb.Instruction{Epoch: n.Open().Number(), Address: &address, Follows: follows})
+		return &pb.Command{Kind: &pb.Command_Instruction{Instruction: i}}
+	}
+	first := undated("home", nil)
+	second := undated("away", protocol.InstructionID(h.Network, first.GetInstruction()))
+	wantRefusal(t, n.Post(second), conflict)
+	accept(t, n.Post(first))
+	knownbug.Want(t, !n.Post(second).Changes, "it counts once the one that it follows has arrived")
+}
+
 func TestAnOrderAboutMachinesThatEnrolLaterStaysRefused(t *testing.T) {
 	for _, count := range []int{15, 16, 40} {
 		n, o := ownerWithToken(t, 64)

@@ -87,17 +87,23 @@ func TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed(t *testing.T) {
 	}
 }
 
-// Keeper 5 runs an earlier release, so the leader is not relieved first.
-func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
-	c := naming(t, 5)
+// forbidRelief has keeper 5 pass for an earlier release, so that only a deposing ends a slow leader's lead. Call it after setting divert.
+func (c *cluster) forbidRelief() {
+	divert := c.divert
 	c.divert = func(m Message) bool {
 		if m.From == 5 && m.kind == kindBeat {
 			m.beat.report.tellsExtent = false
 			c.flying = append(c.flying, flight{m, c.nowMs})
 			return true
 		}
-		return c.feignSlowness(m)
+		return divert(m)
 	}
+}
+
+func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
+	c := naming(t, 5)
+	c.divert = c.feignSlowness
+	c.forbidRelief()
 	if took := c.insist(4*time.Minute, small, 2, 3); took > 3*time.Minute {
 		t.Errorf("nothing was committed in %v", took)
 	}
@@ -114,6 +120,7 @@ func TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed(t *te
 			}
 			return censor(c.ids...)(m) && !strings.Contains(string(must(m.Encode())), "heartbeat")
 		}
+		c.forbidRelief()
 		for took := time.Duration(0); took < limit && c.leads(1); took += time.Second {
 			for _, id := range []uint64{2, 3} {
 				// A post is given up after 15 s, and comes again in another batch.
@@ -146,6 +153,7 @@ func TestOneFaultyLeaderThatFeignsASlowLinkAndCommitsEverythingLateIsDeposed(t *
 			}
 			return true
 		}
+		c.forbidRelief()
 		for took := time.Duration(0); took < 4*time.Minute && c.leads(1); took += time.Second {
 			for _, id := range []uint64{2, 3} {
 				// A post is made every 5 s, and repeated for 15 s.
