@@ -26,7 +26,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L8 | a rollout's phases | restored | They last 4 s. |
 | L9 | relays beside a change of key | cannot be | A new key cancels a change of relays by rule. This is the rig's set-up, and nothing judged it. |
 | L10 | numbers that a comma splits | restored for funds | All six shapes are refused before an amount or a balance. Before a weight, only a guess tells `RM1,200` from `H100,500`, which the old test wanted read. |
-| L11 | a key's stored orders | known issue | `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` |
+| L11 | a key's stored orders | partly fixed | `TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit`, and `TestKnownIssueAThiefTakesTheIDOfACredit` |
 | L12 | a cold start | replaced | `TestAColdStartCostsNoPay` holds the old limit again, at 300 ms each way. |
 | L13 | the baseline of lost pay | restored | It goes by the quickest of all posts again. That charges hosts for a margin that they could not know, so it errs towards a loss. In about 80 runs in virtual time, the most under the limit of 0.1% was 0.074%. |
 | L14 | a first challenge during a trial | replaced | `TestAChallengeDuringARunnersStartAndTrialCostsNoWorkOrVote`. It catches a host that waits for its runner. Virtual time cannot show the core that a trial takes. The collection of garbage stays out, as only the rig did that. |
@@ -67,4 +67,4 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 
 **The case `refused_debit_is_carried_out_later`** of [bug 13](bug-13a-refused-order-carried-out.md) no longer reaches its trigger. `TestARefusedDebitStaysRefusedWhenAKeeperThatWasCutOffLogsIt` plays it in virtual time, and fails unless the keeper that was cut off logs its copy last. With the comparison of cutoffs taken out, the 500 are debited.
 
-L7, L13 to L15, L19, L21, L23 to L25, L30, L35, L41, L43, L44 and these two have had no second reader yet.
+L7, L13 to L15, L19, L21, L23 to L25, L30, L35, L41, L43, L44 and these two have had [a second reader](replaced-cases.md#a-second-reading-of-the-changes-since-66e0f594).

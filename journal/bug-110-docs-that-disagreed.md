@@ -43,6 +43,8 @@ A model that had written none of the pages compared them with each other, with t
 | An outage while record time is ahead is measured. | It cannot hold beside P11. Once most clocks are wrong and all but one keeper have restarted, only that one's word measures the outage. Record time then stands still, which shortens no window. |
 | About 230,000 claims settle in time. | Both figures are arithmetic. The old one held only for claims that were opened at once, and was 56,000 for late ones. The new one holds for all. |
 
+**A second reading,** by a model that built none of this. The arguments hold for the deadline, for payouts with two keepers down, for one keeper's result, and for an outage under wrong clocks. Each would break another promise. The one on abandoned claims shows a choice between waiting and settling in time, and no impossibility: a bounded wait for known hosts' openings is left to try. A payout through one keeper was never ruled out, and works again, since that keeper carries the others' signed answers (`TestAnOrderNeedsAWayToOnlyOneKeeper`). Two engines for every sample remain possible, at a cost.
+
 ## A repeated ballot
 
 **Cause.** Posts come in batches, so one that waited for the bucket would hold up the others. The keeper therefore did not look, and called a ballot that had counted too late.

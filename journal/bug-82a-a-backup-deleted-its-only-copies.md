@@ -33,3 +33,5 @@ Three faults of one keeper stay. Two fixes were [built](../experiments/faulty-fe
 **It can release a payment early, if fewer than three feed the backup** (`TestKnownIssueALoneFeederReleasesAPaymentEarly`). With `witnesses.patch`, every keeper wanted two sightings. The false debit was withheld, but so was each debit beside a sound lone feeder: `TestABackupThatIsDownCountsUntilTheOperatorForgetsIt` got none in 134 s. No rule can do better, since a lone feeder that lies sends the very messages of one that writes. With two, a sound one that is down and one that is ignored look alike, so either one could stop all payments. With the shipped unit, all feed it.
 
 **It can invent a backup while the list is open** (`TestKnownIssueAKeeperInventsABackup`). That looks just like the only feeder of a real one, so only the operator's word tells them apart, which is `assay backups close`. With `closing.patch` the list closed itself after the first backup. The invention failed, but 2 of 14 tests waited in vain for a real backup to be listed. A liar that is first would also keep the real one out while payments go on. That trades a loud stop, in which nothing is lost, for confirmed orders that no backup has.
+
+**A second reading,** by a model that built none of this. The first argument holds for a folder that all may write. A backup for each feeder, which only it may write, is left to try as the shipped default. The second holds for what keepers can know, but the paying command could read the backup itself before it writes a receipt. The third shows only that a list must not close by itself. Since the operator's word tells the two apart, a list that only an order extends would fix it, for one more step at the founding. Its danger has shrunk, now that a keeper with a backup confirms nothing while the list is empty.

@@ -17,3 +17,5 @@
 **Cost, and what is left.** One more flag after a disaster. A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANetwork`), and so does any if the time given is too early. The copy of a network that streamed to no backup is taken at any age, and `init` says that later orders are lost.
 
 **Why `init` cannot close the last 20 s.** Take two networks with one history up to a snapshot, which both fail a second later. One confirms a debit in that second. Its snapshot and the other's true backup are the same bytes, and the time of the disaster is the same. So whatever refuses the first refuses a sound backup too. Streaming more often narrows the window to the slowest write, and no further. Only a survivor, or the receipts that [the payout script](../docs/deployment.md#pay-exactly-once) takes again, can tell the two apart, and both are used.
+
+**A second reading,** by a model that built none of this. The argument holds: no check of the files and the time can tell the two apart. It does not rule out one more fact from outside. `init` could demand the ID of the operator's last confirmed order, as weighed above. That would close the window for credits and debits, which the test plays, and leave it for owners and hosts.

@@ -36,3 +36,5 @@ A frozen key can sign a roster that is never logged, and a client that is shown 
 A second reader proposed that keepers sign each logged succession, as they sign a takeover. That is too little, since the same key can sign a later roster or list of relays with no succession. Clients would have to demand the keepers' signature on all three.
 
 Nor can that wait behind rules 6. A client learns which rules are in force from the very servers that the roster names, so a liar would say 5. The demand must come from the network file. It therefore protects a running network only once every host has a new file, and keepers must first sign all that is in force.
+
+**A later reading,** by another model. This is a fix that was not built, and no proof that none exists. It holds that a new client needs the demand in its network file. A running host does not: it could store the first proof, under the group key, that rules 6 are in force, and demand the keepers' signature from then on. Both are left to try.

@@ -27,3 +27,5 @@ That left a row of 73 MiB, which decodes to 1 GiB. A block's stated size, its pa
 **Tests.** `TestNoRowOfADonorsPassesTheLeastMemory` fails with no room. `TestALargeRowIsCheckedIfTheMemoryOrTheNetworkIsAsLarge`.
 
 **Cost, and what is left.** A donor's large files are checked one at a time, which was not timed. The room is at least 1 KiB for each row of the trusted checkpoint, so a keeper with too little memory for its network still refills, and can pass its limit as before. If the network was once far larger, such a keeper names `--memory` and waits. What a replay's ledger grows to is not counted.
+
+**A second reading,** by a model that built none of this. It holds that no fixed bound suits every network, and that a keeper must take a row as large as its own network's. Nothing here shows that a replay's ledger cannot be bounded. Left to try: charge its growth to the same room, and first write a test that shows whether a donor can swell it.

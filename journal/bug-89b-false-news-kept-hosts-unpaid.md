@@ -25,3 +25,5 @@ Comparing every field by default was weighed. Many of an epoch's fields change w
 - A false high revision was said to blind a host for 30 s. A second keeper exposes it, as the same test shows.
 - A false acknowledgement of the closing raise costs nothing while that post goes to further servers (`TestAFalseAcknowledgementStopsNoCopyOfAnUrgentClaim`). Above 25,000 claims there may be no room for copies, and there is no time to ask afterwards. That stays: `TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise` loses 2.3% of an epoch's pay. No check of the acknowledgement can help, since the liar may as well be silent until the seal. A second keeper must so have the post before the first has answered. Either every host sends a copy, for which that crowd has no room, or it posts early enough to turn elsewhere, which is the safe post that it already makes. Only keepers that take posts faster would remove the loss.
 - A dealer could spoil one keeper's piece, and complain of each handover that left it out. All choices then tied, and the sound keeper could end with no share. The last choice now leaves out every keeper that has complained, and wins a tie. `TestOneFaultyDealerBlocksNoChangeOfKeepers` has that dealer. It takes two spare deals, so with fewer than five keepers up it takes [a complaint](bug-89c-a-bad-dealer-among-four.md).
+
+**A second reading,** by a model that built none of this. It holds that no check of the closing raise's acknowledgement helps, and that only a copy does. But the lack of room is a matter of capacity, and 25,000 is a constant in the host, whatever the keepers' size. Left to try: let keepers' spare capacity set it, and above it have as many hosts send copies as fit, the heaviest first.

@@ -34,3 +34,5 @@ An instruction with no date waits for the next epoch if its account or the first
 **A key with no right is refused, and another key's earlier try under that ID counts** (`TestKnownIssueAStrangersRefusalVoidsNoEarlierTry`). No rule can mend this. The record cannot tell that key from a stranger, and a stranger whose refusal voided an ID could void any order on its way, and fill the log for free. So the command exits with 1, and says to repeat the order with a key that has the right (`TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse`). `assay lease` was missed at first, and exited with 2 (`TestALeaseByAKeyWithNoRightIsNotRefusedForGood`).
 
 A model that did not write this argument read it, and found that it holds. The record may know a revoked key, but its thief must not void others' orders either. Such a refusal can speak only for its own signature, never for the ID.
+
+**A later reading,** by another model. That argument holds. But the cost above hid a second open case: an undated instruction that overtakes the one that it follows gets `CONFLICT`, and counts once that has arrived (`TestKnownIssueARefusedUndatedInstructionCountsLater`). Left to try: give it a refusal that is not final, as `TOO_EARLY` is.

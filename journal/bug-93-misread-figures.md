@@ -21,3 +21,5 @@ The hosts', amounts', fleet's and bank's files were each saved again in about 60
 | `1.500000E+06` | All scientific notation was refused, as it can drop digits. | It is read if it shows every digit. | `TestScientificNotationIsReadOnlyIfItShowsEveryDigit` |
 
 `81,000`, `81.000` and `$1500` are still refused by line, since each could mean another sum.
+
+**A second reading,** by a model that built none of this. It holds that no reader can tell `R1,200,70` from `T4,850,72`. But refusing both without `--total` is a fix, and it is the one that amounts have. It was declined because ordinary lists would then need a total. Left to try: ask for one only if other rows lack their last cell too, since only then is a shifted row likely. That would narrow the case, and not close it.

@@ -26,3 +26,5 @@
 
 - The run behind relays held the liar's acknowledgements to fakes against P5. Fakes ask no second keeper, so those now count as lost, as its receipts do.
 - The simulated operator could cancel an upgrade just before an epoch of 20 minutes settled, and the rig then wanted the next epoch within one. It now cancels only where epochs are short.
+
+**A second reading,** by a model that built none of this. Both arguments hold. With two keepers silent, a follower sees the same whether they are down or have committed with the liar, so it must either risk a stale answer or stop. Only answers that say whether three followers confirmed them are left to try. They would let a wary caller wait.

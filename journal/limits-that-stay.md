@@ -69,6 +69,8 @@ These K numbers are that list's.
 | A hypervisor that stops the leader's clocks lets a late vote count (K54). | The leader reads exactly what it would read had no time passed. To its followers the entry looks like one that was stamped in time and held up by a slow disk or link, which they must take. The vote is a member's own and is checked like any other, so it makes no verdict false. |
 | A majority of old shares computes every seed (K54). | A fix exists, in the second table. It takes a thief on most keepers, who could read the present shares too, so it is outside every promise. |
 
+**A second reading,** by a model that built none of this. The first six rows hold, K32 only for those who have set up the second secret. The last does not. Old shares can be gathered from retired disks and snapshots, at different times, by a thief who never enters a running keeper. So a new group key at each change would protect against something real. It is declined for its cost, and left to try.
+
 ## Neither loss nor a wrong answer
 
 The memory that the record itself needs (K28), the time of statements under a year of fakes (K33, still never timed), slow recovery in one run

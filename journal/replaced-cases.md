@@ -613,4 +613,45 @@ A model that wrote none of them read each change to an existing test, rig or che
 | `stalled_forget_unlists_a_sound_backup` | The stalled try exits with 0, not 3. | It passed, and fails at 42241152. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder` wants the try void. |
 | `refounding_undoes_confirmed_orders` | `init` now wants `--ended`. | The fix's author reports that it passes with that. | Weaker: `TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork` covers more orders, but only checks which must wait. |
 
-**With no second reader yet:** `TestNoOtherKeyRunsAnOperatorsCommand` failed once, when heartbeats put the work off by 83 ms between its two look-ups. It now takes just that move out before it compares them.
+## A second reading of the changes since 66e0f594
+
+A model that wrote none of them read each change to an existing test, checker, rig or scenario.
+
+**Looser, and now restored.**
+
+| test | what was lost | now |
+| --- | --- | --- |
+| The two further tests of a leader that feigns a slow link | Their text was the same, but the new relief ended the lead, so they passed with the end of excuses taken out. | They forbid the relief, and fail without that guard. |
+| `TestOneFaultyKeeperNeitherStretchesNorShortensAWindow` | Under rules 6 its 5 s depend only on the outage's end, so a shifted start would not show. | An outage in the last quarter must add exactly its 30 s too. |
+| `TestKnownIssueAllPathsCanEndInOneSite` | It became an ordinary test, but its names sort by site, which is what the fix goes by. With the two numbers swapped, 31% of hosts still have one site. | `TestKnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite` |
+| `TestKnownIssueSomeRefusalsAreNotFinal` | Its successor overtakes only a dated instruction. An undated one still counts after its refusal. | `TestKnownIssueARefusedUndatedInstructionCountsLater` |
+
+**Looser, and left so.**
+
+| test | how |
+| --- | --- |
+| `TestOneFaultyKeepersRulingsStopAtItsRation` | The known issue wanted under 8 MiB logged, and this allows 67.5. It shows that the growth is bounded, not that junk is refused. |
+| The successors of `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` | The old test still fails in both halves. The small quota and the spare ID are the command's, so a program of one's own gets neither by default. |
+| `TestNoOtherKeyRunsAnOperatorsCommand` | It forgives a move of the times by exactly a late challenge or an outage, and then the revision too. No order sets either figure. |
+| `TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem` | It has the same fault, but the rig's usual wait in place of 5 s. |
+| `checkLuckyWeight` | It bounds the mean share, where the old check bounded the peak. That one stays a known issue. |
+| Instructions in the ledger's tests and the simulation | Under rules 6 they are all dated. Two tests and the verifier's invented markets play undated ones. |
+| `TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork` | It is stricter for seed 72. But CI plays none of seeds 51, 56 and 62, which lost pay. |
+| L21, L23, L24 and L41 of [bug 108](bug-108-loosened-tests.md) | They are tighter than at 66e0f594, and still looser than at first, as their rows say. L15's full scenario was not played. |
+
+**As strict, or stricter.**
+
+- The old known issues of a vouched keeper's snapshot, a faulty successor, two bad links and feigned slowness were run unchanged, and no longer show their bugs.
+- The other former known issues play the same fault: the bad dealer, a way to one keeper, the three orders that keep, outages in a row, the flipped digit, the lost epoch, the large row and the lagging auditor. The doubtful order now has one disk of two, since a network of one leaves no doubt.
+- `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` has the limits, times and checks of 5ed67be3, and one more check. With the wait taken out it fails, at 90 epochs for 75. Its disk now tells its size. A refill on a volume that tells none does not wait.
+- A closed list of backups must withhold the debit. An owner's order about strangers gets a final refusal. Stray commands must name their keeper. Bits are flipped in 20 sorts of message.
+- `TestAColdStartCostsNoPay` has the usual judge, and 0.5% for the worst host.
+- Of bug 108, L7 has its old limits as known issues. L13, L19, L25, L30, L35, L43 and L44 are restored, L25 except under the race detector.
+- The test of a full pool paces its polls, the large feed's mock honours `page_size`, and the generated schedules cover the same 14 actions. All keep their checks. The rest follow changed signatures.
+
+**Two cases, run on real processes.**
+
+| case | the change | result |
+| --- | --- | --- |
+| `hooks_cost_pay_in_outages` | Its copy has the same outages and limit, but does not presume that they lengthen the work. | As strict. Hosts with hooks get 94 to 97%, beside 94% without. At 42241152 it fails, with 69 to 71% beside 98%. |
+| `large_owner_cannot_prove_an_epoch` | It wants one proof of all lines, which is still refused. | Looser in that, but its complaint is met: a copy with `--skip` proved all 222 lines in three parts. `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` wants each line once. |
