@@ -82,22 +82,26 @@ func (w *work) measureRunner(length, phase time.Duration) float64 {
 		_, latency := s.timings.latency()
 		// Each copy's first answer, of one unit, does not tell latency from work.
 		if units > uint64(s.copies) && time.Since(start) >= length+timedRequests*min(latenciesARequest*latency, longestRequest) {
-			return float64(s.unitsInPhase(phase)) / phase.Seconds()
+			return float64(s.unitsInPhase(phase, false)+s.unitsInPhase(phase, true)) / 2 / phase.Seconds()
 		}
 	}
 	return 0
 }
 
 // unitsInPhase plays the requests of a work phase on paper, with the pace and the range of latencies that the session has shown.
-func (s *session) unitsInPhase(phase time.Duration) (done uint64) {
+// Requests grow sooner if answers that come at once are counted together before the next is sized, which is up to chance.
+func (s *session) unitsInPhase(phase time.Duration, together bool) (done uint64) {
 	var played timings
 	least, most := s.timings.latency()
 	perUnit, random := s.timings.secondsAUnit((least+most)/2), rand.New(rand.NewPCG(1, 1))
 	underWay, freeAt := make([]timing, s.copies), make([]time.Duration, s.copies)
 	for {
 		next := slices.Index(freeAt, slices.Min(freeAt))
-		if underWay[next].units > 0 {
-			played.add(underWay[next], s.copies)
+		for i, answer := range underWay {
+			if answer.units > 0 && (i == next || together && freeAt[i] == freeAt[next]) {
+				played.add(answer, s.copies)
+				underWay[i] = timing{}
+			}
 		}
 		units := requestSize(&played, s.copies, phase, phase-freeAt[next])
 		seconds := least.Seconds() + random.Float64()*(most-least).Seconds() + float64(units)*perUnit
