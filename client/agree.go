@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -17,7 +19,7 @@ import (
 const (
 	// secondOpinion is how many keepers make an answer more than one faulty keeper's word.
 	secondOpinion = 2
-	// tiebreakWait is how long two answers that differ in moving numbers wait for a third.
+	// tiebreakWait is how long an answer of which others leave some doubt waits for a better one.
 	tiebreakWait = 500 * time.Millisecond
 	// loneWait is how long the other keepers have to answer before one counts as the only one that can.
 	loneWait = 3 * time.Second
@@ -30,18 +32,18 @@ type agreement[T any] struct {
 	ask func(context.Context, *Client) (T, error)
 	// gist returns the part of an answer that must be the same.
 	gist func(T) string
-	// blend, if set, makes one answer of several with the same gist. It reports whether no one keeper can have skewed that.
-	blend func([]T) (_ T, firm bool)
+	// moving has the numbers that the gist leaves out, and that other keepers must bear out all the same.
+	moving fieldSet
 	// needs returns how many of a roster's keepers must give an answer. The default is secondOpinion, which is also enough for any refusal.
 	needs func(keepers int) int
-	// lookUp is set if a keeper may answer otherwise later.
+	// lookUp is set if a keeper may answer otherwise later. Its answers must be messages.
 	lookUp bool
 	// lone, if set, reports whether to take the word of the only keeper that answers.
 	lone func(ctx context.Context, keeper uint64, answer T) bool
 }
 
-// confirm makes a look-up until two keepers give answers with the same gist.
-func confirm[R, T any](ctx context.Context, c *Client, lookUp func(*Client, context.Context, R) (T, error), request R, gist func(T) string) (T, error) {
+// confirm makes a look-up until two keepers give answers with the same gist, or others bear all of one out.
+func confirm[R any, T proto.Message](ctx context.Context, c *Client, lookUp func(*Client, context.Context, R) (T, error), request R, gist func(T) string) (T, error) {
 	ask := func(ctx context.Context, keeper *Client) (T, error) { return lookUp(keeper, ctx, request) }
 	return agreement[T]{ask: ask, gist: gist, lookUp: true}.reach(ctx, c)
 }
@@ -122,7 +124,7 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 		t.askAll(ctx, listed, c.witness)
 		agreed, found, firm := t.outcome(listed, inForce)
 		switch {
-		case found && (firm || t.allHeard()):
+		case found && (firm || t.hasNoThird()):
 			return agreed.answer, agreed.err
 		case found && tiebreakOver == nil:
 			tiebreakOver = time.After(tiebreakWait)
@@ -215,53 +217,11 @@ func (t *tally[T]) note(o opinion[T]) {
 	}
 }
 
-func (t *tally[T]) allHeard() bool {
-	for _, opinions := range t.heard {
-		if len(opinions) == 0 {
-			return false
-		}
-	}
-	return true
-}
-
 func (t *tally[T]) needed(keepers int, refusal error) int {
 	if t.needs == nil || refusal != nil {
 		return min(secondOpinion, keepers)
 	}
 	return min(t.needs(keepers), keepers)
-}
-
-// outcome returns what enough keepers of any one roster have said.
-func (t *tally[T]) outcome(rosters ...[]*pb.Keeper) (agreed opinion[T], found, firm bool) {
-	for _, keepers := range rosters {
-		for _, k := range keepers {
-			for _, o := range t.heard[k.GetId()] {
-				alike := t.answersLike(o, keepers)
-				if len(alike) < t.needed(len(keepers), o.err) {
-					continue
-				}
-				if o.err != nil || t.blend == nil {
-					return o, true, true
-				}
-				agreed, found = o, true
-				agreed.answer, firm = t.blend(alike)
-				if firm {
-					return agreed, true, true
-				}
-			}
-		}
-	}
-	return agreed, found, false
-}
-
-// answersLike returns one answer for each of some keepers that shares an opinion.
-func (t *tally[T]) answersLike(o opinion[T], keepers []*pb.Keeper) (answers []T) {
-	for _, k := range keepers {
-		if at := slices.IndexFunc(t.heard[k.GetId()], o.isLike); at >= 0 {
-			answers = append(answers, t.heard[k.GetId()][at].answer)
-		}
-	}
-	return answers
 }
 
 // loneWord returns the opinion of the only keeper that has one, if the question allows that.

@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"kestrelgrid.example/assay/internal/support/paging"
-	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -17,8 +16,8 @@ func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	if _, err := c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil {
 		return nil, err
 	}
-	figures, err := confirm(ctx, c, (*Client).Figures, []uint64{epoch}, func(figures []*pb.Figures) string {
-		books := figures[0].GetBooks()
+	agreed, err := confirm(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
+		books := answer.GetFigures()[0].GetBooks()
 		if !books.GetSettled() {
 			books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
 		}
@@ -27,10 +26,10 @@ func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	if err != nil {
 		return nil, err
 	}
-	return figures[0].GetBooks(), nil
+	return agreed.GetFigures()[0].GetBooks(), nil
 }
 
-// Figures returns the figures of each of some epochs, as one keeper gives them.
+// Figures returns the figures of each of some epochs.
 func (c *Client) Figures(ctx context.Context, epochs []uint64) (figures []*pb.Figures, _ error) {
 	for len(figures) < len(epochs) {
 		rest := epochs[len(figures):]
@@ -54,8 +53,8 @@ func (c *Client) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb
 	})
 }
 
-// Orders yields the operator's orders that were carried out in epochs first to last, oldest first,
-// as one keeper gives them. With last 0 it runs through the open epoch. An error ends it.
+// Orders yields the operator's orders that were carried out in epochs first to last, oldest first.
+// With last 0 it runs through the open epoch. An error ends it.
 func (c *Client) Orders(ctx context.Context, first, last uint64) iter.Seq2[*pb.OrderSummary, error] {
 	return paging.Items((*pb.ListOrdersResponse).GetOrders, func(token string) (*pb.ListOrdersResponse, error) {
 		return c.ListOrders(ctx, &pb.ListOrdersRequest{FirstEpoch: first, LastEpoch: last, PageSize: pageSize, PageToken: token})
@@ -64,5 +63,11 @@ func (c *Client) Orders(ctx context.Context, first, last uint64) iter.Seq2[*pb.O
 
 // ListOrders returns one page of past orders. [Client.Orders] returns all.
 func (c *Client) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
-	return callUnary(ctx, c, r, envelope.Caller.ListOrders)
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListOrdersResponse, error) {
+		page, err := e.unary().ListOrders(ctx, r)
+		if err == nil && !advances(r, page) {
+			return nil, errors.New("its page of orders ends before it begins")
+		}
+		return page, err
+	})
 }

@@ -43,7 +43,7 @@ type mock struct {
 	framed      bool
 	books       books
 	// answer, if set, is given to the look-up that has its type.
-	answer atomic.Pointer[proto.Message]
+	answer atomic.Pointer[func() proto.Message]
 	// refusesAll, if set, is given to every call over Connect.
 	refusesAll atomic.Pointer[pb.Refusal]
 	*wire

@@ -39,6 +39,9 @@ func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderRe
 }
 
 func (m *mock) ListAccounts(context.Context, *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	if answer, is := scripted[*pb.ListAccountsResponse](m); is {
+		return answer, nil
+	}
 	return &pb.ListAccountsResponse{Accounts: []*pb.Account{m.books.payee}}, nil
 }
 

@@ -20,12 +20,12 @@ func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.
 	others, done := c.without(slices.Concat(c.route.shunnedKeepers(), first.by))
 	second := a.hear(asking, others)
 	done()
-	if second.err == nil && steadyPart(first.answer) == steadyPart(second.answer) {
-		if answer, firm := blend([]T{first.answer, second.answer}); firm {
-			return answer, nil
-		}
-	}
-	if second.err == nil || isKeepersRefusal(second.err) {
+	switch {
+	case second.err == nil && proto.Equal(first.answer, asFarAs(first.answer, second.answer)):
+		return first.answer, nil
+	case second.err == nil && proto.Equal(second.answer, asFarAs(second.answer, first.answer)):
+		return second.answer, nil
+	case second.err == nil || isKeepersRefusal(second.err):
 		return wholeAnswers(ask, true).canvass(ctx, c)
 	}
 	if c.options.Unconfirmed != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -38,7 +39,7 @@ func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
 }
 
 func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
-	for name := range moving {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(moving)), maps.Keys(erratic)) {
 		if _, err := protoregistry.GlobalFiles.FindDescriptorByName(name); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -46,11 +47,14 @@ func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
 }
 
 // says has a mock give one answer to every look-up that has that type.
-func (m *mock) says(answer proto.Message) { m.answer.Store(&answer) }
+func (m *mock) says(answer proto.Message) { m.reads(func() proto.Message { return answer }) }
+
+// reads is says for an answer that changes.
+func (m *mock) reads(answer func() proto.Message) { m.answer.Store(&answer) }
 
 func scripted[R proto.Message](m *mock) (answer R, is bool) {
 	if given := m.answer.Load(); given != nil {
-		answer, is = (*given).(R)
+		answer, is = (*given)().(R)
 	}
 	return answer, is
 }

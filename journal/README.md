@@ -454,6 +454,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 96b | [What one faulty keeper can still do](bug-96b-what-one-liar-can-still-do.md) |
 | 96c | [A leader that feigned slowness held posts](bug-96c-a-slow-leader-is-relieved.md) |
 | 96d | [Commands showed one keeper's false answer](bug-96d-look-ups-on-one-word.md) |
+| 96e | [Look-ups gave an answer that never was, or none](bug-96e-an-answer-that-never-was.md) |
 | 98x | [An order needed a way to two keepers](bug-98x-an-order-needed-two-ways.md) |
 | 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
 | 100b | [A lone keeper was named when a second joined](bug-100b-a-lone-keeper-was-named.md) |

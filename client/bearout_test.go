@@ -1,0 +1,226 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func (m *mock) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
+	if answer, is := scripted[*pb.ListFiguresResponse](m); is {
+		return answer, nil
+	}
+	return m.UnimplementedRecordServiceHandler.ListFigures(ctx, r)
+}
+
+func (m *mock) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
+	if answer, is := scripted[*pb.ListOrdersResponse](m); is {
+		return answer, nil
+	}
+	return m.UnimplementedRecordServiceHandler.ListOrders(ctx, r)
+}
+
+func (m *mock) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
+	if answer, is := scripted[*pb.ListStatementResponse](m); is {
+		return answer, nil
+	}
+	return m.UnimplementedRecordServiceHandler.ListStatement(ctx, r)
+}
+
+// keepBusy has the record move on between any two reads of some mocks. Its result reports whether one of them has given an answer.
+func keepBusy(mocks []*mock, stateAt func(entry uint64) proto.Message) (wasGiven func(proto.Message) bool) {
+	var mu sync.Mutex
+	var given []proto.Message
+	for i, m := range mocks {
+		m.delay.Store(int64(i+1) * int64(7*time.Millisecond))
+		m.reads(func() proto.Message {
+			mu.Lock()
+			defer mu.Unlock()
+			given = append(given, stateAt(uint64(100+len(given))))
+			return given[len(given)-1]
+		})
+	}
+	return func(answer proto.Message) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.ContainsFunc(given, func(g proto.Message) bool { return proto.Equal(g, answer) })
+	}
+}
+
+// accountsAt returns 41 accounts. Each entry is an order that moves funds among all but the first.
+func accountsAt(entry uint64) (accounts []*pb.Account) {
+	for i := range 41 {
+		accounts = append(accounts, &pb.Account{Key: []byte{byte(i)}, Balance: 1e6, Earnings: 2e6})
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10 * entry {
+		from, to, amount := accounts[1+random.IntN(40)], accounts[1+random.IntN(40)], 1+random.Uint64N(900)
+		from.Balance -= amount
+		to.Balance += amount
+		from.Nonce, from.LastOrder = from.GetNonce()+1, fmt.Append(nil, random.Uint64())
+	}
+	return accounts
+}
+
+func TestALookUpInABusyRecordGivesOneKeepersWholeAnswer(t *testing.T) {
+	t.Parallel()
+	list := func(n uint64) proto.Message { return &pb.ListAccountsResponse{Accounts: accountsAt(n)[n%100/4%40:]} }
+	figures := func(n uint64) proto.Message {
+		return &pb.ListFiguresResponse{Figures: []*pb.Figures{{Books: &pb.Books{Stamp: int64(n), Totals: &pb.Totals{Credited: n}}}}}
+	}
+	for name, test := range map[string]struct {
+		stateAt func(uint64) proto.Message
+		lookUp  func(context.Context, *Client) (proto.Message, error)
+	}{
+		"accounts": {
+			func(n uint64) proto.Message { return &pb.GetAccountsResponse{Accounts: accountsAt(n)} },
+			func(ctx context.Context, c *Client) (proto.Message, error) {
+				return c.GetAccounts(ctx, new(pb.GetAccountsRequest))
+			},
+		},
+		"two balances": {
+			func(n uint64) proto.Message {
+				return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: n}, {Balance: 1e6 - n}}}
+			},
+			func(ctx context.Context, c *Client) (proto.Message, error) {
+				return c.GetAccounts(ctx, new(pb.GetAccountsRequest))
+			},
+		},
+		"weights": {list, func(ctx context.Context, c *Client) (proto.Message, error) {
+			return c.AllAccounts(ctx, new(pb.ListAccountsRequest))
+		}},
+		"earnings": {list, func(ctx context.Context, c *Client) (proto.Message, error) {
+			return c.AllAccounts(ctx, &pb.ListAccountsRequest{WithEarnings: true})
+		}},
+		"figures": {figures, func(ctx context.Context, c *Client) (proto.Message, error) {
+			return c.ListFigures(ctx, &pb.ListFiguresRequest{Epochs: []uint64{0}})
+		}},
+		"books": {figures, func(ctx context.Context, c *Client) (proto.Message, error) {
+			books, err := c.Books(ctx, 0)
+			return &pb.ListFiguresResponse{Figures: []*pb.Figures{{Books: books}}}, err
+		}},
+		"votes": {
+			func(n uint64) proto.Message {
+				return &pb.GetHostResponse{Host: &pb.HostRecord{Claim: &pb.ClaimRecord{FirstVotes: fmt.Append(nil, n)}}}
+			},
+			func(ctx context.Context, c *Client) (proto.Message, error) {
+				return c.GetHost(ctx, new(pb.GetHostRequest))
+			},
+		},
+		"orders": {
+			func(n uint64) proto.Message {
+				return &pb.ListOrdersResponse{Orders: slices.Repeat([]*pb.OrderSummary{{Epoch: 1}}, int(n))}
+			},
+			func(ctx context.Context, c *Client) (proto.Message, error) {
+				return c.ListOrders(ctx, new(pb.ListOrdersRequest))
+			},
+		},
+		"newest lines": {
+			func(n uint64) proto.Message {
+				page := &pb.ListStatementResponse{NextPageToken: fmt.Sprint("1.", n-20)}
+				for i := range uint64(20) {
+					page.Lines = append(page.Lines, &pb.Line{Epoch: 1, Index: uint32(n - i), Amount: int64((n - i) * 7919 % 101)})
+				}
+				return page
+			},
+			func(ctx context.Context, c *Client) (proto.Message, error) {
+				return c.ListStatement(ctx, new(pb.ListStatementRequest))
+			},
+		},
+	} {
+		for _, up := range []int{5, 3, 2} {
+			t.Run(fmt.Sprint(name, " from ", up), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					t.Cleanup(func() { time.Sleep(time.Hour) })
+					c, first, others := liarFirst(t)
+					for _, m := range others[up-1:] {
+						m.stop()
+					}
+					wasGiven := keepBusy(append(others, first), test.stateAt)
+					for _, asker := range slices.Repeat([]*Client{c, c.Wary()}, 3) {
+						if got, err := test.lookUp(t.Context(), asker); err != nil || !wasGiven(got) {
+							t.Fatalf("the client has %.200s, which no keeper gave (%v)", fmt.Sprint(got), err)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
+	t.Parallel()
+	type accounts = []*pb.Account
+	for name, lie := range map[string]func(accounts) accounts{
+		"a quiet balance raised":  func(a accounts) accounts { a[0].Balance++; return a },
+		"a quiet balance lowered": func(a accounts) accounts { a[0].Balance--; return a },
+		"a busy balance doubled":  func(a accounts) accounts { a[1].Balance *= 2; return a },
+		"a busy balance emptied":  func(a accounts) accounts { a[1].Balance = 0; return a },
+		"a count raised":          func(a accounts) accounts { a[1].Nonce += 1e4; return a },
+		"a quiet hash":            func(a accounts) accounts { a[0].LastOrder = []byte{1}; return a },
+		"an address":              func(a accounts) accounts { a[1].Payee = &pb.Payee{Address: "thief"}; return a },
+		"one left out":            func(a accounts) accounts { return a[1:] },
+		"one twice":               func(a accounts) accounts { return append(a, a[40]) },
+		"one invented":            func(a accounts) accounts { return append(a, &pb.Account{Key: []byte{99}}) },
+		"two swapped":             func(a accounts) accounts { a[0], a[1] = a[1], a[0]; return a },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Hour) })
+				c, liar, sound := liarFirst(t)
+				wasGiven := keepBusy(sound, func(n uint64) proto.Message { return &pb.ListAccountsResponse{Accounts: accountsAt(n)} })
+				liar.reads(func() proto.Message {
+					truth, _ := scripted[*pb.ListAccountsResponse](sound[0])
+					return &pb.ListAccountsResponse{Accounts: lie(proto.CloneOf(truth).GetAccounts())}
+				})
+				for down, next := range sound {
+					got, err := c.Wary().AllAccounts(t.Context(), new(pb.ListAccountsRequest))
+					if mayFail := down == len(sound)-1; err == nil && !wasGiven(got) || err != nil && !mayFail {
+						t.Errorf("with %d down, the client has %.200s (%v)", down, fmt.Sprint(got), err)
+					}
+					next.stop()
+				}
+			})
+		})
+	}
+}
+
+func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		for _, m := range others[1:] {
+			m.stop()
+		}
+		orders := func(token string, count int) *pb.ListOrdersResponse {
+			return &pb.ListOrdersResponse{Orders: []*pb.OrderSummary{{Epoch: 1}, {Epoch: 3}, {Epoch: 3}}[:count], NextPageToken: token}
+		}
+		figures := []*pb.Figures{{Accepted: 1}, {Accepted: 2}}
+		for _, pair := range [][2]*mock{{first, others[0]}, {others[0], first}} {
+			quick, slow := pair[0], pair[1]
+			quick.says(orders("", 3))
+			for page, isTrue := range map[*pb.ListOrdersResponse]bool{
+				orders("2.0", 1): true, orders("3.0", 1): true, orders("4.0", 3): true,
+				orders("4.0", 1): false, orders("3.1", 1): false, orders("1.0", 0): false, orders("", 1): false, orders("x", 0): false,
+			} {
+				slow.says(page)
+				if got, err := c.ListOrders(t.Context(), new(pb.ListOrdersRequest)); proto.Equal(got, page) != isTrue {
+					t.Errorf("one keeper gives %v, and the client has %v (%v)", page, got, err)
+				}
+			}
+			quick.says(&pb.ListFiguresResponse{Figures: figures})
+			slow.says(&pb.ListFiguresResponse{Figures: figures[:1]})
+			if got, err := c.ListFigures(t.Context(), &pb.ListFiguresRequest{Epochs: []uint64{1, 2}}); len(got.GetFigures()) != 1 {
+				t.Errorf("the client has the figures %v (%v)", got, err)
+			}
+		}
+	})
+}

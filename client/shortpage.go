@@ -1,0 +1,52 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// A keeper ends a page of figures or orders early if its reads take long, so sound keepers give pages of different lengths.
+
+// asFarAs returns an answer as it would be if it ended as early as a page does. Any other kind of answer stays as it is.
+func asFarAs(page, answer proto.Message) proto.Message {
+	switch short := page.(type) {
+	case *pb.ListFiguresResponse:
+		figures := answer.(*pb.ListFiguresResponse).GetFigures()
+		return &pb.ListFiguresResponse{Figures: figures[:min(len(figures), len(short.GetFigures()))]}
+	case *pb.ListOrdersResponse:
+		long := answer.(*pb.ListOrdersResponse)
+		end, _ := placeOf(short.GetNextPageToken())
+		if further, _ := placeOf(long.GetNextPageToken()); end < further && end%placesAnEpoch == 0 {
+			isLater := func(o *pb.OrderSummary) bool { return o.GetEpoch() >= end/placesAnEpoch }
+			return &pb.ListOrdersResponse{Orders: slices.DeleteFunc(slices.Clone(long.GetOrders()), isLater), NextPageToken: short.GetNextPageToken()}
+		}
+	}
+	return answer
+}
+
+const placesAnEpoch = 1 << 32
+
+// placeOf numbers the tokens that end pages of orders and of statements, by epoch and index. The end of a list comes last.
+func placeOf(token string) (place uint64, valid bool) {
+	const form = "%d.%d"
+	if token == "" {
+		return math.MaxUint64, true
+	}
+	var epoch, index uint32
+	if _, err := fmt.Sscanf(token, form, &epoch, &index); err != nil || token != fmt.Sprintf(form, epoch, index) {
+		return 0, false
+	}
+	return uint64(epoch)*placesAnEpoch + uint64(index), true
+}
+
+// advances reports whether a page of orders ends after the place at which it was to begin.
+func advances(r *pb.ListOrdersRequest, page *pb.ListOrdersResponse) bool {
+	from, _ := placeOf(r.GetPageToken())
+	end, _ := placeOf(page.GetNextPageToken())
+	return end > max(r.GetFirstEpoch(), 1)*placesAnEpoch && (r.GetPageToken() == "" || end > from)
+}
