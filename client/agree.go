@@ -25,6 +25,8 @@ const (
 	loneWait = 3 * time.Second
 	// keptOpinions is how many of a keeper's answers to a look-up can be matched. Keepers that are unequally far never read at one moment.
 	keptOpinions = 3
+	// leastRounds is how often a keeper that answers is asked, however short the client's patience. That is for outages, and a busy record is none.
+	leastRounds = 2 * keptOpinions
 )
 
 // agreement is a question to which several keepers must give the same answer. journal/payouts-on-four-keepers.md has the reasons.
@@ -173,7 +175,7 @@ func (t *tally[T]) begin(ctx context.Context, keeper *pb.Keeper, reach func(*pb.
 // keepAsking asks one keeper until ctx ends, or the client's patience does.
 func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func(*pb.Keeper) *Client) {
 	giveUpAt := time.Now().Add(t.patience)
-	for pauses := retry.Doubling(hedge.LeastDelay, time.Second); ; {
+	for pauses, round := retry.Doubling(hedge.LeastDelay, time.Second), 1; ; round++ {
 		way := reach(keeper)
 		o := opinion[T]{keeper: keeper.GetId(), carried: way.isCarried()}
 		o.answer, o.err = t.ask(ctx, way)
@@ -182,7 +184,7 @@ func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func
 		} else {
 			o.gist = pb.ReasonOf(o.err).String()
 		}
-		o.last = o.err == nil && !t.lookUp || time.Now().After(giveUpAt)
+		o.last = o.err == nil && !t.lookUp || time.Now().After(giveUpAt) && (o.err != nil || round >= leastRounds)
 		select {
 		case t.opinions <- o:
 		case <-ctx.Done():

@@ -224,3 +224,11 @@ func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {
 		}
 	})
 }
+
+func TestALookUpInABusyRecordNeedsNoPatience(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		keepBusy(append(others, first), func(n uint64) proto.Message { return &pb.GetAccountsResponse{Accounts: accountsAt(n)} })
+		must[*pb.GetAccountsResponse](t)(c.Share(Options{Patience: time.Nanosecond}).GetAccounts(t.Context(), new(pb.GetAccountsRequest)))
+	})
+}

@@ -46,8 +46,6 @@ func (c *Client) nobodyDenies(ctx context.Context, keeper uint64, bearsOut func(
 	if len(statuses) > 0 || ctx.Err() != nil {
 		return slices.ContainsFunc(statuses, bearsOut)
 	}
-	if c.options.Unconfirmed != nil {
-		c.options.Unconfirmed(keeper)
-	}
+	c.noteUnconfirmed(keeper)
 	return true
 }

@@ -33,7 +33,7 @@ func (t *tally[T]) outcome(rosters ...[]*pb.Keeper) (agreed opinion[T], found, f
 func (t *tally[T]) byLikeOpinions(o opinion[T], keepers []*pb.Keeper) (doubt float64, borneOut bool) {
 	alike := t.othersSay(o, keepers, o.isLike)
 	switch {
-	case 1+len(alike) < t.needed(len(keepers), o.err):
+	case !o.counts() || 1+len(alike) < t.needed(len(keepers), o.err):
 		return 0, false
 	case o.err != nil || t.moving == nil || len(alike) == 0:
 		return 0, true

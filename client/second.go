@@ -3,11 +3,15 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
 
-// seconded makes a look-up, and repeats it at one more keeper. If the answers differ, all keepers are asked until two agree.
+// secondWait is how much longer than the first keeper the second may take, before all are asked.
+const secondWait = 500 * time.Millisecond
+
+// seconded makes a look-up, and repeats it at one more keeper. If that differs or is late, all keepers are asked until two agree.
 // One's word stands only if no other answers, so that settled epochs can be read while only one is up.
 func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
 	a := appeal[T]{ask: ask, shownAfter: loneWait}
@@ -15,7 +19,7 @@ func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.
 	if first.err != nil || len(first.by) == 0 || c.isAlone() {
 		return first.answer, first.err
 	}
-	asking, cancel := context.WithTimeout(ctx, loneWait+2*first.took)
+	asking, cancel := context.WithTimeout(ctx, secondWait+first.took)
 	defer cancel()
 	others, done := c.without(slices.Concat(c.route.shunnedKeepers(), first.by))
 	second := a.hear(asking, others)
@@ -25,11 +29,23 @@ func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.
 		return first.answer, nil
 	case second.err == nil && proto.Equal(second.answer, asFarAs(second.answer, first.answer)):
 		return second.answer, nil
-	case second.err == nil || isKeepersRefusal(second.err):
-		return wholeAnswers(ask, true).canvass(ctx, c)
+	case second.err == nil || isKeepersRefusal(second.err) || asking.Err() != nil:
+		all, start := wholeAnswers(ask, true), time.Now()
+		all.lone = func(_ context.Context, keeper uint64, _ T) bool {
+			if time.Since(start) < 2*first.took {
+				return false
+			}
+			c.noteUnconfirmed(keeper)
+			return true
+		}
+		return all.canvass(ctx, c)
 	}
-	if c.options.Unconfirmed != nil {
-		c.options.Unconfirmed(first.by[0])
-	}
+	c.noteUnconfirmed(first.by[0])
 	return first.answer, nil
+}
+
+func (c *Client) noteUnconfirmed(keeper uint64) {
+	if c.options.Unconfirmed != nil {
+		c.options.Unconfirmed(keeper)
+	}
 }

@@ -327,3 +327,27 @@ func TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier(t *testing.T) {
 		})
 	}
 }
+
+func TestKeepersThatHangLeaveNoLookUpToOneKeepersWord(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, others := liarFirst(t)
+		liar.says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 9}})
+		for i, m := range others {
+			m.says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 1}})
+			m.paused.Store(i < 2)
+		}
+		var warnings int
+		c = c.Share(Options{Unconfirmed: func(uint64) { warnings++ }})
+		ctx, cancel := context.WithTimeout(t.Context(), loneWait/2)
+		defer cancel()
+		if got, err := c.GetEpoch(ctx, new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 1 || warnings > 0 {
+			t.Errorf("with two keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
+		}
+		for _, m := range others {
+			m.paused.Store(true)
+		}
+		if got, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 9 || warnings != 1 {
+			t.Errorf("with four keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
+		}
+	})
+}

@@ -443,6 +443,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 88a | [One message killed keepers or hosts](bug-88a-small-messages-decoded-large.md) |
 | 88b | [Tiny proofs used up a keeper's open files](bug-88b-proofs-used-up-open-files.md) |
 | 88c | [One keeper filled the others' disks](bug-88c-one-keeper-filled-disks.md) |
+| 88x | [Refused orders used up sound keepers' rations](bug-88x-refused-orders-used-up-rations.md) |
 | 90a | [A vouched majority could not pass on an old snapshot](bug-90a-an-old-snapshot-had-no-cosigner.md) |
 | 90b | [A keeper that missed a removal refused its leader](bug-90b-a-missed-removal.md) |
 | 90c | [A successor never heard of the keeper that it replaced](bug-90c-a-successor-never-filled.md) |
@@ -455,6 +456,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 96c | [A leader that feigned slowness held posts](bug-96c-a-slow-leader-is-relieved.md) |
 | 96d | [Commands showed one keeper's false answer](bug-96d-look-ups-on-one-word.md) |
 | 96e | [Look-ups gave an answer that never was, or none](bug-96e-an-answer-that-never-was.md) |
+| 96f | [Two hung keepers left a look-up to one keeper's word](bug-96f-hung-keepers-left-one-word.md) |
 | 98x | [An order needed a way to two keepers](bug-98x-an-order-needed-two-ways.md) |
 | 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
 | 100b | [A lone keeper was named when a second joined](bug-100b-a-lone-keeper-was-named.md) |

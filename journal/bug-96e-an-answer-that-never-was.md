@@ -1,8 +1,8 @@
 # Look-ups gave an answer that never was, or none
 
-**Found by** a model tester, at 8b4c0e86. A model that then read that commit found the look-ups that failed.
+**Found by** two model testers at 8b4c0e86, and a model that then read that commit.
 
-**How it showed.** While orders moved funds among four accounts, 29 of 7,417 answers of `GetAccounts` had a sum that the accounts never had. In tests, a busy record also failed lists of earnings, orders, lines and votes, and the open epoch's books. So did two keepers that ended a page of orders or figures at different places.
+**How it showed.** While orders moved funds among four accounts, 29 of 7,417 answers of `GetAccounts` had a sum that the accounts never had. While votes arrived, 5 of 58 views of the explorer said "No quorum". In tests, a busy record also failed lists of earnings, orders, lines and votes, and the open epoch's books. So did two keepers that ended a page of orders or figures at different places.
 
 **Cause.** Where keepers differed, the client took the second highest value of each number, each by itself. All other fields had to be equal, which they need never be.
 
@@ -12,7 +12,7 @@
 2. From the second round on, each part may be that of any other keeper's answer, and each number may lie between theirs. Accounts and lines are matched by what they are, not by place.
 3. From the third round on, the answer with the least doubt is taken. Funds go both ways, so those that others show changing may lie outside their values, in all by no more than those differ. A hash or a list of votes that they show changing may be any.
 
-A date may be lower than all others', and never higher. A page that ends early is compared as far as it goes.
+A date may be lower than all others', and never higher. A page that ends early is compared as far as it goes. Keepers that answer get six rounds, however short the patience.
 
 | option | why not |
 | --- | --- |
@@ -24,4 +24,4 @@ A date may be lower than all others', and never higher. A page that ends early i
 
 **What stays.** While an answer changes, a faulty keeper can make up one within those bounds. The others' answers would be the same if it were true. Lists for payouts, and `Identify`, still pass at once if two keepers give the same payees and amounts: their other fields are one keeper's.
 
-**Tests.** `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` and `TestPagesThatEndEarlyAgreeAsFarAsTheyGo` fail without the fix.
+**Tests.** `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestALookUpInABusyRecordNeedsNoPatience`, `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` and `TestPagesThatEndEarlyAgreeAsFarAsTheyGo` fail without the fix.
