@@ -40,7 +40,7 @@ It says when the funds will be free, and returns once they are. It is safe to
 interrupt and to repeat. The key stays out until 'assay host join'.`,
 		Args: cobra.NoArgs,
 	}
-	atOnce := cmd.Flags().Bool("now", false, "leave in the open epoch, and return at once")
+	atOnce := cmd.Flags().Bool("now", false, "return once the goodbye is on the record")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -139,30 +139,43 @@ func (l leaver) watch(ctx context.Context, afterRevision uint64) (*pb.WatchRespo
 	return now, host.CheckSigner(l.signer, now.GetStanding().GetAccount())
 }
 
-// leaveAtOnce says goodbye in the open epoch.
-func (l leaver) leaveAtOnce(ctx context.Context) error {
+// awaitLastClaim returns once no claim of the host can be to come, since none would count after a goodbye.
+func (l leaver) awaitLastClaim(ctx context.Context) (*pb.WatchResponse, error) {
 	now, err := l.watch(ctx, 0)
+	if err != nil || now.GetEpoch().GetSeal() != nil {
+		return now, err
+	}
+	departure := host.DepartureOf(now)
+	switch {
+	case departure.Done && departure.ClaimMayLand:
+		fmt.Fprint(l.out, claimMayLand)
+	case host.BeganIn(l.dir) == departure.Epoch:
+		if running, err := l.isRunning(); !running {
+			return now, err
+		}
+		fmt.Fprintln(l.out, "The host is at work, so the goodbye waits until the epoch is sealed.")
+	default:
+		return now, nil
+	}
+	for err == nil && now.GetEpoch().GetNumber() == departure.Epoch && now.GetEpoch().GetSeal() == nil {
+		now, err = l.watch(ctx, now.GetEpoch().GetRevision())
+	}
+	return now, err
+}
+
+// leaveAtOnce returns once the key's goodbye is on the record, or it has left.
+func (l leaver) leaveAtOnce(ctx context.Context) error {
+	now, err := l.awaitLastClaim(ctx)
 	if err != nil {
 		return err
 	}
 	departure := host.DepartureOf(now)
-	if departure.Done && departure.ClaimMayLand {
-		fmt.Fprint(l.out, claimMayLand, "Keep the host running, and repeat this command after the seal.\n", joinAgain)
-		return nil
-	}
 	if departure.Done {
 		l.printGone(now)
 		return nil
 	}
-	// After a goodbye no new claim counts, so a host that is at work says it itself, at the seal.
-	atWork := now.GetEpoch().GetSeal() == nil && host.BeganIn(l.dir) == departure.Epoch
-	if atWork {
-		atWork, err = l.isRunning()
-	}
-	if !atWork {
-		goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch})
-		_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
-	}
+	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch})
+	_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
 		return l.leaveAtOnce(ctx)
 	}

@@ -53,6 +53,7 @@ func (t *term) claim(working context.Context) {
 	if err != nil {
 		return
 	}
+	t.host.keepModule(t.ctx, params.GetPuzzle())
 	c := &claimant{
 		term: t,
 		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -64,9 +65,18 @@ func (t *term) explainClass(v *view) {
 }
 
 // savedAs returns what a claim's saved outputs are filed under. The same job has other outputs in another class.
-func (c *claimant) savedAs() puzzle.Job {
-	if c.class == protocol.MainClass {
+func (c *claimant) savedAs(class string) puzzle.Job {
+	if class == protocol.MainClass {
 		return c.work.job
 	}
-	return canon.New("saved-outputs").Text(c.class).SumAfter(c.work.job[:])
+	return canon.New("saved-outputs").Text(class).SumAfter(c.work.job[:])
+}
+
+// savedInOtherClasses returns what they would be filed under in each other class of the epoch.
+func (c *claimant) savedInOtherClasses() []puzzle.Job {
+	jobs := []puzzle.Job{c.savedAs(protocol.MainClass)}
+	for _, class := range c.epoch.GetClasses() {
+		jobs = append(jobs, c.savedAs(class.GetName()))
+	}
+	return slices.DeleteFunc(jobs, func(job puzzle.Job) bool { return job == c.savedAs(c.class) })
 }

@@ -78,6 +78,23 @@ func TestAHostThatRestartsInAnotherClassStillOpensItsClaim(t *testing.T) {
 	})
 }
 
+func TestARestartInAnotherClassKeepsTheClaimsOutputsThroughALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := recordWithClasses(t), memdisk.New()
+		r.settle()
+		plan := Plan{Target: 400_000, Work: slowWork}
+		first := r.start(0, plan, oneCore, onDisk(dir))
+		e := r.until(claimed)
+		first.stop()
+		go r.outage(millis(e.GetParams().GetWorkMs() / 2))
+		synctest.Wait()
+		second := r.start(0, plan, oneCore, toldToWorkIn("gpu"), onDisk(dir))
+		r.wantAcceptedIn(protocol.MainClass, 0)
+		second.log.want(t, "works on its saved challenge")
+		second.log.want(t, "read the saved outputs")
+	})
+}
+
 func TestOutputsSavedInOneClassAreNotClaimedInAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := recordWithClasses(t), memdisk.New()

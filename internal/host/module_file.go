@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // A saved challenge is of no use without its module, so the folder has the open epoch's and the last that was fetched.
@@ -41,6 +42,13 @@ func (h *Host) module(ctx context.Context, kind string) ([]byte, error) {
 		h.modules.submit(h.life, func() error { return h.saveModule(kind, binary) })
 	}
 	return binary, err
+}
+
+// keepModule fetches a loaded module again if the folder lacks it, as one stays compiled after its file is removed.
+func (h *Host) keepModule(ctx context.Context, kind string) {
+	if h.config.Dir != nil && puzzle.IsModule(kind) {
+		h.running.Go(func() { _, _ = h.module(ctx, kind) }) // the next claim tries again
+	}
 }
 
 func (h *Host) saveModule(kind string, binary []byte) error {

@@ -177,6 +177,25 @@ func TestAHostKeepsItsModuleForARestartInAnOutage(t *testing.T) {
 	})
 }
 
+func TestAHostKeepsAModuleThatWasCompiledBefore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		module, dir, spy := unseenModule(), memdisk.New(), new(moduleSpy)
+		r, name := moduleRecord(t, module, 1), moduleFile(puzzle.ModuleKind(module))
+		r.start(0, honest, onDisk(dir), spy.install)
+		r.until(sealed)
+		if err := dir.Remove(name); err != nil {
+			t.Fatal(err)
+		}
+		spy.asked.Store(0)
+		for range 3 {
+			r.wantPaid(r.settle(), 0, testScore)
+		}
+		if kept, _ := disk.ReadFile(dir, name); !slices.Equal(kept, module) || spy.asked.Load() != 1 {
+			t.Errorf("the folder has %d of the module's %d bytes, after %d more requests", len(kept), len(module), spy.asked.Load())
+		}
+	})
+}
+
 func saveModuleAs(t *testing.T, dir disk.FS, named, content []byte) {
 	if err := disk.WriteFile(dir, moduleFile(puzzle.ModuleKind(named)), content); err != nil {
 		t.Fatal(err)

@@ -1,6 +1,11 @@
 package host
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/puzzle"
+)
 
 // readPatience is how long a new process waits for its folder before it works without it.
 const readPatience = time.Second
@@ -28,6 +33,7 @@ func (c *claimant) resumeClaim(v *view) {
 		return
 	}
 	c.sawRecord = true
+	c.saved = c.adopted // a save may have given way to another class's outputs
 	c.host.resumed.Store(true)
 	score := v.standing.GetScore()
 	c.sent = score
@@ -56,7 +62,7 @@ func (c *claimant) awaitRestoring(stop <-chan struct{}) {
 func (c *claimant) restore() *outputs {
 	c.host.readLeaving()
 	saved := c.newOutputs()
-	err := saved.load(c.host.config.Dir, c.savedAs())
+	err := saved.load(c.host.config.Dir, c.savedAs(c.class))
 	if err != nil {
 		c.log.Error("cannot read the saved outputs", "why", err,
 			"advice", "The host computes them again. Check the disk.")
@@ -80,11 +86,21 @@ func (c *claimant) adopt(saved *outputs) {
 // save writes the outputs to disk in the background, so that a restart need not compute them again.
 // A file that is still being read may hold more, so it is left as it is.
 func (c *claimant) save() {
-	dir, job := c.host.config.Dir, c.savedAs()
+	dir, job := c.host.config.Dir, c.savedAs(c.class)
 	if dir == nil || c.restoring != nil || c.outputs.units() <= c.saved {
 		return
 	}
 	c.saved, c.savedAt = c.outputs.units(), time.Now()
 	body := c.outputs.body()
-	c.host.outputs.submit(c.ctx, func() error { return saveOutputs(dir, job, body) })
+	// Until a keeper has answered, the key may turn out to have its claim in another class.
+	var spared []puzzle.Job
+	if c.inherited && !c.sawRecord {
+		spared = c.savedInOtherClasses()
+	}
+	c.host.outputs.submit(c.ctx, func() error {
+		if len(spared) > 0 && slices.Contains(spared, savedJob(dir)) {
+			return nil
+		}
+		return saveOutputs(dir, job, body)
+	})
 }

@@ -51,6 +51,15 @@ func saveOutputs(dir disk.FS, job puzzle.Job, body [][]byte) error {
 	return draft.Commit(outputsFile)
 }
 
+// savedJob returns the job that the outputs file names. If it cannot be read, that is none that exists.
+func savedJob(dir disk.FS) (job puzzle.Job) {
+	if file, err := dir.Open(outputsFile); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(job[:], int64(len(outputsFormat)))
+	}
+	return job
+}
+
 // load fills empty outputs with what was saved for the job, which may be nothing. After an error they are void.
 func (o *outputs) load(dir disk.FS, job puzzle.Job) error {
 	file, err := dir.Open(outputsFile)
