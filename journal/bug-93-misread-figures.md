@@ -7,6 +7,7 @@ Model testers found these on real processes.
 | `b,$ 1,200,70` credited 200. | Only bare digits, or a few signs, were doubted. | A row that has a whole amount in both readings needs `--total`. | `TestARowThatHasAnAmountInBothReadingsNeedsATotal` |
 | A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. | `TestASubtotalIsDoubtedUnderAnyName` |
 | A fleet's row `Total` was looked up as a machine. | Only the list of hosts knew such labels. | The fleet's reader refuses them too, and says how to name a machine that is called so. | `TestAFleetsTotalsRowIsNoMachine` |
+| Two ditto marks in a column of remarks dropped the rows between them. | By the CSV standard they are one cell. | A quote mark that stands alone may not start a cell with a line break and a separator. | `TestDittoMarksSwallowNoRows` |
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
 
 **Cost.** More sound files need a total. A list of hosts doubts a number after any currency's code or symbol of several letters, as in `b,RM1,200,70`. `b,R1,200,70` is still read by the CSV standard there, since `b,T4,850,72` is ordinary and has the same shape (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`).

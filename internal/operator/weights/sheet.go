@@ -151,6 +151,11 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
+		if slices.ContainsFunc(cells, s.swallowsRows) {
+			line, _ := s.reader.FieldPos(0)
+			s.resumeAfter(line)
+			return record{}, 0, fmt.Errorf("line %d: a quote mark stands alone, and would make one cell of the rows up to the next: delete it", s.above)
+		}
 		id := s.idOf(cells, s.text[from:s.reader.InputOffset()])
 		var untrimmed string
 		if i, found := s.positions["name"]; found && i < len(cells) {
@@ -189,6 +194,13 @@ func (s *sheet) next() (record, int, error) {
 			id: id, allowance: cell("allowance"), newKey: cell("new_key"),
 		}, line, nil
 	}
+}
+
+// swallowsRows reports whether a cell may be rows between two ditto marks.
+func (s *sheet) swallowsRows(cell string) bool {
+	first, _, broken := strings.Cut(cell, "\n")
+	first, _, _ = strings.Cut(first, string(s.reader.Comma))
+	return broken && strings.TrimSpace(first) == "" && strings.ContainsRune(cell, s.reader.Comma)
 }
 
 // idOf returns a row's ID. Spaces around it are part of it only within quotes. text is the row as it is in the file.
