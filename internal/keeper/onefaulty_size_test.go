@@ -99,13 +99,14 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 	}
 }
 
+// It runs alone, since its entries starve the keepers of other tests, and each new leader has a ration to give.
 func TestOneFaultyKeepersRulingsStopAtItsRation(t *testing.T) {
-	f := newOneFaulty(t)
-	const batches, batchBytes, rationBytes = 11, 7 << 20, 64 << 20
+	f := startOneFaulty(t)
+	// A smaller batch could go in a plea. Under the race detector, a larger one stalls the leader into an election.
+	const batches, batchBytes, rationBytes, refillBytes = 39, 2 << 20, 64 << 20, 2 << 20
 	for i := range uint32(batches) {
 		f.propose(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
-		// Less than a batch is left of the ration in the end, and time would take minutes to make up for that.
-		if size := f.loggedBytes(i); size > rationBytes+batchBytes/2 {
+		if size := f.loggedBytes(i); size > rationBytes+refillBytes {
 			t.Fatalf("the log took %d bytes of one keeper's malformed rulings", size)
 		}
 	}
