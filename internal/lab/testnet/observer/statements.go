@@ -1,13 +1,16 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -39,17 +42,35 @@ func (o *observer) readStatements(ctx context.Context, keys []protocol.Key) erro
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(accountReaders)
 	for _, host := range hosts {
-		group.Go(func() error {
-			read := &history.StatementRead{Host: host, Whole: true}
-			for line, err := range o.Client.Statement(ctx, hex.EncodeToString(host), 0, 0) {
-				if err != nil {
-					return fmt.Errorf("read a statement: %w", err)
-				}
-				read.Lines = append(read.Lines, line)
-			}
-			o.record.Write(&history.Event{AtUs: o.record.Now(), Epoch: o.Scenario.Epochs, Kind: &history.Event_StatementRead{StatementRead: read}})
-			return nil
-		})
+		group.Go(func() error { return o.readStatement(ctx, host) })
 	}
 	return group.Wait()
+}
+
+// readStatement records a host's whole statement. If keepers contradict each other, it records each one's, for the checker to judge.
+func (o *observer) readStatement(ctx context.Context, host []byte) error {
+	_, failure := o.readStatementAt(ctx, o.Client, 0, host)
+	if failure == nil {
+		return nil
+	}
+	var first *history.StatementRead
+	for _, k := range o.Client.Keepers() {
+		read, err := o.readStatementAt(ctx, o.Client.At(k.GetId()), k.GetId(), host)
+		if first = cmp.Or(first, read); err == nil && !proto.Equal(first, read) {
+			failure = nil
+		}
+	}
+	return failure
+}
+
+func (o *observer) readStatementAt(ctx context.Context, c *client.Client, keeper uint64, host []byte) (*history.StatementRead, error) {
+	read := &history.StatementRead{Host: host, Whole: true}
+	for line, err := range c.Statement(ctx, hex.EncodeToString(host), 0, 0) {
+		if err != nil {
+			return nil, fmt.Errorf("read a statement: %w", err)
+		}
+		read.Lines = append(read.Lines, line)
+	}
+	o.record.Write(&history.Event{AtUs: o.record.Now(), Epoch: o.Scenario.Epochs, Keeper: keeper, Kind: &history.Event_StatementRead{StatementRead: read}})
+	return read, nil
 }
