@@ -48,7 +48,7 @@ Only L10 showed a bug in the product: a list of hosts with `RM1,200,70` before i
 | L30 | the check of heartbeats | restored | A keeper may vouch for no time before it was first ready, by the log's stamps and whatever its clock says. That catches service that is claimed only in a recovery with a wrong clock. The step back of time was read as strict. |
 | L31 | the subtler bug against P9 | restored | It is planted in the simulation, where `TestAnEpochWaitsForKeepersThatRuleLate` catches it. |
 | L32 | a second committee | replaced earlier | `TestSlowKeepersCallSecondCommitteesBesideFaults` |
-| L33 | slow and deaf followers | not reached | Only tests in virtual time play them. |
+| L33 | slow and deaf followers | half restored | On real processes the slow follower's case passes. The deaf one's still [runs out of time](bug-98x-an-order-needed-two-ways.md). |
 | L34 | P5 | restored | See above. |
 | L35 | a deadline that moves by under 1 s | restored | A move of 1 ms needs the log, which is then read at any size. P2's doctored history moves it by 1 ms. A run of 1,050 hosts kept P2. |
 | L36 | a faulty keeper's word | cannot be | No promise covers what it says. P11 judges what comes of it. |

@@ -638,6 +638,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 | Instructions in the ledger's tests and the simulation | Under rules 6 they are all dated. Two tests and the verifier's invented markets play undated ones. |
 | `TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork` | It is stricter for seed 72. But CI plays none of seeds 51, 56 and 62, which lost pay. |
 | L21, L23, L24 and L41 of [bug 108](bug-108-loosened-tests.md) | They are tighter than at 66e0f594, and still looser than at first, as their rows say. L15's full scenario was not played. |
+| L33 | The reader ran both cases once. `slow_follower_stalls_the_log` passed. `deaf_follower_pins_the_log` ran out of its 200 s on four cores, so a test in virtual time still stands for it. |
 
 **As strict, or stricter.**
 
