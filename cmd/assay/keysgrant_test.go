@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // newKeyFile makes a key, and returns its file and its public half.
@@ -82,6 +83,20 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 	many := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", 2200))
 	expectOn(t, c, creditCommand(), exitBadInput, "2210 rows a day", "--id", "many", "--csv", many, "--operator-key", file)
 	expectOn(t, c, keysCommand(), 0, "a quota of 9000 rows", "grant", key, "--may", "hold", "--quota", "9000")
+}
+
+func TestTheLongestIDHasASpare(t *testing.T) {
+	t.Parallel()
+	c, id := keepertest.New(t, keepertest.Options{}), strings.Repeat("x", protocol.MaxNameSize)
+	file, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit", "--limit", "2")
+	expectOn(t, c, creditCommand(), 0, "", "--id", id, "host-0", "1", "--operator-key", file)
+	for range 2 {
+		expectOn(t, c, debitCommand(), 0, "", "--id", id, "host-1", "7")
+	}
+	if lines := expectOn(t, c, statementCommand(), 0, "", "host-1", "--order", id, "--json"); strings.Count(lines, "(debit ") != 1 {
+		t.Errorf("the debits are %s", lines)
+	}
 }
 
 func TestALeaseByAKeyWithNoRightIsNotRefusedForGood(t *testing.T) {

@@ -32,6 +32,8 @@ type Start struct {
 	Module   []byte
 	Accounts []*pb.Account
 	orders   []*pb.PastOrder
+	// formerGrants has what keys spent in the last network.
+	formerGrants []*pb.Grant
 	// payoutDelayMs is the last network's.
 	payoutDelayMs uint64
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
@@ -72,6 +74,9 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	s.rules = max(last.GetVersion(), protocol.Version5)
 	s.classes = last.GetClasses()
 	s.payoutDelayMs = last.GetPayoutDelayMs()
+	if s.rules >= protocol.Version6 {
+		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
+	}
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
@@ -101,7 +106,9 @@ func renumbered(absence *pb.Absence, open uint64) *pb.Absence {
 
 // inherited returns another network's order as a new one keeps it. None of its own epochs has the order, so its epoch is 0.
 func inherited(o *pb.PastOrder) *pb.PastOrder {
-	return &pb.PastOrder{Id: o.GetId(), ContentHash: o.GetContentHash(), Short: o.GetShort()}
+	o = proto.CloneOf(o)
+	o.Epoch = 0
+	return o
 }
 
 // Genesis returns the first checkpoint, and makes a host's folder under dir
@@ -132,7 +139,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
-	genesis.PayoutDelayMs = s.payoutDelayMs
+	genesis.PayoutDelayMs, genesis.FormerGrants = s.payoutDelayMs, s.formerGrants
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
 	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
 }

@@ -89,7 +89,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	}
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
-		partID, now, err := o.lookUp(ctx, weights.PartID(id, before), direction)
+		partID, now, err := o.lookUp(ctx, id, before, direction)
 		if err != nil {
 			return nil, err
 		}
@@ -129,18 +129,15 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	return parts, nil
 }
 
-// spareSuffix ends the ID of a debit whose own was taken.
-var spareSuffix = regexp.MustCompile(` \(debit [0-9]+\)$`)
-
 // lookUp returns an order's ID, and the record with what was carried out under it. A key that may not debit cannot block a debit
 // by taking its ID: the debit takes the next of a series. IDs stay taken, so every repeat comes to the same one.
-func (o Operator) lookUp(ctx context.Context, given string, direction Direction) (string, *pb.GetSettingsResponse, error) {
-	for id, spare := given, 1; ; spare++ {
+func (o Operator) lookUp(ctx context.Context, given string, before int, direction Direction) (string, *pb.GetSettingsResponse, error) {
+	for taken := 0; ; taken++ {
+		id := weights.SpareID(given, before, taken)
 		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
 		if err != nil || direction == Credit || !now.GetOrder().GetCouldNotDebit() {
 			return id, now, err
 		}
-		id = fmt.Sprintf("%s (debit %d)", given, spare)
 	}
 }
 
@@ -275,12 +272,14 @@ func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
 	}
 }
 
-// IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id.
+// idSuffix finds the numbers that weights.SpareID has added to an ID.
+var idSuffix = regexp.MustCompile(`(?: from row ([0-9]+))?(?: \(debit ([0-9]+)\))?$`)
+
+// IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id, or a spare of either.
 func IsPartOf(orderID, id string) bool {
-	if orderID == id {
-		return true
-	}
-	orderID = spareSuffix.ReplaceAllString(orderID, "")
-	row, err := strconv.Atoi(orderID[strings.LastIndex(orderID, " ")+1:])
-	return orderID == id || err == nil && row > 1 && (row-1)%protocol.MaxTransfers == 0 && orderID == weights.PartID(id, row-1)
+	numbers := idSuffix.FindStringSubmatch(strings.TrimPrefix(orderID, id))
+	row, _ := strconv.Atoi(numbers[1])
+	taken, _ := strconv.Atoi(numbers[2])
+	before := max(row-1, 0)
+	return before%protocol.MaxTransfers == 0 && orderID == weights.SpareID(id, before, taken)
 }

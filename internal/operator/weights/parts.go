@@ -28,12 +28,18 @@ func HasLaterPart(order *pb.Order) bool {
 
 // PartID returns the order ID of the part that follows the given number of rows.
 // The record knows by these IDs what has been paid, so they must never change.
-func PartID(id string, before int) string {
-	if before == 0 {
-		return id
+func PartID(id string, before int) string { return SpareID(id, before, 0) }
+
+// SpareID returns the ID that a part of a debit has once the given number of its IDs are taken.
+func SpareID(id string, before, taken int) string {
+	var suffix string
+	if before > 0 {
+		suffix = fmt.Sprintf(" from row %d", before+1)
 	}
-	suffix := fmt.Sprintf(" from row %d", before+1)
-	if len(id)+len(suffix) > protocol.MaxNameSize {
+	if taken > 0 {
+		suffix += fmt.Sprintf(" (debit %d)", taken)
+	}
+	if suffix != "" && len(id)+len(suffix) > protocol.MaxNameSize {
 		return fmt.Sprintf("%x%s", sha256.Sum256([]byte(id)), suffix)
 	}
 	return id + suffix
