@@ -613,6 +613,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 103 | [Outages in a row cost a host with hooks its pay](bug-103s-outages-in-a-row.md) |
 | 103 | [An order with `at_once` took back the time that an outage had added](bug-103t-at-once-took-time-back.md) |
 | 91 | [Refused and older orders counted later](bug-91r-one-rule-of-cutoffs.md) |
+| 91 | [A goodbye's copy ended a later allowance](bug-91u-a-goodbyes-copy.md) |
 | 92 | [A debit by hand left a withdrawal or a hold behind](bug-92r-debits-of-the-deposit.md) |
 | 97 | [Cheats did better than the stated odds and costs](bug-97r-odds-and-costs.md) |
 | 84 | [The documented payout debited hosts and never paid them](bug-84-debited-and-never-paid.md) |

@@ -9,7 +9,7 @@ Model testers stalled a first try on a link, and let it through after its repeat
 | Nine of nine refused enrolments took the owner's funds later. | An enrolment is dated. Its refusal is logged, or else the order that gives its token voids it. | `TestARefusedEnrolmentNeverCounts` |
 | A closed account was adopted, and paid to another address. | That is refused. | `TestAClosedAccountIsNotAdopted` |
 | A goodbye after a move was taken for a repeat. | It replaces the move. | `TestAGoodbyeAfterAMoveReturnsAMachinesFunds` |
-| A goodbye ended, at the settlement, an allowance that was given after it. This was a tester's lead. | The later in the log stands. Goodbyes have no date, so a copy that comes later still ends it. The funds are then the owner's again. | `TestTheLaterOfAGoodbyeAndAnAllowanceStands` |
+| A goodbye ended, at the settlement, an allowance that was given after it. This was a tester's lead. | The later in the log stands. [A goodbye's copy does not count](bug-91u-a-goodbyes-copy.md). | `TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` |
 | An instruction that lacked an account, a payout delay or the one that it follows counted later in its epoch. This was found by reading. | It is dated, and whatever ends the lack voids it. | `TestARefusedInstructionNeverCounts` |
 | An owner's order about far more machines than it had got `TOO_EARLY`, and counted once they had enrolled. [Another fix](bug-99e-owners-orders-had-no-bound-in-size.md) had brought that in. | Every 16th machine voids the earlier orders that needed it. | `TestAnOrderAboutMachinesThatEnrolLaterStaysRefused` |
 

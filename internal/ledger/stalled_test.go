@@ -75,16 +75,16 @@ func TestAGoodbyeAfterAMoveReturnsAMachinesFunds(t *testing.T) {
 	equal(t, "the machine's funds", protocol.Total(n.AccountOf(h.Public())), 0)
 }
 
-func TestTheLaterOfAGoodbyeAndAnAllowanceStands(t *testing.T) {
+func TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands(t *testing.T) {
 	for _, want := range []uint64{700, 0} {
 		n, o := ownerWithToken(t, 1)
 		h := n.NewHost("machine")
 		accept(t, n.Post(o.EnrolmentCommand(h, "token", "")))
-		accept(t, h.Leave())
-		accept(t, o.Give(&pb.OwnerOrder{Machine: h.Public(), Allowance: new(uint64(700))}))
-		if want == 0 {
+		if want > 0 {
 			accept(t, h.Leave())
 		}
+		accept(t, o.Give(&pb.OwnerOrder{Machine: h.Public(), Allowance: new(uint64(700))}))
+		accept(t, h.Leave())
 		n.Settle()
 		equal(t, "the machine's funds", protocol.Total(n.AccountOf(h.Public())), want)
 	}

@@ -168,8 +168,8 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 			return nil, err
 		}
 	}
-	endsAllowance := h.keepsAllowance() && !g.GetMoves() && s.hasRules6()
-	if a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving && !endsAllowance {
+	endsMove := h.moving && !g.GetMoves() && s.hasRules6()
+	if a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving && !endsMove {
 		return nil, nil
 	}
 	return func(*Ledger) {

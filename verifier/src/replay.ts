@@ -354,13 +354,14 @@ export class Replay {
     const account = books.accounts.get(hex(host));
     const claim = this.pool.claimOf(host);
     const takesPart = account?.weight || account?.allowance || claim;
+    const endsMove = books.rules >= 6 && books.leaving.get(hex(host))?.moves && !goodbye.moves;
     demand(goodbye.moves || goodbye.to === "", "it names a class, and does not move");
     checkPause(goodbye);
     if (epoch !== books.epoch || this.outdated || !mayPost(books, host, goodbye)) return;
     if (goodbye.pauseUntil > 0n) pause(books, goodbye);
     else if (
       takesPart &&
-      (!books.leaving.has(hex(host)) || (books.rules >= 6 && !goodbye.moves)) &&
+      (!books.leaving.has(hex(host)) || endsMove) &&
       (!goodbye.moves || mayMove(books, claim ?? account, goodbye.to))
     ) {
       books.leaving.set(hex(host), goodbye);
