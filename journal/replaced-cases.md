@@ -630,7 +630,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 
 | test | how |
 | --- | --- |
-| `TestOneFaultyKeepersRulingsStopAtItsRation` | The known issue wanted under 8 MiB logged, and this allows 67.5. It shows that the growth is bounded, not that junk is refused. |
+| `TestOneFaultyKeepersRulingsStopAtItsRation` | The known issue wanted under 8 MiB logged, and this allows 66. After it failed, its batches also went from 7 MiB to 2, so that they start no election. Each new leader has a new ration to give, so it shows a bound only under one leader. |
 | The successors of `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` | The old test still fails in both halves. The small quota and the spare ID are the command's, so a program of one's own gets neither by default. |
 | `TestNoOtherKeyRunsAnOperatorsCommand` | It forgives a move of the times by exactly a late challenge or an outage, and then the revision too. No order sets either figure. |
 | `TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem` | It has the same fault, but the rig's usual wait in place of 5 s. |
@@ -648,6 +648,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 - A closed list of backups must withhold the debit. An owner's order about strangers gets a final refusal. Stray commands must name their keeper. Bits are flipped in 20 sorts of message.
 - `TestAColdStartCostsNoPay` has the usual judge, and 0.5% for the worst host.
 - Of bug 108, L7 has its old limits as known issues. L13, L19, L25, L30, L35, L43 and L44 are restored, L25 except under the race detector.
+- If keepers contradict each other on a statement, the observer records each one's, and P4 fails on any difference but the faulty keeper's. `leave --now` must now wait for the seal, as the changelog says.
 - The test of a full pool paces its polls, the large feed's mock honours `page_size`, and the generated schedules cover the same 14 actions. All keep their checks. The rest follow changed signatures.
 
 **Two cases, run on real processes.**
