@@ -25,3 +25,5 @@ The first fix only named the orders in a survivor's last entries, and carried th
 **Test.** `TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord`, which fails without the refusal. It replaces two tests whose lone survivor was a whole network of one, and so knew all.
 
 **Cost.** One more run of `init` in that case. The operator must ask owners and hosts about their own last orders.
+
+A model tester saw that `--last-entry` can cut off a confirmed order that follows a failed one. Four runs did not show it. `init` now says to repeat such an order.

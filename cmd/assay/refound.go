@@ -92,7 +92,8 @@ func checkCertain(doubts []backup.DoubtfulEntry) error {
 		fmt.Fprintf(&list, "\n  entry %d: %q", d.Index, d.Orders)
 	}
 	return fmt.Errorf("the survivors do not know whether the old network confirmed these orders, or refused them:%s\n"+
-		"add a --survivor, or give --last-entry the entry before the first order that did not succeed, or else the last of these", &list)
+		"add a --survivor, or give --last-entry the entry before the first order that did not succeed, or else the last of these; "+
+		"if that leaves out an order that succeeded, repeat it in the new network", &list)
 }
 
 // checkReach refuses an older copy of a backup that keepers streamed to, or one whose end is gone. Its files are those of a network that ended earlier, so only the time can tell.
