@@ -7,11 +7,12 @@ Model testers showed these on real processes.
 | A host that restarted in an outage got 58% of its pay. | It waited for a keeper's answer. | Its folder keeps the challenge. It works on that, and posts nothing until a keeper answers. | `TestAHostThatRestartsInAnOutageWorksOn` |
 | `assay host leave` before the first post forfeited the epoch. | Only a posted claim was finished. | Work that has begun is finished. | `TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch` |
 | Under a module, a restarted host still idled in an outage, and got 71%. | Only keepers had the module. | The folder keeps it under its hash. | `TestAHostKeepsItsModuleForARestartInAnOutage` |
-| Leaving still forfeited the epoch if the host or the work restarted. | Only the term knew that work had begun, and `--now` said goodbye at once. | The folder keeps the epoch's number. `--now` says no goodbye while the host is at work. | `TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts` |
+| Leaving still forfeited the epoch if the host or the work restarted. | Only the term knew that work had begun. | The folder keeps the epoch's number. | `TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts` |
 | A restart with another `--class` in an outage raised a false alarm, and lost the saved outputs. | Work on the saved challenge counted as the process's first claim. | Only a claim that has seen the record does. | `TestARestartInAnotherClassDuringAnOutageRaisesNoAlarm` |
 | After such a restart, an outage of a quarter of a phase still lost the saved outputs. | The other class's first save replaced them. | Until a keeper has answered, no save replaces the same job's outputs in another class. | `TestARestartInAnotherClassKeepsTheClaimsOutputsThroughALongOutage` |
-| `assay host leave --now` exited with 0, but a host that was then switched off never left. | The first fix of `--now` left the goodbye to the host. | The command waits for the seal, which can take a work phase, and says it itself. | `TestLeaveNowSaysTheGoodbyeOfAHostAtWorkAtTheSeal` |
+| `assay host leave --now` exited with 0, but a host that was then switched off never left. | To save the first claim, it left the goodbye to the host. | It says goodbye at once again, and tells if that gives up the reward. Waiting for the seal kept the pay, but broke the promise to return at once. | `TestLeaveNowSaysTheGoodbyeOfAHostAtWork` |
 | A module that the market went back to was not in the folder. | Only a fetch saved one, and it was still compiled. | Each claim sees to it that the folder has its module. | `TestAHostKeepsAModuleThatWasCompiledBefore` |
+| An outage that ended just before two phases were up cost a host with hooks 2 to 4%. | The job's turn cut off a runner's request, and the last step ran past it. | Requests and steps end by that turn. Four runs then lost under 0.1%. | `TestAnOutageThatEndsJustBeforeTheJobsTurnCostsARunnerNoPay` |
 | Keepers that paused for 1.2 s across the seal cost every host 4%. | The pause counted as served, but the claims that waited were late. | Across the seal, 250 ms of standing still is a break. | `TestAShortPauseMovesTheSealOnlyIfItSpansIt` |
 | A leader that froze at the challenge seemed to cost every host 1.4%. | The work had begun again, and each runner was still busy with an old request. | The host restarts a runner if that is over three times as quick as waiting. | `TestWorkThatBeginsAgainWaitsForNoOldRequest` |
 

@@ -6,7 +6,7 @@
 
 **Cause.** The command trusted one look at the record. Only the running host knew of its post.
 
-**Fix.** If a key has funds and no bond in a work phase that began before the command, the command waits for the seal before it judges. So it does with `--now`.
+**Fix.** If a key has funds and no bond in a work phase that began before the command, the command waits for the seal before it judges. With `--now` it says goodbye, and to keep the host running.
 
 **Tests.** `TestLeaveWaitsForAClaimThatIsOnItsWay`.
 

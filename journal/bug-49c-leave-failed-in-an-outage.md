@@ -6,7 +6,7 @@
 
 **Cause.** Every look at the record was tried again, except the first.
 
-**Fix.** All looks share one loop, which says that it waits and ends if `assay host join` is run. `--now` still exits with 3.
+**Fix.** All looks share one loop, which says that it waits and ends if `assay host join` is run. `--now` still exits with 3, as it promises to return at once.
 
 **Tests.** `TestLeaveWaitsOutAnOutage`.
 

@@ -40,7 +40,7 @@ It says when the funds will be free, and returns once they are. It is safe to
 interrupt and to repeat. The key stays out until 'assay host join'.`,
 		Args: cobra.NoArgs,
 	}
-	atOnce := cmd.Flags().Bool("now", false, "return once the goodbye is on the record")
+	atOnce := cmd.Flags().Bool("now", false, "say goodbye in the open epoch and return at once")
 	logs := logFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		log, err := logs.logger(cmd)
@@ -139,37 +139,21 @@ func (l leaver) watch(ctx context.Context, afterRevision uint64) (*pb.WatchRespo
 	return now, host.CheckSigner(l.signer, now.GetStanding().GetAccount())
 }
 
-// awaitLastClaim returns once no claim of the host can be to come, since none would count after a goodbye.
-func (l leaver) awaitLastClaim(ctx context.Context) (*pb.WatchResponse, error) {
-	now, err := l.watch(ctx, 0)
-	if err != nil || now.GetEpoch().GetSeal() != nil {
-		return now, err
-	}
-	departure := host.DepartureOf(now)
-	switch {
-	case departure.Done && departure.ClaimMayLand:
-		fmt.Fprint(l.out, claimMayLand)
-	case host.BeganIn(l.dir) == departure.Epoch:
-		if running, err := l.isRunning(); !running {
-			return now, err
-		}
-		fmt.Fprintln(l.out, "The host is at work, so the goodbye waits until the epoch is sealed.")
-	default:
-		return now, nil
-	}
-	for err == nil && now.GetEpoch().GetNumber() == departure.Epoch && now.GetEpoch().GetSeal() == nil {
-		now, err = l.watch(ctx, now.GetEpoch().GetRevision())
-	}
-	return now, err
-}
-
-// leaveAtOnce returns once the key's goodbye is on the record, or it has left.
+// leaveAtOnce says goodbye in the open epoch.
 func (l leaver) leaveAtOnce(ctx context.Context) error {
-	now, err := l.awaitLastClaim(ctx)
+	now, err := l.watch(ctx, 0)
 	if err != nil {
 		return err
 	}
 	departure := host.DepartureOf(now)
+	// The record takes no goodbye from a key that holds nothing.
+	if departure.Done && departure.ClaimMayLand {
+		fmt.Fprint(l.out, claimMayLand, "Keep the host running, and repeat this command after the seal.\n", joinAgain)
+		if host.BeganIn(l.dir) == departure.Epoch {
+			return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "no goodbye counts before the first claim of this host, which is at work")
+		}
+		return nil
+	}
 	if departure.Done {
 		l.printGone(now)
 		return nil
@@ -183,7 +167,10 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		return err
 	}
 	l.printDeparture(departure)
-	fmt.Fprint(l.out, "Keep the host running until then, or it loses this epoch's pay.\n", joinAgain)
+	if now.GetEpoch().GetSeal() == nil && now.GetStanding().GetScore() == 0 {
+		fmt.Fprintln(l.out, "The record had no claim yet, and takes none after a goodbye, so expect no pay for this epoch's work.")
+	}
+	fmt.Fprint(l.out, "Keep the host running until then, to do its duties and open any claim.\n", joinAgain)
 	return nil
 }
 

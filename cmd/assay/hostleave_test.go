@@ -104,8 +104,7 @@ func TestLeaveWaitsForAClaimThatIsOnItsWay(t *testing.T) {
 	lock, err := disk.TryLock(dir)
 	noError(t, err)
 	defer lock.Close()
-	hasty := runHostOn(t, c, "leave", "--now", "--dir", dir)
-	hasty.await(t, c, "may be on its way")
+	expectOn(t, c, hostCommand(), 0, "Keep the host running", "leave", "--now", "--dir", dir)
 	late, idle := runHostOn(t, c, "leave", "--dir", dir), runHostOn(t, c, "leave", "--dir", folderOf(t, idles))
 	late.await(t, c, "may be on its way")
 	idle.await(t, c, "may be on its way")
@@ -113,30 +112,29 @@ func TestLeaveWaitsForAClaimThatIsOnItsWay(t *testing.T) {
 	noError(t, err)
 	c.RunTo(1, pb.Phase_PHASE_VALIDATION)
 	idle.await(t, c, "can be stopped")
-	hasty.await(t, c, "Keep the host running until then")
 	if said := late.await(t, c, "leaves when epoch 1 settles"); strings.Contains(said, "can be stopped") {
 		t.Errorf("with its claim on the record, the host is told %q", said)
 	}
 }
 
-func TestLeaveNowSaysTheGoodbyeOfAHostAtWorkAtTheSeal(t *testing.T) {
+func TestLeaveNowSaysTheGoodbyeOfAHostAtWork(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
-	claim, dir := c.Hosts[0].Claim(c.RunTo(1, pb.Phase_PHASE_WORK)), folderOf(t, c.Hosts[0])
-	noError(t, os.WriteFile(filepath.Join(dir, "begun"), []byte("1"), 0o600))
-	lock, err := disk.TryLock(dir)
-	noError(t, err)
-	defer lock.Close()
-	leave := runHostOn(t, c, "leave", "--now", "--dir", dir)
-	leave.await(t, c, "\n")
-	_, err = c.Client.PostClaim(t.Context(), claim)
-	noError(t, err)
-	c.RunTo(1, pb.Phase_PHASE_VALIDATION)
-	leave.await(t, c, "leaves when epoch 1 settles")
-	now, err := c.Client.Watch(t.Context(), &pb.WatchRequest{Host: claim.GetClaim().GetHost(), Rules: protocol.Version})
+	c := keepertest.New(t, keepertest.Options{Newcomers: 1})
+	c.RunTo(1, pb.Phase_PHASE_WORK)
+	leave := func(h *keepertest.Host, exit int, phrase string) {
+		dir := folderOf(t, h)
+		noError(t, os.WriteFile(filepath.Join(dir, "begun"), []byte("1"), 0o600))
+		lock, err := disk.TryLock(dir)
+		noError(t, err)
+		defer lock.Close()
+		expectOn(t, c, hostCommand(), exit, phrase, "leave", "--now", "--dir", dir)
+	}
+	leave(c.Hosts[0], 0, "expect no pay")
+	now, err := c.Client.Watch(t.Context(), &pb.WatchRequest{Host: c.Hosts[0].Public(), Rules: protocol.Version})
 	if err != nil || !now.GetStanding().GetLeaving() {
 		t.Errorf("the record has no goodbye: {%v}, %v", now.GetStanding(), err)
 	}
+	leave(c.Hosts[len(c.Hosts)-1], exitCode(pb.Refuse(pb.Reason_REASON_TOO_EARLY, "early")), "no goodbye counts")
 }
 
 func TestLeaveWaitsOutAnOutage(t *testing.T) {

@@ -176,6 +176,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	if c.outputs.units() < needed && !c.isJobsTurn() && c.reserveWork() {
 		c.pauseJob(ctx)
 		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
+		length = c.endByJobsTurn(length)
 		if c.plan.Rate > 0 {
 			c.steadyStep(ctx, needed, length)
 		} else {

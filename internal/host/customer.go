@@ -37,6 +37,19 @@ func (c *claimant) isJobsTurn() bool {
 	return c.host.config.Job != nil && !time.Now().Before(c.yieldsAt)
 }
 
+// endByJobsTurn aims the work at the job's turn if that is nearer than the seal, and returns the next step's length.
+// The last claim's pace counts all the time until it is logged, so no request or step may run past that turn.
+func (c *claimant) endByJobsTurn(length time.Duration) time.Duration {
+	left := time.Until(c.yieldsAt)
+	if c.host.config.Job == nil {
+		return length
+	}
+	if left < time.Until(c.work.endsAt).Abs() {
+		c.work.endsAt = c.yieldsAt
+	}
+	return min(length, left)
+}
+
 // mustSecurePace reports whether to raise the claim now, as an outage has moved the seal. The job's turn
 // may come during another outage, and a raise that waits that out with no more work has a lower pace.
 func (c *claimant) mustSecurePace(v *view, score uint64, now int64) bool {

@@ -11,6 +11,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // busyJob takes some time to pause.
@@ -123,6 +124,25 @@ func TestAHostThatMustYieldInASecondOutageKeepsItsPace(t *testing.T) {
 				t.Errorf("with a first outage after %v, its pace in attempt %d is %d", first, e.Summary().GetAttempt(), pace)
 			}
 		})
+	}
+}
+
+func TestAnOutageThatEndsJustBeforeTheJobsTurnCostsARunnerNoPay(t *testing.T) {
+	pace := func(adjust ...func(*Config)) (pace uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = 20_000 }, testScore)
+			played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
+				return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*3*time.Millisecond)
+			}}
+			r.start(0, Plan{Target: 1 << 20}, append(adjust, played.install, oneCore)...)
+			r.sleepUntil(r.until(working).GetSealAt() - 1000)
+			r.outage(19 * time.Second)
+			pace = r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
+		})
+		return pace
+	}
+	if with, without := pace(new(busyJob).install), pace(); with <= without*995/1000 {
+		t.Errorf("its pace is %d with a job, and %d without", with, without)
 	}
 }
 
