@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,18 +31,32 @@ func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.
 	case second.err == nil && proto.Equal(second.answer, asFarAs(second.answer, first.answer)):
 		return second.answer, nil
 	case second.err == nil || isKeepersRefusal(second.err) || asking.Err() != nil:
-		all, start := wholeAnswers(ask, true), time.Now()
-		all.lone = func(_ context.Context, keeper uint64, _ T) bool {
-			if time.Since(start) < 2*first.took {
-				return false
-			}
-			c.noteUnconfirmed(keeper)
-			return true
-		}
-		return all.canvass(ctx, c)
+		return secondedByAny(ctx, c, ask)
 	}
 	c.noteUnconfirmed(first.by[0])
 	return first.answer, nil
+}
+
+// secondedByAny asks all keepers. One counts as the only one that answers once it has done so twice, so that a slow look-up leaves the others time.
+func secondedByAny[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
+	var answers atomic.Int32
+	all := wholeAnswers(func(ctx context.Context, keeper *Client) (T, error) {
+		answer, err := ask(ctx, keeper)
+		if err == nil {
+			answers.Add(1)
+		}
+		return answer, err
+	}, true)
+	all.lone = func(_ context.Context, keeper uint64, _ T) bool {
+		if answers.Load() < 2 {
+			return false
+		}
+		c.noteUnconfirmed(keeper)
+		return true
+	}
+	patient := *c
+	patient.options.Patience = max(c.options.Patience, loneWait+secondWait)
+	return all.canvass(ctx, &patient)
 }
 
 func (c *Client) noteUnconfirmed(keeper uint64) {

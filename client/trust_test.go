@@ -337,7 +337,7 @@ func TestKeepersThatHangLeaveNoLookUpToOneKeepersWord(t *testing.T) {
 			m.paused.Store(i < 2)
 		}
 		var warnings int
-		c = c.Share(Options{Unconfirmed: func(uint64) { warnings++ }})
+		c.options.Unconfirmed = func(uint64) { warnings++ }
 		ctx, cancel := context.WithTimeout(t.Context(), loneWait/2)
 		defer cancel()
 		if got, err := c.GetEpoch(ctx, new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 1 || warnings > 0 {
@@ -349,5 +349,16 @@ func TestKeepersThatHangLeaveNoLookUpToOneKeepersWord(t *testing.T) {
 		if got, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 9 || warnings != 1 {
 			t.Errorf("with four keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
 		}
+	})
+}
+
+func TestTheOnlyKeeperThatAnswersIsBelievedThoughItIsTheLastChoice(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		for _, m := range []*mock{first, others[0], others[1], others[2]} {
+			m.paused.Store(true)
+		}
+		others[3].says(new(pb.GetEpochResponse))
+		must[*pb.GetEpochResponse](t)(c.GetEpoch(t.Context(), new(pb.GetEpochRequest)))
 	})
 }
