@@ -22,4 +22,4 @@ The last was first put down to a quorum read in `Watch`, which has none. It alwa
 
 Outages in a row [needed a rule](bug-103s-outages-in-a-row.md).
 
-**Open.** [Another page](bug-103c-late-challenges.md) has crowds and the cold start.
+**Open.** A host with hooks that yields during a second outage keeps the raise that it made after the first, which lacks the runner's request that was then under way. That cost 3% and 6% in two runs (`TestKnownIssueYieldingInASecondOutageCostsARunnersRequest`). A second raise after each outage might mend it, but uses up the limit on raises sooner, and was not tried. [Another page](bug-103c-late-challenges.md) has crowds and the cold start.

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -127,23 +128,40 @@ func TestAHostThatMustYieldInASecondOutageKeepsItsPace(t *testing.T) {
 	}
 }
 
+// runnersPace returns a runner's pace in a work phase of 20 s, in which faults runs from the challenge on.
+func runnersPace(t *testing.T, faults func(*record), adjust ...func(*Config)) (pace uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = 20_000 }, testScore)
+		played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
+			return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*3*time.Millisecond)
+		}}
+		r.start(0, Plan{Target: 1 << 20}, append(adjust, played.install, oneCore)...)
+		r.until(working)
+		faults(r)
+		pace = r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
+	})
+	return pace
+}
+
 func TestAnOutageThatEndsJustBeforeTheJobsTurnCostsARunnerNoPay(t *testing.T) {
-	pace := func(adjust ...func(*Config)) (pace uint64) {
-		synctest.Test(t, func(t *testing.T) {
-			r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = 20_000 }, testScore)
-			played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
-				return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*3*time.Millisecond)
-			}}
-			r.start(0, Plan{Target: 1 << 20}, append(adjust, played.install, oneCore)...)
-			r.sleepUntil(r.until(working).GetSealAt() - 1000)
-			r.outage(19 * time.Second)
-			pace = r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
-		})
-		return pace
+	faults := func(r *record) {
+		time.Sleep(19 * time.Second)
+		r.outage(19 * time.Second)
 	}
-	if with, without := pace(new(busyJob).install), pace(); with <= without*995/1000 {
+	if with, without := runnersPace(t, faults, new(busyJob).install), runnersPace(t, faults); with <= without*995/1000 {
 		t.Errorf("its pace is %d with a job, and %d without", with, without)
 	}
+}
+
+func TestKnownIssueYieldingInASecondOutageCostsARunnersRequest(t *testing.T) {
+	faults := func(r *record) {
+		time.Sleep(15 * time.Second)
+		r.outage(15 * time.Second)
+		time.Sleep(6 * time.Second)
+		r.outage(15 * time.Second)
+	}
+	with, without := runnersPace(t, faults, new(busyJob).install), runnersPace(t, faults)
+	knownbug.Want(t, with > without*995/1000, "its pace is %d with a job, and %d without", with, without)
 }
 
 func TestAJobIsResumedAsSoonAsTheScoreIsClaimed(t *testing.T) {
