@@ -197,7 +197,7 @@ func (g *Group) LaterVoters() []uint64 {
 	return LaterVoters(g.ID, g.Latest.State().Roster, g.signed.Load())
 }
 
-// LaterVoters is the same for any keeper.
+// LaterVoters is [Group.LaterVoters] for any keeper and rosters.
 func LaterVoters(id uint64, inForce, signed *pb.Roster) []uint64 {
 	if signed.GetGeneration() <= inForce.GetGeneration() || protocol.FindKeeper(signed.GetKeepers(), id) == nil {
 		return nil

@@ -196,10 +196,12 @@ func (t *Table) rowsOf(b block, from []byte) iter.Seq2[Row, error] {
 			row, after, ok := cutRow(rest)
 			if !ok {
 				yield(Row{}, t.malformed(b))
-			}
-			if rest = after; !ok || !yield(row, nil) {
 				return
 			}
+			if !yield(row, nil) {
+				return
+			}
+			rest = after
 		}
 	}
 }
