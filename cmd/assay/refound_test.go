@@ -1,23 +1,48 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The keepers' clock stands still, so no later entry tells their disks that the debit's is committed.
+// forgetCommitOf leaves a data folder as if its keeper had died before it noted an order's commit. It returns the order's first entry.
+func forgetCommitOf(t *testing.T, data, id string) uint64 {
+	t.Helper()
+	folder, err := disk.OS(filepath.Join(data, setup.LogFolder))
+	noError(t, err)
+	log, err := wal.Open(folder, wal.Options{})
+	noError(t, err)
+	first, _ := log.FirstIndex()
+	last, _ := log.LastIndex()
+	entries, err := log.Entries(first, last+1, math.MaxUint64)
+	noError(t, err)
+	entry := entries[slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.GetData(), []byte(id)) })].GetIndex()
+	state, _, _ := log.InitialState()
+	state.Commit = new(entry - 1)
+	noError(t, errors.Join(log.Append(state, nil), log.Sync(), log.Close()))
+	return entry
+}
+
 func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(_ uint64, config *keeper.Config) {
@@ -29,9 +54,9 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 	one, other := c.Layout.Data(leader), c.Layout.Data(3-leader)
 	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", one, folder)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "last-debit", "--deposit", "host-0", "7")
-	entry := c.Leader().GetBookedIndex()
 	c.Stop(1)
 	c.Stop(2)
+	entry := forgetCommitOf(t, one, "last-debit")
 	expect := func(orders int, flags ...string) {
 		t.Helper()
 		layout := setup.Layout(t.TempDir())
