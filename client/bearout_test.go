@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -192,6 +193,24 @@ func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueOneKeeperMisstatesWhatIsChanging(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const total = 1000
+		balances := func(a, b uint64) proto.Message {
+			return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: a}, {Balance: b}}}
+		}
+		c, liar, sound := liarFirst(t)
+		sound[0].says(balances(100, total-100))
+		sound[1].says(balances(200, total-200)) // it is one transfer ahead
+		sound[2].stop()
+		sound[3].stop()
+		liar.says(balances(190, total-110))
+		got := must[*pb.GetAccountsResponse](t)(c.Wary().GetAccounts(t.Context(), new(pb.GetAccountsRequest))).GetAccounts()
+		sum := got[0].GetBalance() + got[1].GetBalance()
+		knownbug.Want(t, sum == total, "two accounts always hold %d together, and the client has %d", total, sum)
+	})
 }
 
 func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Test.** `TestNoKeeperAddsABackupToAClosedListAndOneThatTriesSaysSo` wanted that debit confirmed. It now wants it withheld until the keeper drops its backup, and fails without the fix.
 
-**Cost, and what is left.** A closed, empty list stops payments, and `assay status` says how to end that. Keepers with no `--backup` cannot know of an unlisted one, so if only one keeper feeds it, the others still confirm until it is listed.
+**Cost, and what is left.** A closed, empty list stops payments, and `assay status` says how to end that. Keepers with no `--backup` cannot know of an unlisted one, so if only one keeper feeds it, the others still confirm until it is listed (`TestKnownIssueKeepersWithNoBackupConfirmWhileNoneIsListed`).
