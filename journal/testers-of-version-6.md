@@ -12,29 +12,35 @@ Every tester was a model that had written none of the code, and showed its finds
 | the fixes of hosts, verifiers and the explorer | 11,943 pages without a quorum; 30 exports | Four are fixed. The keepers' page stays slow while keepers hang. |
 | the fixes of consensus, memory and relays | 101,837 checks, with 57 faults and 31 restarts into either release | Two regressions are fixed. Two missed replacements still stop a majority, and a far follower slows reads. |
 | the fixes of backups and keys | 12 refoundings, in which 1,002 credits and debits counted once | Three are fixed, one partly, and three are open. |
+| the core, at 6e67e5ec | 689,404 checks over 127 epochs, with 600 faults, 44 changes of keepers and three rolls from 42241152. It played faults in second committees, and a cartel across classes, leases and withdrawals. Nothing confirmed was lost, changed or stale. | Two, both fixed: `--at-once` took back an outage's grace, and a restart in another class lost its outputs. |
+| clients, at 6e67e5ec | About 290 payouts, 85 bounces and 1,765 deposits agreed with the bank through 59 faults. The auditor named just the 180 false credits. A real browser, and joint keys' recovery. | Five, all fixed. In one, a takeover that waited during a refounding ended in 2084. |
+| the operator's tools, at 6e67e5ec | 275 random steps on SeaweedFS, 32 missed changes, and upgrades from all four earlier releases | One, fixed but for a lone feeder: after `backups forget`, a debit was confirmed with no backup. |
+| the later fixes of keepers and look-ups | 180,000 checks, with 212 faults and 42 changes of keepers. Seven notes of lost pay are not traced. It did not reach the passing of the lead, proofs' quotas, drift, complaints of deals or `vouch --snapshot`. | Three regressions, all fixed. In one, a look-up showed part of an order. |
+| the later fixes of hosts | 14 freezes near the seal, and six faults under the explorer | Seven. Five were regressions. Six are fixed, and hooks in several outages partly. |
+| the later fixes of backups, orders and keys | | Three regressions, all fixed. Two more suspicions about survivors' disks did not reproduce. |
 
-The fixes of the last three testers' finds have had no tester of their own. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
-
-## One fix made a new bug
-
-Letting a majority run after a missed change of keepers lets a faulty successor fork a keeper that is cut off with it. 42241152 had the stall, and not the fork. The fix stays: the stall needs only ordinary faults, and the fork needs a liar in a change and a cut. Signed acknowledgements of a promotion could close both.
+The fixes of the last three testers' finds have had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
 
 ## Cost
 
-`bench/one-machine/play.py`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s. Later fixes were not timed, and nor were memory and availability.
+`bench/one-machine/play.py`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s. Memory and availability were not measured.
 
-| | 42241152 | de10107a |
+| | 42241152 | f3bae382 |
 | --- | --- | --- |
-| `kestrel.toml`, final p99, s | 0.43, 0.35, 0.34 | 0.39, 0.37, 0.36 |
-| its keepers' ms a host | 1.52, 1.26, 1.30 | 1.51, 1.38, 1.37 |
-| `module-checks.toml`, final p99, s | 5.28, 5.45, 5.39 | 5.88, 5.71, 5.37 |
-| its keepers' ms a host | 45.4, 45.2, 45.8 | 60.2, 52.7, 48.6 |
-| its samples run by keepers | 2,170, 2,244, 2,283 | 5,564, 3,005, 2,635 |
+| `kestrel.toml`, final p99, s | 0.46, 0.34, 0.34 | 0.38, 0.35, 0.45 |
+| its keepers' ms a host | 1.67, 1.29, 1.23 | 1.46, 1.31, 1.68 |
+| `module-checks.toml`, final p99, s | 5.29, 4.72, 5.14 | 4.88, 4.95, 5.04 |
+| its keepers' ms a host | 45.8, 42.0, 44.5 | 44.7, 44.9, 43.0 |
+| its samples run by keepers | 2,175, 2,287, 2,264 | 2,264, 2,158, 2,414 |
 
-Why keepers run more of a module's samples is not traced.
+All the ranges overlap. At de10107a keepers had run 2,635 to 5,564 of the module's samples, at 49 to 60 ms a host. That has gone, and was never traced.
+
+Look-ups are not in those figures. The Go client now makes each at two keepers, and one can take 0.6 s on a busy record, where it took 0.02.
 
 ## Left unexplained
 
-- One of the three tests of the first keeper's old disk failed once on a busy machine, and its log is lost. Each then passed 92 runs on busy cores, 60 of them with the process paused at random. A guess that a slow replay makes the old disk miss its one introduction was tried, and is wrong.
-- The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. It has no replacement yet.
+- One of the three tests of the first keeper's old disk failed once on a busy machine, and its log is lost. Each then passed 92 runs on busy cores, 60 of them with the process paused at random. It failed again while other tests' keepers logged that they got too little processor time: the refilled keeper heard no leader for 0.4 s, just as the test asked it once. A guess that a slow replay makes the old disk miss its one introduction was tried, and is wrong.
+- The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. [A test of the project's](bug-108-loosened-tests.md) now reaches its trigger.
 - The case `thin_uplink` stops at `init`, which asks for `--total`. It passes with that.
+- On overloaded cores, `assay soak` once lost 108 claims, and with `--majorities` 3. `TestAnOpenEpochFinishesAfterAnUpgrade` ran out of time with starved keepers.
+- On links of 800 kbit/s, orders of 10,000 rows cause elections in both releases. A sound leader was deposed in one of five runs, and in none of four at 42241152.
