@@ -657,3 +657,16 @@ A model that wrote none of them read each change to an existing test, checker, r
 | --- | --- | --- |
 | `hooks_cost_pay_in_outages` | Its copy has the same outages and limit, but does not presume that they lengthen the work. | As strict. Hosts with hooks get 94 to 97%, beside 94% without. At 42241152 it fails, with 69 to 71% beside 98%. |
 | `large_owner_cannot_prove_an_epoch` | It wants one proof of all lines, which is still refused. | Looser in that, but its complaint is met: a copy with `--skip` proved all 222 lines in three parts. `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` wants each line once. |
+
+## A second reading of the changes since acc9fdf6
+
+A model that wrote none of them read each change to an existing test up to a3787011. Each changed test passed five times.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `TestKeepersThatHangLeaveNoLookUpToOneKeepersWord` | Looser. | It has the same limits, but plays one order of keepers, with the liar first. The old test drew an order, and still misses its 1.5 s in 70 of 400 runs. With that limit lifted, all of 400 runs gave the true answer and no warning, but 65 took 3 s, and the rest about 1 s at most. So some orders are slow, and no longer played. |
+| `TestLeaveNowSaysTheGoodbyeOfAHostAtWork` | Looser, as the design has changed. | The old test had the claim count before the goodbye. `--now` returns at once again, as at 42241152, and gives up that pay. The test wants it to say so, and still wants the goodbye on the record. It adds the refusal of a newcomer at work. |
+| `TestLeaveWaitsForAClaimThatIsOnItsWay` | Looser for `--now`, by the same change. | That check is again the one of 42241152: exit 0 and advice, with no goodbye after the seal. The checks without `--now` are the same. |
+| `TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord` | As strict. | It sets the survivor's commit index to just before the order, where it relied on timing. All its checks are the same. |
+
+The other changes only add tests.
