@@ -28,3 +28,5 @@ The part of a phase that now goes to work, for one copy of 50,000 units a second
 The forecast is within a tenth, but only within a quarter for a very uneven latency and a minute of work. A first forecast played one copy at the least latency, and was 37% too high for the last row. At first, requests past the seal went by the longest latency. A second tester showed that one slow answer and a stall of 5 s then cost 11%, so they go by the least (`TestOneSlowAnswerMakesNoLongRequestJustPastTheSeal`). Timings are not kept from one epoch to the next, since a customer's job may have changed the machine.
 
 **Cost.** The self-test takes up to 40 s more. A runner with latency that hangs shows later, as its requests are longer. One that hangs in its trial holds the work for up to 10 s, where it was 3.
+
+With four copies whose answers come at once, the score varies by a tenth with the order in which they are counted. The forecast played the worst order, so its test failed in 4 of 60 runs under the race detector. It now takes the mean of both ends, and was within 6% in 300 runs.

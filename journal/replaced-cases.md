@@ -670,3 +670,7 @@ A model that wrote none of them read each change to an existing test up to a3787
 | `TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord` | As strict. | It sets the survivor's commit index to just before the order, where it relied on timing. All its checks are the same. |
 
 The other changes only add tests.
+
+## The fault check's amounts
+
+One run of `peaks` failed: a sound order was refused. It debited 139 from a host whose last credit had been 139, which rules 6 refuse unless the debit is marked. The order stayed refused, and no other promise was broken. The rig now draws even credits and odd debits from the same range. The judge is unchanged.

@@ -24,7 +24,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// The keepers' clock stands still, so no later entry tells their disks that the debit's is committed.
 // forgetCommitOf leaves a data folder as if its keeper had died before it noted an order's commit. It returns the order's first entry.
 func forgetCommitOf(t *testing.T, data, id string) uint64 {
 	t.Helper()

@@ -76,11 +76,12 @@ func (w *watcher) newOrder(id string) (*pb.Order, error) {
 		return nil, err
 	}
 	transfer := &pb.Transfer{Host: keys.Public(key)}
-	switch amount := 1 + rand.Uint64N(maxAmount); {
+	// Credits are even and debits odd, since rules 6 refuse an unmarked debit of just the last credit.
+	switch amount := 2 + 2*rand.Uint64N(maxAmount/2); {
 	case rand.N(overdrawOdds) == 0:
 		transfer.Debit = tooMuch
 	case rand.N(2) == 0:
-		transfer.Debit = amount
+		transfer.Debit = amount - 1
 	default:
 		transfer.Credit = amount
 	}
