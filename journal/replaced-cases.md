@@ -674,3 +674,10 @@ The other changes only add tests.
 ## The fault check's amounts
 
 One run of `peaks` failed: a sound order was refused. It debited 139 from a host whose last credit had been 139, which rules 6 refuse unless the debit is marked. The order stayed refused, and no other promise was broken. The rig now draws even credits and odd debits from the same range. The judge is unchanged.
+
+**A second reading,** by a model that wrote none of these changes. It read the code, ran nothing, and did not see the failed run's record.
+
+- **The amounts: the test was wrong, and its replacement is as strict.** `checkMarked` refuses such a debit on purpose, and the changelog said so before that run. The pace, the odds, the overdrafts and the racing copies are the same, and any refusal of a sound order still fails. Only the parity is new. No fault run plays that refusal now; `TestUndoingACreditLeavesTheAccountAsItWas` does, without faults.
+- **No other order of the rig can meet the rule.** Only `newOrder` credits a host, the rig's hosts have no owner, and an overdraft exceeds every credit. Payouts set `skip_short`, which is exempt. The debits of 1, the thief's too, are from the source, which has no earnings and a last credit of 999,999,999.
+- **`TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` (40c4a727): as strict, for a changed rule.** The old test wanted a second goodbye to end an allowance. That goodbye has the bytes of a stalled copy, so the test required [the bug](bug-91u-a-goodbyes-copy.md). The new one wants exact funds in both orders. A second goodbye that is meant now succeeds and leaves the allowance, though `docs/api-posts.md` says with no exception that a goodbye ends it.
+- **The observer (f3bae382)** is listed above as strict, and P4 is. In one way it is looser: any error of the client's read used to fail the run, and is now forgiven if two keepers give different statements.
