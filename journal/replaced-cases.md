@@ -681,3 +681,7 @@ One run of `peaks` failed: a sound order was refused. It debited 139 from a host
 - **No other order of the rig can meet the rule.** Only `newOrder` credits a host, the rig's hosts have no owner, and an overdraft exceeds every credit. Payouts set `skip_short`, which is exempt. The debits of 1, the thief's too, are from the source, which has no earnings and a last credit of 999,999,999.
 - **`TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` (40c4a727): as strict, for a changed rule.** The old test wanted a second goodbye to end an allowance. That goodbye has the bytes of a stalled copy, so the test required [the bug](bug-91u-a-goodbyes-copy.md). The new one wants exact funds in both orders. A second goodbye that is meant now succeeds and leaves the allowance, though `docs/api-posts.md` says with no exception that a goodbye ends it.
 - **The observer (f3bae382)** is listed above as strict, and P4 is. In one way it is looser: any error of the client's read used to fail the run, and is now forgiven if two keepers give different statements.
+
+## A restart in an outage
+
+The case `restart_in_an_outage_costs_pay` stops unless the seal has moved by four fifths of the phase. Rules 6 move it only as far as hosts need, which is 25 s of 60 there. A copy that asks for three tenths passes with the same limit on pay: the restarted host got 99% of its twin's. No second reader has checked that.

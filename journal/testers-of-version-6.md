@@ -17,7 +17,7 @@ Every tester was a model that had written none of the code, and showed its finds
 | the operator's tools, at 6e67e5ec | 275 random steps on SeaweedFS, 32 missed changes, and upgrades from all four earlier releases | One, fixed but for a lone feeder: after `backups forget`, a debit was confirmed with no backup. |
 | the later fixes of keepers and look-ups | 180,000 checks, with 212 faults and 42 changes of keepers. Seven notes of lost pay are not traced. It did not reach the passing of the lead, proofs' quotas, drift, complaints of deals or `vouch --snapshot`. | Three regressions, all fixed. In one, a look-up showed part of an order. |
 | the later fixes of hosts | 14 freezes near the seal, and six faults under the explorer | Seven. Five were regressions. Six are fixed, and hooks in several outages partly. |
-| the later fixes of backups, orders and keys | | Three regressions, all fixed. Two more suspicions about survivors' disks did not reproduce. |
+| the later fixes of backups, orders and keys | A rotten ID, a lost epoch, a forgotten backup, overtaken orders and 30 instructions, mostly once. It did not reach the donor's large files, the lagging auditor, pages of orders, ballots in the bucket or stray commands in audits. | Three regressions, all fixed. Two more suspicions about survivors' disks did not reproduce. |
 
 The fixes of the last three testers' finds have had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
 
