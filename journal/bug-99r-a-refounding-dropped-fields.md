@@ -6,8 +6,8 @@
 
 **Cause.** A refounding copied a kept order field by field, and lacked `could_not_debit`. A search for more found that it dropped keys' spending too, so a key that was granted again could move its limit twice in a day. A spare's suffix made a long ID too long.
 
-**Fix.** An order is copied whole, and under rules 6 all spending goes into the genesis's `former_grants`. One function makes the IDs of parts and spares, and hashes a long one. `last_credit` already passed on. A grant's `quota` goes with the grant, which `init` lists, and the rows that were used are of the old record.
+**Fix.** An order is copied whole. One function makes the IDs of parts and spares, and hashes a long one. `last_credit` already passed on. A grant's `quota` goes with the grant, which `init` lists, and the rows that were used are of the old record.
 
-**Cost.** A key that had spent its limit must wait in the new network too, or get a higher one.
+**Open.** Keys' spending is still dropped (`TestKnownIssueARefoundingForgetsAKeysSpending`). 8cc6cc3a passed it on, and that is undone: `TestATimersPayoutsSendOrReturnEveryDebit` needs the limit to start afresh, and no second reader had checked a replacement.
 
-**Tests.** `TestARefoundingCopiesEveryFieldThatIsNotListed`, `TestAKeysSpendingOutlastsARefounding` and `TestTheLongestIDHasASpare` fail without the fix. The first also fails for any new field of a checkpoint, until it is shown to pass on or is listed.
+**Tests.** `TestARefoundingCopiesEveryFieldThatIsNotListed` and `TestTheLongestIDHasASpare` fail without the fix. The first also fails for any new field of a checkpoint, until it is shown to pass on or is listed.
