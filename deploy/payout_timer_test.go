@@ -106,6 +106,8 @@ func TestATimersPayoutsSendOrReturnEveryDebit(t *testing.T) {
 	grantKeys()
 	p.wantExit("rm closed/*; mv bank/first-"+sentBack+" bounced; bounce first "+sentBack, 0, "1 credited now")
 	p.wantExit("bounce first "+closed, 0, "1 already before")
+	p.wantExit("payout still-at-the-limit", 1, "daily limit")
+	p.grant("payments.key", 2*limit, pb.Right_RIGHT_DEBIT)
 	p.wantExit("payout after", 0, "3 debited now")
 	p.wantExit("payout first", 0, "")
 	p.wantExit("payout last", 1, "nobody has")

@@ -93,14 +93,21 @@ func grantsByKey(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey
 
 // replaceGrants keeps the spending of each key that loses its grant, since a limit is the key's and outlasts a revocation.
 func (l *Ledger) replaceGrants(next []*pb.Grant) {
-	var former []*pb.Grant
-	for _, g := range slices.Concat(l.grants, l.formerGrants) {
-		if l.hasRules6() && len(g.GetSpent()) > 0 && protocol.FindGrant(next, nil, g.GetKey()) == nil {
+	if l.hasRules6() {
+		l.formerGrants = FormerGrants(slices.Concat(l.grants, l.formerGrants), next)
+	}
+	l.grants = next
+}
+
+// FormerGrants returns the spending of those keys that have no next grant, in ascending order of key.
+func FormerGrants(last, next []*pb.Grant) (former []*pb.Grant) {
+	for _, g := range last {
+		if len(g.GetSpent()) > 0 && protocol.FindGrant(next, nil, g.GetKey()) == nil {
 			former = append(former, &pb.Grant{Key: g.GetKey(), Spent: g.GetSpent()})
 		}
 	}
 	slices.SortFunc(former, grantsByKey)
-	l.grants, l.formerGrants = next, former
+	return former
 }
 
 // lastingFormerGrants returns those whose spending still counts.

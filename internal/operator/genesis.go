@@ -32,6 +32,8 @@ type Start struct {
 	Module   []byte
 	Accounts []*pb.Account
 	orders   []*pb.PastOrder
+	// formerGrants has what keys spent in the last network.
+	formerGrants []*pb.Grant
 	// payoutDelayMs is the last network's.
 	payoutDelayMs uint64
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
@@ -72,6 +74,9 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	s.rules = max(last.GetVersion(), protocol.Version5)
 	s.classes = last.GetClasses()
 	s.payoutDelayMs = last.GetPayoutDelayMs()
+	if s.rules >= protocol.Version6 {
+		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
+	}
 	for _, a := range last.GetAccounts() {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
@@ -134,7 +139,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
-	genesis.PayoutDelayMs = s.payoutDelayMs
+	genesis.PayoutDelayMs, genesis.FormerGrants = s.payoutDelayMs, s.formerGrants
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
 	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
 }

@@ -11,7 +11,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -20,13 +19,13 @@ import (
 var notCopied = map[protoreflect.Name]string{
 	"Checkpoint": "epoch index stamp hold_epoch totals fact_count facts_hash previous_hash due_at cutoffs usage " + // of the old record
 		"roster next_roster backups backups_closed upgrade_epoch ready_keepers " + // of the old keepers
-		"former_grants " + // a known issue
 		"payments_key grants recovery", // a backup may lack their revocation
 	"Account":     "staked unpaid weighted_epoch",
 	"Absence":     "leased_until paused_until next_pause",
 	"Recovery":    "next next_at takeover_at keepers_at",
 	"RecoveryKey": "index appointer appointment",
 	"PastOrder":   "epoch",
+	"Grant":       "rights limit until quota",
 }
 
 // fullBooks sets each field that is to be copied, in at least one place.
@@ -38,8 +37,9 @@ func fullBooks() *pb.Checkpoint {
 	origin := &pb.TableOrigin{Params: protocol.DefaultParams(), CarriedEpochs: 1, PeakPace: 2}
 	return &pb.Checkpoint{
 		Version: protocol.Version, Epoch: 9, Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("main"), PayoutDelayMs: 3,
-		Classes: []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
-		Orders:  []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true}},
+		Classes:      []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
+		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true}},
+		FormerGrants: []*pb.Grant{{Key: key("revoked"), Spent: []*pb.Spending{{Hour: 1, Amount: 2, LastAt: 3}}}},
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{
 			Key: key("machine"), Name: "machine", Balance: 1, Bond: 2, Weight: 3, Earnings: 4, Class: "gpu",
 			Owner: key("owner"), Signer: key("signer"), Allowance: 5, Absence: &pb.Absence{ExcusedWeight: 6, Unscaled: true},
@@ -92,12 +92,15 @@ func TestARefoundingCopiesEveryFieldThatIsNotListed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueARefoundingForgetsAKeysSpending(t *testing.T) {
-	last, key := fullBooks(), make([]byte, 32)
-	last.Grants = []*pb.Grant{{Key: key, Rights: []pb.Right{pb.Right_RIGHT_DEBIT}, Limit: 100, Spent: []*pb.Spending{{Amount: 70}}}}
-	genesis, err := Succeeding(last).Genesis(ledgertest.Roster(1, 3), t.TempDir())
-	if err != nil {
-		t.Fatal(err)
+func TestAKeysSpendingOutlastsARefounding(t *testing.T) {
+	for version, want := range map[uint32]uint64{protocol.Version5: 0, protocol.Version6: 70} {
+		last, key := fullBooks(), make([]byte, 32)
+		last.Version, last.FormerGrants = version, nil
+		last.Grants = []*pb.Grant{{Key: key, Rights: []pb.Right{pb.Right_RIGHT_DEBIT}, Limit: 100, Spent: []*pb.Spending{{Amount: 70}}}}
+		genesis, err := Succeeding(last).Genesis(ledgertest.Roster(1, 3), t.TempDir())
+		former := protocol.FindGrant(genesis.GetFormerGrants(), nil, key)
+		if err != nil || protocol.Spent(former, 1) != want || len(former.GetRights())+len(genesis.GetGrants()) > 0 {
+			t.Errorf("under rules %d, the grants are %v and the key had %v: %v", version, genesis.GetGrants(), former, err)
+		}
 	}
-	knownbug.Want(t, protocol.Spent(protocol.FindGrant(genesis.GetFormerGrants(), nil, key), 1) == 70, "the new network lacks what the key has spent")
 }
