@@ -635,6 +635,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 99 | [An owner's orders were counted, but not their size](bug-99e-owners-orders-had-no-bound-in-size.md) |
 | 105 | [A plain debit needs the bucket (open)](bug-105e-a-plain-debit-needs-the-bucket.md) |
 | 99 | [A limited key stores orders, and takes IDs (open for credits)](bug-99f-a-limited-key-takes-ids.md) |
+| 99 | [One epoch's orders took all keepers past their memory](bug-99o-an-epochs-orders-passed-the-memory.md) |
 | 99 | [A refounding dropped fields of rules 6](bug-99r-a-refounding-dropped-fields.md) |
 | 105 | [An overload does more harm than at 6be6c20](bug-105f-overload-got-worse.md) |
 | 95 | [The auditor missed credits, and accused honest customers](bug-95-the-auditor-missed-credits.md) |

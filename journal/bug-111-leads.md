@@ -62,7 +62,6 @@ By reading, too.
 | A faulty leader makes two changes of voters, and hides their commit from a majority of the old voters, who reach none of the new. | Shown, by `TestKnownIssueALeaderThatHidesTwoChangesForks`. No fix was tried. If a keeper that holds two uncommitted changes did not stand, two junk changes would stop all elections. If it refused the second, it could not catch up. |
 | Two keepers never agree on `assay earnings` while many hosts with `--restake` raise their claims. | Not played. By reading it can fail: a claim that stakes earnings changes the list, and each keeper lists as of its own moment. The command then pays nobody, and works after the seal. |
 | A copy of a backup with no settled epoch and no `entries/` founds a network at entry 0, and says that payments did not wait for it. | A tester of version 6 saw it twice. It has no test. |
-| A refusal advises a larger quota, but the key then stays barred until the next epoch or hour. An ID that was taken under rules 5 still blocks its debit under rules 6. | That tester saw each once. Neither has a test. |
 
 ## Leads that nobody has tried
 

@@ -35,4 +35,14 @@ An instruction with no date waits for the next epoch if its account or the first
 
 A model that did not write this argument read it, and found that it holds. The record may know a revoked key, but its thief must not void others' orders either. Such a refusal can speak only for its own signature, never for the ID.
 
-**A later reading,** by another model. That argument holds. But the cost above hid a second open case: an undated instruction that overtakes the one that it follows gets `CONFLICT`, and counts once that has arrived (`TestKnownIssueARefusedUndatedInstructionCountsLater`). Left to try: give it a refusal that is not final, as `TOO_EARLY` is.
+**A later reading,** by another model. That argument holds. It also found the next case.
+
+## An instruction with no date
+
+One that overtook the instruction that it follows got `CONFLICT`, and counted once that had arrived. No cutoff can void it, so rules 6 log the refusal, and note its hash until the epoch ends. Those that counted are noted too, so that nobody's replay takes an entry.
+
+An account may have 16 noted in an epoch. After that no undated one counts, so their refusals are final with no entry. A dated one, and a closing, still count.
+
+The reader had proposed `TOO_EARLY`. But the record cannot tell a `follows` that is yet to come from one of an earlier epoch, and a program that follows the manual would repeat the latter for good.
+
+`TestARefusedUndatedInstructionNeverCounts` and `TestRefusedUndatedInstructionsNeitherFillTheLogNorKeepDatedOnesOut` fail without the fix. Its cost is that such a refusal waits for the log and the backups. Rules 5 keep the bug.

@@ -12,4 +12,4 @@ The testers, who are models, had only watched keepers' resident memory. We playe
 
 - A container's cap, which also counts socket buffers and the file cache. No test in CI runs under any cap.
 - The largest sizes together: a full class of claims, 64 keys at their bounds, full pools of connections, an export and a refill.
-- A bound on the record by `--memory`. An order's row holds about 700 bytes until its epoch settles, so one key at [its bound](../docs/limits.md#sizes) takes about 280 MB, and three pass the record's part of 1 GiB. The operator's own key has no bound, and orders' IDs are kept for good.
+- A bound on the record by `--memory`. [One epoch's orders are bounded](bug-99o-an-epochs-orders-passed-the-memory.md), but accounts and orders' IDs add up over epochs.

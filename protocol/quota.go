@@ -20,6 +20,8 @@ const (
 	EpochRowsAnAccount = 8
 	// EpochRowsAnHour are added in each further hour, since a held epoch may never end.
 	EpochRowsAnHour = MaxTransfers
+	// LeastEpochRows is what a smaller order counts as in its epoch.
+	LeastEpochRows = 4
 	// usualQuota lets a key open 15,000 accounts a day, with an order for each.
 	usualQuota = 1_000_000
 	// spareOrders are for refusals and names.

@@ -85,6 +85,37 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 	expectOn(t, c, keysCommand(), 0, "a quota of 9000 rows", "grant", key, "--may", "hold", "--quota", "9000")
 }
 
+func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
+	t.Parallel()
+	founding := keepertest.New(t, keepertest.Options{})
+	founding.Play()
+	books := backupOf(t, founding)
+	books.Version = protocol.Version5
+	c := keepertest.New(t, keepertest.Options{From: books})
+	file, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit,debit", "--limit", "9")
+	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)
+	expectOn(t, c, debitCommand(), 0, "", "--id", "paid", "host-0", "2", "--earnings", "--operator-key", file)
+	expectOn(t, c, creditCommand(), 0, "", "--id", "invoice", "host-0", "1")
+	c.Until("rules 6 are ordered", func() bool {
+		_, err := c.AsOperator().Activate(t.Context(), 0, time.Minute)
+		return err == nil
+	})
+	c.Play()
+
+	debit := func(id, amount string) []string { return []string{"--id", id, "host-1", amount, "--earnings"} }
+	expectOn(t, c, debitCommand(), 0, "1 debited now", debit("week-1", "7")...)
+	check := func(c *keepertest.Cluster) {
+		expectOn(t, c, debitCommand(), 0, "1 already before", debit("week-1", "7")...)
+		for _, id := range []string{"week-1", "paid", "invoice"} {
+			expectOn(t, c, debitCommand(), exitBadInput, "", debit(id, "8")...)
+		}
+	}
+	check(c)
+	c.Play()
+	check(keepertest.New(t, keepertest.Options{From: backupOf(t, c)}))
+}
+
 func TestTheLongestIDHasASpare(t *testing.T) {
 	t.Parallel()
 	c, id := keepertest.New(t, keepertest.Options{}), strings.Repeat("x", protocol.MaxNameSize)

@@ -34,7 +34,7 @@ type account struct {
 	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
 	uncoveredLoss uint64
 	holding       atomic.Pointer[holding]
-	// earlier has it as it was before each of this epoch's orders, oldest first. It is only added to.
+	// earlier has it as it was before each of this epoch's recent orders, oldest first. It is added to, or replaced whole.
 	earlier atomic.Pointer[[]earlier]
 }
 
@@ -64,6 +64,8 @@ type holding struct {
 	instructions int32
 	// openedIn and instructedIn are the entries of this epoch in which a transfer opened it and it last gave an instruction, or 0.
 	openedIn, instructedIn uint64
+	// undated has the hashes of this epoch's logged instructions with no seen_index. It is only added to.
+	undated []string
 	// lines are those booked in this epoch. They are only added to.
 	lines []*pb.Line
 }
@@ -126,6 +128,11 @@ type bank struct {
 	// opened are the accounts that the last checkpoint lacks. Readers keep the first of them in openedSorted, in order of key.
 	opened       growing[*account]
 	openedSorted atomic.Pointer[[]*account]
+	// listableFrom is the oldest entry at which accounts can be listed. It next rises to listableNext.
+	listableFrom atomic.Uint64
+	listableNext uint64
+	// remembered counts the earlier states of accounts that have been kept since it last rose.
+	remembered int
 	// booked and orders are the epoch's lines and orders, oldest first. The settlement's lines are not among them.
 	booked growing[*pb.Line]
 	orders growing[*pb.OrderSummary]

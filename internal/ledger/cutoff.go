@@ -26,6 +26,14 @@ const (
 	someParamsSubject = "some params"
 )
 
+// The prefixes of the subjects that are recognised again.
+const (
+	openedPrefix = "opened "
+	fleetPrefix  = "fleet "
+	paramPrefix  = "param "
+	quotaPrefix  = "quota "
+)
+
 func idSubject(id string) string { return "id " + id }
 
 func keySubject(key []byte) string { return fmt.Sprintf("key %x", key) }
@@ -33,11 +41,11 @@ func keySubject(key []byte) string { return fmt.Sprintf("key %x", key) }
 func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }
 
 // openedSubject is shared by all keys with one first byte, so that new accounts add at most 256 cutoffs to a checkpoint.
-func openedSubject(key []byte) string { return fmt.Sprintf("opened %02x", key[0]) }
+func openedSubject(key []byte) string { return fmt.Sprintf("%s%02x", openedPrefix, key[0]) }
 
 // fleetSubject is cut off when an owner comes to have so many machines, if that is a multiple of fleetStep.
 func fleetSubject(owner []byte, machines int) string {
-	return fmt.Sprintf("fleet %x %d", owner, machines)
+	return fmt.Sprintf("%s%x %d", fleetPrefix, owner, machines)
 }
 
 // ownersSubjects returns those of an owner's order. A later one than the first is never told that its owner has no account.
@@ -64,7 +72,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 		subjects = append(subjects, paramsSubject)
 	}
 	for left := o.GetSetsParams(); left != 0; left &= left - 1 {
-		subjects = append(subjects, fmt.Sprint("param ", bits.TrailingZeros64(left)))
+		subjects = append(subjects, fmt.Sprint(paramPrefix, bits.TrailingZeros64(left)))
 	}
 	if o.GetClass() != protocol.MainClass {
 		subjects = append(subjects, protocol.ClassSubject(o.GetClass()))
@@ -193,15 +201,17 @@ func (s *state) errVoid(o dated, c *pb.Cutoff) error {
 		cause = "its account was opened or gave another, or the payout delay was set,"
 	case c.GetSubject() == keepersSubject:
 		cause = "a new keeper joined"
-	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), "param "):
+	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), paramPrefix):
 		cause = "another order set one of its settings"
-	case strings.HasPrefix(c.GetSubject(), "quota "):
+	case c.GetSubject() == grantedQuotaSubject, c.GetSubject() == operatorsQuotaSubject:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as all keys together had ordered an epoch's most rows; %s", remedy)
+	case strings.HasPrefix(c.GetSubject(), quotaPrefix):
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as its key has run out of its quota of rows; %s", remedy)
 	case strings.HasPrefix(c.GetSubject(), enrolmentPrefix):
 		cause = "this host's enrolment was refused, or its token was given,"
-	case strings.HasPrefix(c.GetSubject(), "fleet "):
+	case strings.HasPrefix(c.GetSubject(), fleetPrefix):
 		cause = "its owner gained some of its machines"
-	case strings.HasPrefix(c.GetSubject(), "opened "):
+	case strings.HasPrefix(c.GetSubject(), openedPrefix):
 		cause = "its owner's account may have been opened"
 	}
 	return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as %s after it was made; %s", cause, remedy)
@@ -231,25 +241,35 @@ func (l *Ledger) bar(subject string) {
 	}
 }
 
-// endBars leaves void only what has been signed so far.
 func (l *Ledger) endBars() {
 	for _, c := range l.lastingCutoffs(l.number() + 1) {
-		if c.GetEpoch() > l.number() {
-			l.cutOff(c.GetSubject())
-		}
+		l.endBar(c.GetSubject())
 	}
 	l.barsEndAt = 0
 }
 
+// endBar leaves void only what has been signed so far, if the subject is barred.
+func (l *Ledger) endBar(subject string) {
+	if l.cutoffsBySubject.get(subject).GetEpoch() > l.number() {
+		l.cutOff(subject)
+	}
+}
+
 func (l *Ledger) addCutoff(c *pb.Cutoff) {
+	if len(l.cutoffs) == cap(l.cutoffs) {
+		inForce := slices.DeleteFunc(l.cutoffs, l.isReplaced)
+		l.cutoffs = slices.Grow(inForce, len(inForce))
+	}
 	l.cutoffs = append(l.cutoffs, c)
 	l.cutoffsBySubject.add(c.GetSubject(), c)
 }
 
+func (s *state) isReplaced(c *pb.Cutoff) bool { return c != s.cutoffsBySubject.get(c.GetSubject()) }
+
 // lastingCutoffs returns each subject's last cutoff, unless all the orders that it voids are too old for an epoch anyway.
 func (l *Ledger) lastingCutoffs(epoch uint64) []*pb.Cutoff {
 	return slices.DeleteFunc(slices.Clone(l.cutoffs), func(c *pb.Cutoff) bool {
-		return c != l.cutoffsBySubject.get(c.GetSubject()) || orderExpired(c.GetEpoch(), epoch) ||
+		return l.isReplaced(c) || orderExpired(c.GetEpoch(), epoch) ||
 			strings.HasPrefix(c.GetSubject(), enrolmentPrefix) && enrolmentExpired(c.GetEpoch(), epoch)
 	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -35,7 +36,7 @@ func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 	if err := cmp.Or(s.needEpoch(i.GetEpoch()), s.needLiveInstruction(i, h)); err != nil {
 		return nil, err
 	}
-	switch {
+	switch follows := bytes.Equal(i.GetFollows(), h.payee.GetLastInstruction()); {
 	case a == nil:
 		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "key %x has no account until the market has credited it", i.GetHost())
 	case protocol.Tied(a.message(h)):
@@ -45,8 +46,15 @@ func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 		return func(l *Ledger) { l.closeAccount(a) }, nil
 	case h.payee.GetClosed():
 		return nil, errClosed
-	case !bytes.Equal(i.GetFollows(), h.payee.GetLastInstruction()):
-		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has given a later instruction; see `assay account` for what stands")
+	case s.isUndated(i) && slices.Contains(h.undated, string(hash)):
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this instruction was refused or replaced before; see `assay account` for what stands")
+	case s.isUndated(i) && len(h.undated) >= maxUndated:
+		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this key has tried all %d instructions with no seen_index that it may in epoch %d", maxUndated, s.number())
+	case !follows && s.isUndated(i):
+		// The refusal is logged, since the instruction that it follows may yet arrive.
+		return func(l *Ledger) { l.noteIfUndated(a, i, hash) }, errNotNext
+	case !follows:
+		return nil, errNotNext
 	case h.instructions >= protocol.MaxInstructions:
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this key has given all %d instructions that it may in epoch %d; "+
 			"if they were not yours, run `assay host close`", h.instructions, s.number())
@@ -71,6 +79,21 @@ func (s *state) needLiveInstruction(i *pb.Instruction, h holding) error {
 	}
 	return s.needDate(i)
 }
+
+// maxUndated is how many of an account's instructions with no seen_index are logged in an epoch, refused or not.
+const maxUndated = 2 * protocol.MaxInstructions
+
+// isUndated reports whether an instruction lacks a seen_index that it could have.
+func (s *state) isUndated(i *pb.Instruction) bool { return s.hasRules6() && i.GetSeenIndex() == 0 }
+
+// noteIfUndated keeps an instruction that no cutoff can void from being decided twice.
+func (l *Ledger) noteIfUndated(a *account, i *pb.Instruction, hash []byte) {
+	if l.isUndated(i) {
+		a.change(func(h *holding) { h.undated = append(h.undated, string(hash)) })
+	}
+}
+
+var errNotNext = pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has given a later instruction; see `assay account` for what stands")
 
 var errClosed = pb.Refuse(pb.Reason_REASON_CONFLICT, "this account is closed, so its address and its withdrawal cannot change")
 
@@ -100,4 +123,5 @@ func (l *Ledger) instruct(a *account, i *pb.Instruction, hash []byte) {
 			}
 		})
 	})
+	l.noteIfUndated(a, i, hash) // last, so that a reader takes a copy for a repeat
 }

@@ -24,7 +24,34 @@ type earlier struct {
 func (l *Ledger) remember(a *account) {
 	if past := loaded(a.earlier.Load()); len(past) == 0 || past[len(past)-1].index != l.index {
 		a.earlier.Store(new(append(past, earlier{l.index, a.message(a.read())})))
+		l.bank.remembered++
 	}
+	if l.bank.remembered >= listedChanges+listedChangesAnAccount*len(l.bank.all) {
+		l.bank.forgetEarlier(l.View().index)
+	}
+}
+
+// A list can be finished until accounts have changed at least so often since it began. At most twice as many states are kept.
+const listedChanges, listedChangesAnAccount = 25_000, 2
+
+// forgetEarlier drops what was remembered before its last call, given the last entry that was applied whole.
+func (b *bank) forgetEarlier(applied uint64) {
+	until := b.listableNext
+	b.listableFrom.Store(until) // first, so that a reader who misses a state learns of it
+	b.listableNext, b.remembered = applied, 0
+	for _, a := range b.all {
+		if kept := a.earlierAfter(until); len(kept) > 0 {
+			a.earlier.Store(new(slices.Clone(kept)))
+		} else {
+			a.earlier.Store(nil)
+		}
+	}
+}
+
+// earlierAfter returns the states that entries after the given one have replaced.
+func (a *account) earlierAfter(index uint64) []earlier {
+	past := loaded(a.earlier.Load())
+	return past[sort.Search(len(past), func(i int) bool { return past[i].index > index }):]
 }
 
 // openedByKey returns the accounts that the last checkpoint lacks, in order of key.
@@ -45,13 +72,16 @@ func (v *View) ListedAt(index uint64) *View {
 	return &then
 }
 
+// Overtaken reports whether so many accounts have changed since the View's entry that its lists may show later orders.
+// Ask after reading one.
+func (v *View) Overtaken() bool { return v.index < v.bank.listableFrom.Load() }
+
 // listed returns an account without the orders after the View's entry. A stake may be of a later claim.
 func (v *View) listed(a *account) *pb.Account {
 	// An order remembers an account before it changes it. So if this shows a change, the next line finds what was before.
 	now := a.message(a.read())
-	past := loaded(a.earlier.Load())
-	if later := sort.Search(len(past), func(i int) bool { return past[i].index > v.index }); later < len(past) {
-		return past[later].account
+	if replaced := a.earlierAfter(v.index); len(replaced) > 0 {
+		return replaced[0].account
 	}
 	return now
 }

@@ -33,7 +33,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
 	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkGrants(o), s.checkLimit(grant, o, short))
 	useQuota, overQuota := s.planQuota(grant, o)
-	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId())}, s.signersSubjects(grant), sets, subjectsReliedOnBy(o))...)
+	dead := s.needLive(o, slices.Concat([]string{idSubject(o.GetId())}, s.signersSubjects(grant), s.sharedQuotaSubjects(grant, o), sets, subjectsReliedOnBy(o))...)
 	disturbs := s.subjectsDisturbedBy(o)
 	switch past := s.ordersByID.get(o.GetId()); {
 	case past != nil:
@@ -57,6 +57,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		l.spend(grant, o, short)
 		l.cutOff(sets...)
 		l.cutOff(disturbs...)
+		l.endQuotaBars(o)
 	}, nil
 }
 

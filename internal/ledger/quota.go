@@ -15,13 +15,22 @@ import (
 func (v *View) Usage() []*pb.Usage { return v.usage }
 
 // quotaSubject is apart from keySubject, which would also void the operator's revocation of the key.
-func quotaSubject(key []byte) string { return fmt.Sprintf("quota %x", key) }
+func quotaSubject(key []byte) string { return fmt.Sprintf("%s%x", quotaPrefix, key) }
+
+// These are barred once all keys together have ordered as much in the epoch as granted keys may, or as the operator may.
+const (
+	grantedQuotaSubject   = quotaPrefix + "granted"
+	operatorsQuotaSubject = quotaPrefix + "operator"
+)
+
+// allKeys stands for their sum in epochUses.
+const allKeys = ""
 
 func listedRows(o *pb.Order) int {
 	return len(o.GetTransfers()) + len(o.GetLeases()) + len(o.GetFreeze())
 }
 
-// epochUse is how many rows a key has listed in the open epoch, and when the hour of its first order ends.
+// epochUse is how many rows a key has had counted in the open epoch, and when the hour of its first order ends.
 type epochUse struct {
 	rows         int
 	firstHourEnd int64
@@ -38,10 +47,46 @@ func (s *state) rowsOf(o *pb.Order) uint64 {
 	return uint64(rows)
 }
 
-// planQuota returns the change that counts an order. If the order does not fit, the change bars its key.
+// epochRows returns what an order counts as in its epoch. A row stands for about the memory of one line of a statement.
+func epochRows(o *pb.Order) int {
+	rows := listedRows(o)
+	for _, t := range o.GetTransfers() {
+		if t.GetCredit() > 0 && t.GetDebit() > 0 {
+			rows++
+		}
+	}
+	return max(rows, protocol.LeastEpochRows)
+}
+
+// epochUseAfter returns a key's use once an order is counted, and the most rows that one key may have by then.
+func (s *state) epochUseAfter(key string, o *pb.Order) (_ epochUse, most int) {
+	use, hourEnd := s.epochUses.get(key), protocol.NextHour(s.now)
+	use = epochUse{use.rows + epochRows(o), cmp.Or(use.firstHourEnd, hourEnd)}
+	hours := int((hourEnd - use.firstHourEnd) / time.Hour.Milliseconds())
+	return use, protocol.EpochRows + protocol.EpochRowsAnAccount*len(s.before.GetAccounts()) + protocol.EpochRowsAnHour*hours
+}
+
+func noChange(*Ledger) {}
+
+// planQuota returns the change that counts an order. If the order does not fit, the change bars those like it.
 func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
+	own, err := s.planKeysQuota(grant, o)
+	if err != nil {
+		return own, err
+	}
+	shared, err := s.planSharedQuota(grant, o)
+	if err != nil {
+		return shared, err
+	}
+	return func(l *Ledger) {
+		own(l)
+		shared(l)
+	}, nil
+}
+
+func (s *state) planKeysQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	if grant == nil {
-		return func(*Ledger) {}, nil
+		return noChange, nil
 	}
 	key := grant.GetKey()
 	rows, used := s.rowsOf(o), protocol.QuotaUsed(s.usage, key, s.now)
@@ -50,10 +95,7 @@ func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 		return bar, pb.Refuse(pb.Reason_REASON_LIMIT,
 			"key %x may order %d rows a day and has ordered %d, so not %d more; use another key, a larger quota or a later epoch", key, quota, used, rows)
 	}
-	use, hourEnd := s.epochUses.get(string(key)), protocol.NextHour(s.now)
-	use = epochUse{use.rows + listedRows(o), cmp.Or(use.firstHourEnd, hourEnd)}
-	hours := int((hourEnd - use.firstHourEnd) / time.Hour.Milliseconds())
-	most := protocol.EpochRows + protocol.EpochRowsAnAccount*len(s.before.GetAccounts()) + protocol.EpochRowsAnHour*hours
+	use, most := s.epochUseAfter(string(key), o)
 	if use.rows > most && s.hasRules6() {
 		return bar, pb.Refuse(pb.Reason_REASON_LIMIT, "key %x may order %d rows in this epoch, not %d; use another key or a later epoch", key, most, use.rows)
 	}
@@ -61,4 +103,44 @@ func (s *state) planQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 		l.usage = protocol.UsageAfter(l.usage, key, l.now, rows)
 		l.epochUses.add(string(key), use)
 	}, nil
+}
+
+// sharedQuotaSubjects returns none for an order without transfers or leases, so that nothing keeps out a revocation, hold or freeze.
+func (s *state) sharedQuotaSubjects(grant *pb.Grant, o *pb.Order) []string {
+	switch {
+	case !s.hasRules6() || len(o.GetTransfers())+len(o.GetLeases()) == 0:
+		return nil
+	case grant == nil:
+		return []string{operatorsQuotaSubject}
+	}
+	return []string{grantedQuotaSubject}
+}
+
+// planSharedQuota bounds the rows of all keys together. One granted key leaves room for the others, and all leave some for the operator.
+func (s *state) planSharedQuota(grant *pb.Grant, o *pb.Order) (change, error) {
+	subjects := s.sharedQuotaSubjects(grant, o)
+	if len(subjects) == 0 {
+		return noChange, nil
+	}
+	use, oneKeys := s.epochUseAfter(allKeys, o)
+	most := 2 * oneKeys
+	if grant != nil {
+		most -= oneKeys / 2
+	}
+	if use.rows > most {
+		return func(l *Ledger) { l.bar(subjects[0]) }, pb.Refuse(pb.Reason_REASON_LIMIT,
+			"this key may bring the rows that all keys order in this epoch to %d, not to %d; use a later epoch", most, use.rows)
+	}
+	return func(l *Ledger) { l.epochUses.add(allKeys, use) }, nil
+}
+
+// endQuotaBars lets the keys whose grants an order sets use their new quotas at once.
+func (l *Ledger) endQuotaBars(o *pb.Order) {
+	if !l.hasRules6() {
+		return
+	}
+	for _, g := range o.GetGrants() {
+		l.endBar(quotaSubject(g.GetKey()))
+	}
+	l.endBar(quotaSubject(o.GetPaymentsKey()))
 }

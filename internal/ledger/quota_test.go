@@ -168,3 +168,25 @@ func TestAKeyCannotFillOneEpochWithItsWholeQuota(t *testing.T) {
 	n.Settle()
 	wantRefusal(t, large(), pb.Reason_REASON_UNFUNDED)
 }
+
+func TestALargerQuotaEndsTheBarAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, asPaymentsKey := range []bool{false, true} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		clerk := inOperatorsName(n, "clerk")
+		granting := func(quota uint64) *pb.Order {
+			return &pb.Order{Grants: []*pb.Grant{{Key: clerk.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_DEBIT}, Limit: 9, Quota: quota}}}
+		}
+		debit := func() *pb.Command { return orderBy(n, clerk, debitsOf(n.Hosts[0].Public(), 1)) }
+		accept(t, n.Post(orderBy(n, n.Operator, granting(1))))
+		wantRefusal(t, n.Post(debit()), overLimit)
+		unlogged, larger := debit(), granting(9*aSmallOrder)
+		wantRefusal(t, n.Post(unlogged), overLimit)
+		if asPaymentsKey {
+			larger = &pb.Order{PaymentsKey: clerk.SigningKey()}
+		}
+		accept(t, n.Post(orderBy(n, n.Operator, larger)))
+		accept(t, n.Post(debit()))
+		wantVoid(t, n, unlogged)
+	}
+}

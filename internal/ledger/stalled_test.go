@@ -128,20 +128,43 @@ func TestARefusedInstructionNeverCounts(t *testing.T) {
 	accept(t, n.Post(closing))
 }
 
-func TestKnownIssueARefusedUndatedInstructionCountsLater(t *testing.T) {
+// undatedInstructions returns a network that takes them, and a maker of one host's, each of which follows another or none.
+func undatedInstructions(t *testing.T) (*ledgertest.Net, func(address string, follows *pb.Command) *pb.Command) {
 	n := smallNet(t)
 	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
 	n.Settle()
 	h := n.Hosts[0]
-	undated := func(address string, follows []byte) *pb.Command {
-		i := h.Instruction(&pb.Instruction{Epoch: n.Open().Number(), Address: &address, Follows: follows})
-		return &pb.Command{Kind: &pb.Command_Instruction{Instruction: i}}
+	return n, func(address string, follows *pb.Command) *pb.Command {
+		i := &pb.Instruction{Epoch: n.Open().Number(), Address: &address}
+		if follows != nil {
+			i.Follows = protocol.InstructionID(h.Network, follows.GetInstruction())
+		}
+		return &pb.Command{Kind: &pb.Command_Instruction{Instruction: h.Instruction(i)}}
 	}
+}
+
+func TestARefusedUndatedInstructionNeverCounts(t *testing.T) {
+	n, undated := undatedInstructions(t)
 	first := undated("home", nil)
-	second := undated("away", protocol.InstructionID(h.Network, first.GetInstruction()))
+	second := undated("away", first)
 	wantRefusal(t, n.Post(second), conflict)
 	accept(t, n.Post(first))
-	knownbug.Want(t, !n.Post(second).Changes, "it counts once the one that it follows has arrived")
+	wantRefusal(t, n.Log(second)[0], conflict)
+	accept(t, n.Post(undated("elsewhere", first)))
+	equal(t, "a replay is logged", n.Post(first).NeedsEntry() || n.Post(second).NeedsEntry(), false)
+}
+
+func TestRefusedUndatedInstructionsNeitherFillTheLogNorKeepDatedOnesOut(t *testing.T) {
+	n, undated := undatedInstructions(t)
+	first := undated("home", nil)
+	var last *pb.Command
+	for try := range 20 {
+		last = undated(fmt.Sprint("away-", try), first)
+		equal(t, fmt.Sprint("refusal ", try, " is logged"), n.Post(last).NeedsEntry(), try < 16)
+	}
+	accept(t, n.Hosts[0].Instruct(&pb.Instruction{Address: new("home")}))
+	wantRefusal(t, n.Log(last)[0], overLimit)
+	accept(t, n.Post(&pb.Command{Kind: &pb.Command_Instruction{Instruction: n.Hosts[0].Instruction(&pb.Instruction{Epoch: 2, Close: true})}}))
 }
 
 func TestAnOrderAboutMachinesThatEnrolLaterStaysRefused(t *testing.T) {

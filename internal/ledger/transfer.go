@@ -16,11 +16,12 @@ func (l *Ledger) transfer(o *pb.Order, short []uint32) {
 		if _, leftOut := slices.BinarySearch(short, uint32(i)); leftOut {
 			continue
 		}
-		if l.bank.of(t.GetHost()) == nil {
+		a := l.bank.of(t.GetHost())
+		if a == nil {
 			l.cutOff(openedSubject(t.GetHost()))
-			l.bank.open(t.GetHost()).change(func(h *holding) { h.openedIn = l.index })
+			a = l.bank.open(t.GetHost())
+			a.change(func(h *holding) { h.openedIn = l.index })
 		}
-		a := l.bank.open(t.GetHost())
 		l.remember(a)
 		a.change(func(h *holding) {
 			h.name = cmp.Or(h.name, t.GetName())

@@ -171,7 +171,7 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 		if err != nil {
 			return fmt.Errorf("the order %q was carried out in epoch %d, which is needed to tell whom its names stood for: %w", past.GetId(), past.GetEpoch(), err)
 		}
-		if slices.EqualFunc(given, first, standsFor) && takeIfCarriedOut(order, first, past) {
+		if slices.EqualFunc(given, first.GetTransfers(), standsFor) && takeIfCarriedOut(order, first.GetTransfers(), past) {
 			return nil
 		}
 	}
@@ -193,15 +193,15 @@ func hasContentOf(order *pb.Order, past *pb.PastOrder) bool {
 	return bytes.Equal(protocol.OrderContentHash(order), past.GetContentHash())
 }
 
-// carriedOut returns a past order's transfers from the log of its epoch, or nil if it was another network's.
-func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) ([]*pb.Transfer, error) {
+// carriedOut returns a past order from the log of its epoch, or nil if it was another network's.
+func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) (*pb.Order, error) {
 	for item, err := range o.Client.ExportWithoutOpenings(ctx, past.GetEpoch()) {
 		if err != nil {
 			return nil, err
 		}
 		for _, command := range item.GetEntry().GetBatch().GetCommands() {
 			if order := command.GetOrder(); order.GetId() == past.GetId() && hasContentOf(order, past) {
-				return order.GetTransfers(), nil
+				return order, nil
 			}
 		}
 	}

@@ -89,29 +89,28 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	}
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
-		partID, now, err := o.lookUp(ctx, id, before, direction)
+		order := &pb.Order{
+			Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
+			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
+		}
+		// Keepers of version 4 check machines' names only if they are asked to.
+		order.NamesMachines = direction == Credit
+		now, err := o.lookUp(ctx, order, seriesID{given: id, before: before}, direction)
 		if err != nil {
 			return nil, err
 		}
-		order := &pb.Order{
-			Id: partID, Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
-			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
-		}
 		parts = append(parts, part{order, now, direction == DebitDue})
-		// Keepers of version 4 check machines' names only if they are asked to.
-		order.NamesMachines = direction == Credit
 		if now.GetOrder() != nil {
-			err = o.makeRepeat(ctx, order, now.GetOrder())
-		} else {
-			var overtaken bool
-			if overtaken, err = o.findHosts(ctx, order, before == 0); overtaken {
-				return o.makeParts(ctx, id, rows, direction)
-			}
-			if err == nil {
-				err = o.refuseSlips(ctx, order, now.GetEpoch())
-			}
+			continue
 		}
-		if now.GetOrder() == nil && isOwnRefusal(err) {
+		overtaken, err := o.findHosts(ctx, order, before == 0)
+		if overtaken {
+			return o.makeParts(ctx, id, rows, direction)
+		}
+		if err == nil {
+			err = o.refuseSlips(ctx, order, now.GetEpoch())
+		}
+		if isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
 			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)].order.GetId()); unknown != nil {
 				return nil, unknown
@@ -119,7 +118,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 				return o.makeParts(ctx, id, rows, direction)
 			}
 		}
-		if done := countDone(parts); err != nil && done > 0 && now.GetOrder() == nil {
+		if done := countDone(parts); err != nil && done > 0 {
 			return nil, errAfter(done, err)
 		}
 		if err != nil {
@@ -127,18 +126,6 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 	}
 	return parts, nil
-}
-
-// lookUp returns an order's ID, and the record with what was carried out under it. A key that may not debit cannot block a debit
-// by taking its ID: the debit takes the next of a series. IDs stay taken, so every repeat comes to the same one.
-func (o Operator) lookUp(ctx context.Context, given string, before int, direction Direction) (string, *pb.GetSettingsResponse, error) {
-	for taken := 0; ; taken++ {
-		id := weights.SpareID(given, before, taken)
-		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
-		if err != nil || direction == Credit || !now.GetOrder().GetCouldNotDebit() {
-			return id, now, err
-		}
-	}
 }
 
 // countDone returns how many of the first parts are carried out.

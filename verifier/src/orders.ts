@@ -24,7 +24,7 @@ import { checkAdditions, checkOrder, checkOrderKeys, checkOrderRows } from "./li
 import { inRange } from "./money.js";
 import { changePayee, clearOf, dueTo, holdCredit, needsMark, payeeOf, takeBack } from "./payees.js";
 import { isModuleOf } from "./puzzle.js";
-import { useQuota } from "./quota.js";
+import { endBar, sharedSubject, useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
 import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
 import { subjectsOf } from "./subjects.js";
@@ -73,14 +73,19 @@ export function carryOut(books: Books, order: pb.Order, nextToBegin: bigint): bo
   if (!author || books.orders.has(order.id)) return false;
   const grant = author === "granted" ? books.grants.get(hex(key)) : undefined;
   const [ownSubject, { heeded, set }] = [`id ${order.id}`, subjectsOf(books, order)];
-  const hasQuota = author !== "operator" && books.rules >= 5;
-  if (hasQuota) heeded.push(quotaSubject(key));
+  const byOperator = author === "operator";
+  const shared = sharedSubject(books, byOperator, order);
+  if (shared) heeded.push(shared);
+  if (!byOperator && books.rules >= 5) heeded.push(quotaSubject(key));
   if (!isLive(books, order, [ownSubject, grant ? keySubject(key) : `${author} key`, ...heeded])) return false;
-  if (hasQuota && !useQuota(books, key, order)) return false;
-  const done = enter(books, order, author === "operator" || !!grant?.rights.includes(pb.Right.NAME), grant);
+  if (books.rules >= 5 && !useQuota(books, key, byOperator, order)) return false;
+  const done = enter(books, order, byOperator || !!grant?.rights.includes(pb.Right.NAME), grant);
   for (const subject of done ? set : [ownSubject]) cutOff(books, subject);
-  if (done) for (const { host, epochs } of order.leases) lease(books.account(host), nextToBegin, epochs);
-  return done;
+  if (!done) return false;
+  for (const granted of order.grants) endBar(books, quotaSubject(granted.key));
+  if (order.paymentsKey) endBar(books, quotaSubject(order.paymentsKey));
+  for (const { host, epochs } of order.leases) lease(books.account(host), nextToBegin, epochs);
+  return true;
 }
 
 /** The settings that an order changes, unless they refuse it. */

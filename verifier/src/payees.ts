@@ -10,6 +10,7 @@ import { isAddress } from "./limits.js";
 
 const MAX_HELD = 8;
 const MAX_INSTRUCTIONS = 8;
+const MAX_NOTED = 16;
 const EMPTY_PAYEE = create(pb.PayeeSchema);
 export const NO_CHANGE = { nextAddress: "", nextWaitMs: 0n };
 
@@ -110,6 +111,8 @@ export class Instructions {
   private readonly given = new Map<string, number>();
   /** The entry of each host's last. */
   private readonly givenIn = new Map<string, bigint>();
+  /** The hashes of those that had no `seenIndex`. */
+  private readonly noted = new Map<string, string[]>();
 
   constructor(private readonly books: Books) {}
 
@@ -123,9 +126,15 @@ export class Instructions {
     if (close) return changePayee(account, { ...NO_CHANGE, closed: true, withdrawal: 0n });
     if (isBefore(books.delayedIn) || (seenIndex > 0n && isBefore(this.givenIn.get(hex(host))))) return;
     const [payee, given] = [payeeOf(account), this.given.get(hex(host)) ?? 0];
-    if (payee.closed || !same(follows, payee.lastInstruction) || given >= MAX_INSTRUCTIONS) return;
+    const undated = books.rules >= 6 && seenIndex === 0n;
+    const [noted, hash] = [this.noted.get(hex(host)) ?? [], hex(instructionHash(books.networkId, instruction))];
+    const note = () => void (undated && this.noted.set(hex(host), [...noted, hash]));
+    if (payee.closed || (undated && (noted.includes(hash) || noted.length >= MAX_NOTED))) return;
+    if (!same(follows, payee.lastInstruction)) return note();
+    if (given >= MAX_INSTRUCTIONS) return;
     if ((address || (books.rules >= 6 && withdrawal)) && books.payoutDelayMs === 0n) return;
 
+    note();
     this.given.set(hex(host), given + 1);
     this.givenIn.set(hex(host), books.index);
     changePayee(account, { lastInstruction: instructionHash(books.networkId, { ...instruction, seenIndex: 0n }) });

@@ -9,32 +9,63 @@ import { HOUR_MS, LIMIT_HOURS } from "./grants.js";
 export const QUOTA = 10_000_000n;
 const LASTING_ROWS = 32;
 const [EPOCH_ROWS, EPOCH_ROWS_AN_ACCOUNT, EPOCH_ROWS_AN_HOUR] = [400_000, 8, 10_000];
+const LEAST_LOAD = 4;
+const ALL_KEYS = "";
 
-/** Counts a live order against its key's quota, and returns whether it fits. */
-export function useQuota(books: Books, key: Uint8Array, { transfers, leases, freeze }: pb.Order): boolean {
+/** The subject of the bound on all keys together, if an order falls under that. */
+export function sharedSubject(books: Books, byOperator: boolean, { transfers, leases }: pb.Order): string | undefined {
+  if (books.rules < 6 || transfers.length + leases.length === 0) return undefined;
+  return byOperator ? "quota operator" : "quota granted";
+}
+
+/** A sum of loads once it has an order's, and its bound. */
+function loadAfter(books: Books, whose: string, { transfers, leases, freeze }: pb.Order) {
+  const hour = books.now / HOUR_MS;
+  const twofold = transfers.filter(({ credit, debit }) => credit > 0n && debit > 0n);
+  const load = Math.max(transfers.length + twofold.length + leases.length + freeze.length, LEAST_LOAD);
+  const { rows, firstHour } = books.epochUses.get(whose) ?? { rows: 0, firstHour: hour };
+  const bound =
+    EPOCH_ROWS + EPOCH_ROWS_AN_ACCOUNT * books.start.accounts.length + EPOCH_ROWS_AN_HOUR * Number(hour - firstHour);
+  return { rows: rows + load, firstHour, bound };
+}
+
+/** All keys' usage once it has an order's rows, unless those exceed the key's quota. */
+function usageAfter(books: Books, key: Uint8Array, { transfers, leases, freeze }: pb.Order): pb.Usage[] | undefined {
   const strangers = transfers.filter(({ host }) => !books.accounts.has(hex(host)));
-  const listed = transfers.length + leases.length + freeze.length;
-  const size = BigInt(listed + LASTING_ROWS * (1 + strangers.length));
+  const size = BigInt(transfers.length + leases.length + freeze.length + LASTING_ROWS * (1 + strangers.length));
   const hour = books.now / HOUR_MS;
   const recent = books.usage.filter((item) => item.hour >= hour - LIMIT_HOURS);
   const own = recent.filter((item) => same(item.key, key));
-  const { rows: earlier, firstHour } = books.epochUses.get(hex(key)) ?? { rows: 0, firstHour: hour };
-  const most =
-    EPOCH_ROWS + EPOCH_ROWS_AN_ACCOUNT * books.start.accounts.length + EPOCH_ROWS_AN_HOUR * Number(hour - firstHour);
-  const fillsEpoch = books.rules >= 6 && earlier + listed > most;
-  if (fillsEpoch || size + sum(own, ({ rows }) => rows) > (books.grants.get(hex(key))?.quota || QUOTA)) {
-    cutOff(books, quotaSubject(key), books.epoch + 1n, 0n);
-    return false;
-  }
-  books.epochUses.set(hex(key), { rows: earlier + listed, firstHour });
+  if (size + sum(own, ({ rows }) => rows) > (books.grants.get(hex(key))?.quota || QUOTA)) return undefined;
   const merged = own.filter((item) => item.hour === hour);
   const latest = create(pb.UsageSchema, { key, hour, rows: size + sum(merged, ({ rows }) => rows) });
-  books.usage = [...recent.filter((item) => !merged.includes(item)), latest];
+  return [...recent.filter((item) => !merged.includes(item)), latest];
+}
+
+/** Counts a live order, and returns whether it fits. */
+export function useQuota(books: Books, key: Uint8Array, byOperator: boolean, order: pb.Order): boolean {
+  const bar = (subject: string) => {
+    cutOff(books, subject, books.epoch + 1n, 0n);
+    return false;
+  };
+  const usage = byOperator ? books.usage : usageAfter(books, key, order);
+  const [own, all] = [loadAfter(books, hex(key), order), loadAfter(books, ALL_KEYS, order)];
+  const shared = sharedSubject(books, byOperator, order);
+  if (!usage || (!byOperator && books.rules >= 6 && own.rows > own.bound)) return bar(quotaSubject(key));
+  if (shared && all.rows > all.bound * (byOperator ? 2 : 1.5)) return bar(shared);
+  if (shared) books.epochUses.set(ALL_KEYS, all);
+  if (!byOperator) books.epochUses.set(hex(key), own);
+  books.usage = usage;
   return true;
 }
 
-/** In the first entry of an hour, brings the cutoffs of the next epoch back to the present. */
+/** Brings a cutoff of the next epoch back to the present. */
+export function endBar(books: Books, subject: string): void {
+  if (books.rules >= 6 && (books.cutoffs.get(subject)?.epoch ?? 0n) > books.epoch) cutOff(books, subject);
+}
+
+/** In the first entry of an hour, does so for all. */
 export function endBars(books: Books, lastStamp: bigint): void {
-  if (books.rules < 6 || lastStamp / HOUR_MS === books.now / HOUR_MS) return;
-  for (const { subject, epoch } of [...books.cutoffs.values()]) if (epoch > books.epoch) cutOff(books, subject);
+  if (lastStamp / HOUR_MS === books.now / HOUR_MS) return;
+  for (const subject of [...books.cutoffs.keys()]) endBar(books, subject);
 }

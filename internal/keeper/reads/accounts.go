@@ -98,6 +98,9 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if view.Overtaken() {
+		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "too many accounts have changed since the first page of this list; ask for that page again")
+	}
 	if next != nil {
 		at.from = protocol.Key(next)
 		answer.NextPageToken = at.String()

@@ -54,23 +54,36 @@ func TestTheSecondVerifierRefusesADamagedListOfKeepers(t *testing.T) {
 	}
 }
 
-func TestBothVerifiersBoundAKeysRowsInAnEpochAlike(t *testing.T) {
+func TestBothVerifiersBoundTheRowsOfAnEpochAlike(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, ledger.CombineBLS)
-	clerk := protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key("clerk"), For: w.Network.GetOperatorKey()}
-	must(0, w.Order(&pb.Order{Id: "key", PaymentsKey: clerk.SigningKey()}).Err)
-	order := func(rows int, transfer *pb.Transfer) error {
-		o := &pb.Order{Id: fmt.Sprint(w.Open().Index()), Epoch: 1, SeenIndex: w.Open().Index(), Transfers: slices.Repeat([]*pb.Transfer{transfer}, rows)}
-		return w.Log(&pb.Command{Kind: &pb.Command_Order{Order: clerk.Order(o)}})[0].Err
+	signer := func(label string) protocol.Signer {
+		return protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key(label), For: w.Network.GetOperatorKey()}
 	}
-	host := w.Hosts[0].Public()
-	for left := protocol.EpochRows + protocol.EpochRowsAnAccount*len(w.Hosts) - 1; left > 0; left -= protocol.MaxTransfers {
-		_ = order(min(left, protocol.MaxTransfers), &pb.Transfer{Host: host, Debit: 2 * ledgertest.Funds}) // a refusal counts too
+	clerk, other := signer("clerk"), signer("other")
+	grant := &pb.Grant{Key: other.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_DEBIT}, Limit: protocol.NoLimit}
+	must(0, w.Order(&pb.Order{Id: "keys", PaymentsKey: clerk.SigningKey(), Grants: []*pb.Grant{grant}}).Err)
+	give := func(key protocol.Signer, o *pb.Order) error {
+		o.Id, o.Epoch, o.SeenIndex = fmt.Sprint(w.Open().Index()), 1, w.Open().Index()
+		return w.Log(&pb.Command{Kind: &pb.Command_Order{Order: key.Order(o)}})[0].Err
 	}
-	debit := &pb.Transfer{Host: host, Debit: 1}
-	if last, next := order(1, debit), order(1, debit); last != nil || pb.ReasonOf(next) != pb.Reason_REASON_LIMIT {
-		t.Fatalf("the orders miss the bound: %v, %v", last, next)
+	host, oneKeys := w.Hosts[0].Public(), protocol.EpochRows+protocol.EpochRowsAnAccount*len(w.Hosts)
+	fill := func(key protocol.Signer, room int) {
+		debit := func(rows int, amount uint64) error {
+			return give(key, &pb.Order{Transfers: slices.Repeat([]*pb.Transfer{{Host: host, Debit: amount}}, rows)})
+		}
+		for left := room - protocol.LeastEpochRows; left > 0; left -= protocol.MaxTransfers {
+			_ = debit(min(left, protocol.MaxTransfers), 2*ledgertest.Funds) // a refusal counts too
+		}
+		if last, next := debit(1, 1), debit(1, 1); last != nil || pb.ReasonOf(next) != pb.Reason_REASON_LIMIT {
+			t.Fatalf("the orders miss the bound: %v, %v", last, next)
+		}
 	}
+	fill(clerk, oneKeys)
+	fill(other, oneKeys/2)
+	must(0, give(w.Operator, &pb.Order{Transfers: slices.Repeat([]*pb.Transfer{{Host: host, Credit: 2, Debit: 1}}, 50)}))
+	fill(w.Operator, oneKeys/2-100)
+	must(0, give(w.Operator, &pb.Order{PaymentsKey: clerk.SigningKey()})) // this ends that key's bar
 	if runSecondVerifier(t, Options{Network: w.Network}, []*file{w.play()}) {
 		t.Error("the second verifier fails an honest epoch")
 	}

@@ -176,13 +176,13 @@ export class Market {
     });
   }
 
-  /** A chain of them, which may pass the limit. */
+  /** A chain of them, which may pass the limits, and may come in reverse first. */
   private instructions(): Kind[] {
     const { dice, books } = this.scene;
     const host = this.keyring.secret(this.someKey());
     const dated = this.scene.version >= 6 && !dice.oneIn(3);
     let follows = dice.oneIn(8) ? EMPTY : payeeOf(this.accountOf(host.key)).lastInstruction;
-    return Array.from({ length: dice.oneIn(20) ? 10 : 1 }, () => {
+    const chain = Array.from({ length: dice.oneIn(5) ? dice.pick([2, 3, 10, 20]) : 1 }, (): Kind => {
       const epoch = books.epoch + (dice.oneIn(20) ? dice.pick([-1n, 1n]) : 0n);
       const value = create(pb.InstructionSchema, { epoch, host: host.key, follows, close: dice.oneIn(25) });
       if (!value.close && !dice.oneIn(3)) value.address = dice.pick(["", ...ADDRESSES, ...ADDRESSES]);
@@ -193,6 +193,7 @@ export class Market {
       const signature = host.sign(hashes.instructionHash(books.networkId, value));
       return { case: "instruction", value: { ...value, signature } };
     });
+    return dice.oneIn(2) ? chain : [...chain.toReversed(), ...chain];
   }
 
   private ownerOrder(): Kind {
