@@ -9,7 +9,7 @@ import (
 )
 
 // A debit of the deposit either pays it out or takes a credit back. It undoes the last credit if it has just that amount
-// and is marked as a deposit. Any other frees nothing early. Either may be cash, so both serve a withdrawal.
+// and is marked as a deposit. Any other frees nothing early. Only an unmarked one counts as cash, and serves a withdrawal.
 
 // beyond returns what is left of an amount once a part is taken, or 0.
 func beyond(amount, part uint64) uint64 { return amount - min(amount, part) }
@@ -33,12 +33,8 @@ func (s *state) checkMarked(o *pb.Order, t *pb.Transfer) error {
 // payeeAfter returns an account's payee once a transfer is carried out. What it pays out of the deposit serves the withdrawal.
 func (s *state) payeeAfter(h *holding, o *pb.Order, t *pb.Transfer) *pb.Payee {
 	served := beyond(t.GetDebit(), h.earnings)
-	switch {
-	case t.GetAddress() != "":
-	case !s.hasRules6(), o.GetEarnings():
+	if t.GetAddress() == "" && (!s.hasRules6() || o.GetEarnings() || o.GetDeposit()) {
 		served = 0
-	case o.GetDeposit():
-		served = t.GetDebit()
 	}
 	if served == 0 { // guard: serve-withdrawal
 		return h.payee

@@ -18,8 +18,8 @@ func TestADebitByHandServesAWithdrawal(t *testing.T) {
 	h := b.homed()
 	earnings := b.AccountOf(h.Public()).GetEarnings()
 	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(1000))}))
-	must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), 300))
 	must(t, b.debit(new(pb.Order), h.Public(), earnings+200))
+	must(t, b.debit(new(pb.Order), h.Public(), 300))
 	b.wantDue(h.Public(), 500)
 }
 
@@ -28,8 +28,21 @@ func TestARefundOfTheLastCreditServesAWithdrawal(t *testing.T) {
 	h := b.homed()
 	b.credit(h.Public(), 5000)
 	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(5000))}))
-	must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), 5000))
+	must(t, b.debit(new(pb.Order), h.Public(), b.AccountOf(h.Public()).GetEarnings()))
+	must(t, b.debit(new(pb.Order), h.Public(), 5000))
 	equal(t, "the withdrawal", b.AccountOf(h.Public()).GetPayee().GetWithdrawal(), 0)
+}
+
+func TestUndoingAnyCreditLeavesAWithdrawalOpen(t *testing.T) {
+	b := newBazaar(t)
+	h := b.homed()
+	b.credit(h.Public(), 700)
+	accept(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(1000))}))
+	b.credit(h.Public(), 2500)
+	for _, amount := range []uint64{2500, 300, 400} {
+		must(t, b.debit(&pb.Order{Deposit: true}, h.Public(), amount))
+		equal(t, "the withdrawal", b.AccountOf(h.Public()).GetPayee().GetWithdrawal(), 1000)
+	}
 }
 
 func TestUndoingACreditLeavesTheAccountAsItWas(t *testing.T) {

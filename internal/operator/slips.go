@@ -59,8 +59,12 @@ func (o Operator) refuseUnclearDebits(ctx context.Context, order *pb.Order, open
 		a := answer.GetAccount()
 		takesDeposit := order.GetDeposit() || taken[string(t.GetHost())] > a.GetEarnings()
 		if asked := a.GetPayee().GetWithdrawal(); asked > 0 && takesDeposit {
-			return fmt.Errorf("key %x has asked to withdraw %d, and payouts would send that on top of this debit. To pay it by hand, debit its row of "+
-				"`assay payouts due --out FILE` with --csv; or have it withdraw 0 first; or %w", t.GetHost(), asked, ErrNeedsForce)
+			effect := "payouts would send that on top of this debit"
+			if !order.GetDeposit() && protocol.RulesOf(open) >= protocol.Version6 {
+				effect = "this debit would count as paying that. If it undoes a credit, add --deposit"
+			}
+			return fmt.Errorf("key %x has asked to withdraw %d, and %s. To pay it by hand, debit its row of "+
+				"`assay payouts due --out FILE` with --csv; or have it withdraw 0 first; or %w", t.GetHost(), asked, effect, ErrNeedsForce)
 		}
 		if o.Paying || order.GetDeposit() {
 			return nil

@@ -196,8 +196,8 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
     const uncovered = address
       ? !order.alreadyPaid && debit > (dueTo(account, address) ?? -1n)
       : earnings && debit > credit + clearOf(account);
-    const serves = address || (books.rules >= 6 && !earnings);
-    const withdrawn = serves ? debit - (deposit ? 0n : least(debit, account.earnings)) : 0n;
+    const serves = address || (books.rules >= 6 && !earnings && !deposit);
+    const withdrawn = serves ? debit - least(debit, account.earnings) : 0n;
     const cashier = account.owner.length > 0 ? draftOf(account.owner) : account;
     if (books.rules >= 6 && deposit) takeBack(cashier, account, transfer, byOperator);
     if (books.rules >= 6 && !earnings && credit > 0n) changePayee(cashier, { lastCredit: credit });
