@@ -14,6 +14,17 @@ In three runs each, seeds 51, 56, 62 and 72 then lost at most 0, 0.066, 0.022 an
 
 **Open: seed 72 still starts its work again.** Three of five keepers die 46 ms after the challenge. With two keepers' word in place of a majority's, it restarted all the same. With no such restart at all, six runs lost nothing. But the record cannot tell this from keepers that died before they woke their hosts, who would then lose up to the whole outage, a tenth of the pay. The restart loses 0.000%, so the rule stays.
 
+That was then measured, with `experiments/hidden-challenge`. Keepers are killed for 7 s, and each cell is one run. A bad day may cost all hosts under 0.1%, and one 5%.
+
+| killed | after the challenge | with the restart: all hosts, and the worst | without it |
+| --- | --- | --- | --- |
+| three | 0 ms | 0.036%, 0.24% | 0.000%, 0.17%; in another run 0.174%, 0.35% |
+| three | 46 ms | 0.011%, 0.17% | 0.199%, 0.37% |
+| all five | 0 ms | 0.009%, 0.11% | 0.000%, 7.31% |
+| all five | 46 ms | 0.015%, 0.11% | 0.199%, 0.36% |
+
+So seed 72 passes without the restart, and its neighbours lose pay. Only a host knows that it has heard. A restart on a host's complaint would fail hosts of version 5, which make none. A restart unless all have said that they heard needs a new post from every host, and one that is down or old would still cause it. Neither was built.
+
 ## Crowds
 
 One epoch in virtual time, before these fixes: 20,000 steady hosts of weights `pareto:1.2`, 100 ms from six relays. All 20,000 claims passed, and the hosts lost 0.000%, the worst 0.23%. By cause: challenge -0.046%, margin 0.008%, weight 0.007%, and nothing by raises, votes or claims.

@@ -45,6 +45,8 @@ A model that had written none of the pages compared them with each other, with t
 
 **A second reading,** by a model that built none of this. The arguments hold for the deadline, for payouts with two keepers down, for one keeper's result, and for an outage under wrong clocks. Each would break another promise. The one on abandoned claims shows a choice between waiting and settling in time, and no impossibility: a bounded wait for known hosts' openings is left to try. A payout through one keeper was never ruled out, and works again, since that keeper carries the others' signed answers (`TestAnOrderNeedsAWayToOnlyOneKeeper`). Two engines for every sample remain possible, at a cost.
 
+**The bounded wait** was weighed later, and not built. It would not restore the promise, since a claim is still abandoned at the bound while openings come. A cartel's hosts are known, so it could always use the whole wait. That is a later second deadline, which leaves keepers less of the period for late claims, and so lowers the number that is promised to settle in time. `--escalation` already moves that deadline.
+
 ## A repeated ballot
 
 **Cause.** Posts come in batches, so one that waited for the bucket would hold up the others. The keeper therefore did not look, and called a ballot that had counted too late.

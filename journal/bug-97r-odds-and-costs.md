@@ -26,4 +26,4 @@ A model that did not write these arguments checked them by reading. It built non
 - **A shared engine bug: a fix is possible, and was declined for its cost.** The 60 s are from before [the faster second engine](faster-second-engine.md). There two fast engines took 26 s, where about 11 were expected, and nobody found out why. Left to try: trace that, and measure 110 samples in today's two engines.
 - **A flood under a pool: holds in a growing network,** for any capped rule that reads only the record. Keepers do see full queues, but a rule that cut pay for those would let a flooder cut everybody's. Without growth it is a choice: one modelled rule makes floods lose, and costs honest hosts 3% while half the others are down.
 
-**A later reading,** by another model. The arguments about an outage near the seal and a flood in a growing network hold: in each, an honest history has the same record. The engine's bug is still a fix declined for its cost, and the measurement named above has not been made. So it remains left to try, as does the modelled rule for a pool without growth.
+**A later reading,** by another model. The arguments about an outage near the seal and a flood in a growing network hold: in each, an honest history has the same record. The engine's bug is still a fix declined for its cost, and the measurement named above has not been made. So it remains left to try. The modelled rule for a pool [has been built since](reward-pool.md), and a flood still gained.

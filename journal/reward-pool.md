@@ -48,4 +48,6 @@ The pool is shared by full pay. What newcomers and idle validators forgo is not 
 
 Headroom could make one tournament tie, and changes nothing in the mean. The last rule makes floods lose in a network that does not grow. But the record cannot tell a flood from an outage, so every host would lose 3% while half the others were down or leased. We kept the peak: it gives an attacker 0.4% for silencing half of a small network for two days, and takes nothing from hosts for others' faults.
 
+**That last rule was then built** (`experiments/reward-pool/missing-work.patch`), and it fails even without growth. In the short tournament the best flood fell from 100.59% of honest play to 100.06%: one that only keeps raises out hides a record, and leaves little work missing. A cartel whose rivals were leased for 3 epochs lost 1.2% of all its pay, as any host that worked on would.
+
 A surge is a way to do harm, though not to profit. It takes real work and its bonds, and one order undoes it. `AssayPoolUnderpays` fires once a reset would raise the rate by a quarter. Fees and bonds stay, since they answer for what checks cost, and hosts decline a claim that no longer covers its fee.
