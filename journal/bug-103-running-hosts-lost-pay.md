@@ -22,4 +22,6 @@ The last was first put down to a quorum read in `Watch`, which has none. It alwa
 
 Outages in a row [needed a rule](bug-103s-outages-in-a-row.md).
 
-**Open.** A host with hooks that yields during a second outage keeps the raise that it made after the first, which lacks the runner's request that was then under way. That cost 3% and 6% in two runs (`TestKnownIssueYieldingInASecondOutageCostsARunnersRequest`). A second raise after each outage might mend it, but uses up the limit on raises sooner, and was not tried. [Another page](bug-103c-late-challenges.md) has crowds and the cold start.
+**Yielding in a second outage.** A host with hooks then kept the raise that it made after the first, which lacked the runner's request that was under way. That cost 3% and 6% in two runs. It now raises once more, as soon as those requests are answered, and other copies' requests are sized to end by then (`TestYieldingInASecondOutageCostsNoRequestOfARunner`). An outage so takes two of a quarter's eight raises. If the keepers serve for less time than that request takes, it is still lost. Short requests throughout an outage would save it, but by arithmetic cost a runner with 0.1 s of latency 12% in place of 3%.
+
+[Another page](bug-103c-late-challenges.md) has crowds and the cold start.

@@ -40,8 +40,7 @@ type claimant struct {
 	// endPause is set while a customer's job is paused, which is never after yieldsAt.
 	endPause context.CancelFunc
 	yieldsAt time.Time
-	// securedSeal is the seal_at for which the host has last raised its claim ahead of that.
-	securedSeal int64
+	secured  securing
 
 	posts
 }
@@ -151,10 +150,10 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	// A post is made early if one more chunk of work would make it late.
 	untilPost := millis(next-now) - c.work.chunkTime
 	secures := c.mustSecurePace(v, score, now)
+	if c.posting == nil {
+		c.noteSecured(v, now)
+	}
 	if c.wantsPost(v, score, score == goal || c.isJobsTurn() || secures, untilPost <= 0) && c.reserveClaim() {
-		if secures {
-			c.securedSeal = v.epoch.GetSealAt()
-		}
 		c.postedAt, c.postedEarly = now, early
 		if untilPost <= 0 {
 			c.postedAt = max(now, next)
@@ -177,6 +176,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.pauseJob(ctx)
 		c.work.endsAt = time.Now().Add(millis(v.epoch.GetSealAt() - now))
 		length = c.endByJobsTurn(length)
+		c.endBySecondRaise()
 		if c.plan.Rate > 0 {
 			c.steadyStep(ctx, needed, length)
 		} else {

@@ -50,11 +50,48 @@ func (c *claimant) endByJobsTurn(length time.Duration) time.Duration {
 	return min(length, left)
 }
 
-// mustSecurePace reports whether to raise the claim now, as an outage has moved the seal. The job's turn
-// may come during another outage, and a raise that waits that out with no more work has a lower pace.
+// securing is how far a claimant has come with the raises that follow an outage. The job's turn may come during
+// another outage, and a raise that waits that out with no more work has a lower pace. So the first raise is made
+// at once. It lacks a runner's requests that are under way, so a second follows when those are answered.
+type securing struct {
+	// sealAt is the seal_at for which the first was made.
+	sealAt int64
+	// units is what the second waits for, or 0. They should be there by dueAt.
+	units uint64
+	dueAt time.Time
+}
+
+// mustSecurePace reports whether one of those raises is due.
 func (c *claimant) mustSecurePace(v *view, score uint64, now int64) bool {
 	sealAt := v.epoch.GetSealAt()
-	return c.host.config.Job != nil && now < sealAt && sealAt != c.securedSeal && c.inOvertime(v, paceNow(v, score), now)
+	due := sealAt != c.secured.sealAt || c.hasAwaitedUnits()
+	return c.host.config.Job != nil && now < sealAt && due && c.inOvertime(v, paceNow(v, score), now)
+}
+
+func (c *claimant) hasAwaitedUnits() bool {
+	return c.secured.units > 0 && c.outputs.units() >= c.secured.units
+}
+
+// noteSecured moves on from a raise that has been made, or would have gained nothing.
+func (c *claimant) noteSecured(v *view, now int64) {
+	sealAt := v.epoch.GetSealAt()
+	switch {
+	case c.host.config.Job == nil || now >= sealAt || now <= v.epoch.GetWorkAt()+c.params().GetWorkMs():
+		c.secured.units = 0
+	case sealAt != c.secured.sealAt:
+		c.secured = securing{sealAt: sealAt}
+		c.secured.units, c.secured.dueAt = c.work.underWay()
+	case c.hasAwaitedUnits():
+		c.secured.units = 0
+	}
+}
+
+// endBySecondRaise has the step end as soon as that raise can be made, and other copies' requests by then.
+func (c *claimant) endBySecondRaise() {
+	c.work.awaited = c.secured.units
+	if c.secured.units > 0 && c.secured.dueAt.Before(c.work.endsAt) {
+		c.work.endsAt = c.secured.dueAt
+	}
 }
 
 // pauseJob takes the machine for the work, unless it has it already.

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -135,7 +134,7 @@ func runnersPace(t *testing.T, faults func(*record), adjust ...func(*Config)) (p
 		played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
 			return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*3*time.Millisecond)
 		}}
-		r.start(0, Plan{Target: 1 << 20}, append(adjust, played.install, oneCore)...)
+		r.start(0, Plan{Target: 1 << 20}, append([]func(*Config){played.install, oneCore}, adjust...)...)
 		r.until(working)
 		faults(r)
 		pace = r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
@@ -153,15 +152,21 @@ func TestAnOutageThatEndsJustBeforeTheJobsTurnCostsARunnerNoPay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueYieldingInASecondOutageCostsARunnersRequest(t *testing.T) {
-	faults := func(r *record) {
-		time.Sleep(15 * time.Second)
-		r.outage(15 * time.Second)
-		time.Sleep(6 * time.Second)
-		r.outage(15 * time.Second)
+func TestYieldingInASecondOutageCostsNoRequestOfARunner(t *testing.T) {
+	for _, copies := range []int{1, 3} {
+		for _, first := range []time.Duration{14 * time.Second, 15 * time.Second, 16 * time.Second} {
+			faults := func(r *record) {
+				time.Sleep(15 * time.Second)
+				r.outage(first)
+				time.Sleep(6 * time.Second)
+				r.outage(15 * time.Second)
+			}
+			cores := func(c *Config) { c.Pool = NewPool(copies) }
+			if with, without := runnersPace(t, faults, cores, new(busyJob).install), runnersPace(t, faults, cores); with <= without*995/1000 {
+				t.Errorf("with %d copies and a first outage of %v, its pace is %d with a job, and %d without", copies, first, with, without)
+			}
+		}
 	}
-	with, without := runnersPace(t, faults, new(busyJob).install), runnersPace(t, faults)
-	knownbug.Want(t, with > without*995/1000, "its pace is %d with a job, and %d without", with, without)
 }
 
 func TestAJobIsResumedAsSoonAsTheScoreIsClaimed(t *testing.T) {

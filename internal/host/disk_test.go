@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -106,6 +107,26 @@ func TestFullDiskHoldsNoClaimBackAndTheSaveIsRetried(t *testing.T) {
 			t.Errorf("by the seal %d units are saved", units)
 		}
 		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
+func TestEachWarningOfAFullDiskSaysWhatARestartWouldCost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := moduleRecord(t, unseenModule(), 1), memdisk.New()
+		dir.SetFull(true)
+		h := r.start(0, honest, onDisk(dir))
+		r.wantPaid(r.settle(), 0, testScore)
+		for warning, cost := range map[string]string{
+			"cannot save the outputs":             "a restart would compute them again",
+			"cannot keep the challenge":           "the host would wait for the keepers",
+			"cannot keep the module":              "the host would wait for the keepers",
+			"cannot note that the work has begun": "it would lose the epoch's pay",
+		} {
+			line := fmt.Sprintf(`level=WARN msg=%q why=.+ advice=".*%s\. Free or repair the disk`, warning, cost)
+			if !regexp.MustCompile(line).MatchString(h.log.String()) {
+				t.Errorf("the log lacks %s:\n%s", line, &h.log)
+			}
+		}
 	})
 }
 

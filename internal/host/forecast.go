@@ -76,24 +76,43 @@ func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 // It times requests for about the given time, and for three of their usual size if there is latency.
 func (w *work) measureRunner(length, phase time.Duration) float64 {
 	const timedRequests = 4 // the first few together take about as long as one
-	s := w.session
-	for units, start := uint64(0), time.Now(); s.ctx.Err() == nil; {
-		units += uint64(len(w.step(s.ctx, units, puzzle.MaxScore, min(length/4, longestStep)))) / puzzle.OutputSize
+	// In requests that grow, a latency that happens to grow too would pass for work. So some single units come first.
+	const singles = 8
+	s, units := w.session, uint64(0)
+	step := func(goal uint64) {
+		units += uint64(len(w.step(s.ctx, units, goal, min(length/4, longestStep)))) / puzzle.OutputSize
+	}
+	for units < singles && s.ctx.Err() == nil {
+		step(units + 1)
+	}
+	for start := time.Now(); s.ctx.Err() == nil; {
+		step(puzzle.MaxScore)
 		_, latency := s.timings.latency()
-		// Each copy's first answer, of one unit, does not tell latency from work.
-		if units > uint64(s.copies) && time.Since(start) >= length+timedRequests*min(latenciesARequest*latency, longestRequest) {
-			return float64(s.unitsInPhase(phase, false)+s.unitsInPhase(phase, true)) / 2 / phase.Seconds()
+		// Answers that are all latency show no pace, and requests grow until one does.
+		grown := requestSize(&s.timings, s.copies, w.phase, math.MaxInt64) <= 2*s.timings.slowest().units
+		if grown && time.Since(start) >= length+timedRequests*min(latenciesARequest*latency, longestRequest) {
+			return s.meanUnitsInPhase(phase) / phase.Seconds()
 		}
 	}
 	return 0
 }
 
+// meanUnitsInPhase averages many phases, since a short one has few requests, and luck with their latency moves its score.
+func (s *session) meanUnitsInPhase(phase time.Duration) (mean float64) {
+	const plays = 64
+	random := rand.New(rand.NewPCG(1, 1))
+	for play := range plays {
+		mean += float64(s.unitsInPhase(phase, play%2 == 0, random)) / plays
+	}
+	return mean
+}
+
 // unitsInPhase plays the requests of a work phase on paper, with the pace and the range of latencies that the session has shown.
 // Requests grow sooner if answers that come at once are counted together before the next is sized, which is up to chance.
-func (s *session) unitsInPhase(phase time.Duration, together bool) (done uint64) {
+func (s *session) unitsInPhase(phase time.Duration, together bool, random *rand.Rand) (done uint64) {
 	var played timings
 	least, most := s.timings.latency()
-	perUnit, random := s.timings.secondsAUnit((least+most)/2), rand.New(rand.NewPCG(1, 1))
+	perUnit := s.timings.secondsAUnit((least + most) / 2)
 	underWay, freeAt := make([]timing, s.copies), make([]time.Duration, s.copies)
 	for {
 		next := slices.Index(freeAt, slices.Min(freeAt))

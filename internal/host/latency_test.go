@@ -117,6 +117,7 @@ type copiedProgram struct {
 	program
 	perUnit, least, most time.Duration
 	device               chan struct{}
+	seed                 uint64
 }
 
 func (*copiedProgram) Close() {}
@@ -126,7 +127,7 @@ func (p *copiedProgram) WorkAloud(ctx context.Context, _ puzzle.Job, first uint6
 		outputs[at] = 1
 	}
 	// The latency goes by the first unit, and not by which copy runs first.
-	if err := sleep(ctx, p.least+time.Duration(rand.New(rand.NewPCG(first, 1)).Int64N(int64(p.most-p.least+1)))); err != nil {
+	if err := sleep(ctx, p.least+time.Duration(rand.New(rand.NewPCG(first, 1+p.seed)).Int64N(int64(p.most-p.least+1)))); err != nil {
 		return err
 	}
 	if p.device != nil {

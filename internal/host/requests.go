@@ -25,6 +25,7 @@ const (
 // request is a run of units that a runner has been asked for. Outputs and err are set once done is closed.
 type request struct {
 	first   uint64
+	dueAt   time.Time
 	outputs []byte
 	err     error
 	done    chan struct{}
@@ -76,6 +77,9 @@ func (w *work) stepWithRunner(ctx context.Context, first, goal uint64, length ti
 			}
 			outputs, answered = append(outputs, oldest.outputs...), oldest.end()
 			w.requests = slices.Delete(w.requests, 0, 1)
+			if answered == w.awaited {
+				timeUp = time.After(time.Millisecond) // other copies' answers may have waited behind it
+			}
 		case <-timeUp:
 			return outputs
 		case <-ctx.Done():
@@ -83,6 +87,17 @@ func (w *work) stepWithRunner(ctx context.Context, first, goal uint64, length ti
 		}
 	}
 	return outputs
+}
+
+// underWay returns the units that there will be once the open requests are answered, or 0 if there are none, and when that should be.
+func (w *work) underWay() (units uint64, dueAt time.Time) {
+	for _, r := range w.requests {
+		units = r.end()
+		if r.dueAt.After(dueAt) {
+			dueAt = r.dueAt
+		}
+	}
+	return units, dueAt
 }
 
 // send starts a request for units from first on, but not past goal, for which a copy has been marked busy.
@@ -95,7 +110,8 @@ func (w *work) send(first, goal uint64) {
 	units := min(requestSize(&s.timings, s.copies, w.phase, left), goal-first)
 	r := &request{first: first, outputs: make([]byte, units*puzzle.OutputSize), done: make(chan struct{})}
 	w.requests = append(w.requests, r)
-	s.dueAt.Store(new(time.Now().Add(min(s.timings.timeFor(units), longestRequest))))
+	r.dueAt = time.Now().Add(min(s.timings.timeFor(units), longestRequest))
+	s.dueAt.Store(new(r.dueAt))
 	go func() {
 		r.err = s.work(s.ctx, right, job, first, r.outputs)
 		close(r.done)

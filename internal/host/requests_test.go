@@ -56,9 +56,7 @@ func TestAFastRunnerGetsGoingAndItsScoreIsForecast(t *testing.T) {
 			t.Run(fmt.Sprint(test, phase), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					score := float64(workFor(t, deviceWork(t, test.copies, test.least, test.most, phase), 0, phase))
-					trial := deviceWork(t, test.copies, test.least, test.most, 0)
-					trial.endsAt = time.Time{}
-					forecast := trial.measureRunner(4*time.Second, phase) * phase.Seconds()
+					forecast := forecastOf(deviceWork(t, test.copies, test.least, test.most, 0), phase)
 					share := score * float64(fastUnit) / float64(phase)
 					t.Logf("work took %.2f of the phase, and the forecast is %.2f of the score", share, forecast/score)
 					within := 0.1
@@ -84,6 +82,52 @@ func TestKnownIssueAVeryUnevenRunnersForecastIsRough(t *testing.T) {
 		ratio = trial.measureRunner(4*time.Second, time.Minute) * time.Minute.Seconds() / score
 	})
 	knownbug.WantByChance(t, math.Abs(ratio-1) <= 0.1, "the forecast is %.2f of the score", ratio)
+}
+
+// A minute has so few requests that luck with their latency moves its score by more than a tenth. The forecast is of the mean.
+func TestAVeryUnevenRunnersMeanScoreIsForecast(t *testing.T) {
+	const epochs, ms = 16, time.Millisecond
+	for _, test := range []struct {
+		copies      int
+		least, most time.Duration
+	}{{8, 200 * ms, 2400 * ms}, {4, 1500 * ms, 3000 * ms}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				var mean float64
+				for seed := range uint64(epochs) {
+					mean += float64(workFor(t, seeded(deviceWork(t, test.copies, test.least, test.most, time.Minute), seed), 0, time.Minute)) / epochs
+				}
+				for seed := range uint64(6) {
+					if ratio := forecastOf(seeded(deviceWork(t, test.copies, test.least, test.most, 0), seed), time.Minute) / mean; math.Abs(ratio-1) > 0.1 {
+						t.Errorf("forecast %d is %.2f of the mean score", seed, ratio)
+					}
+				}
+			})
+		})
+	}
+}
+
+func seeded(w *work, seed uint64) *work {
+	w.session.program.(*copiedProgram).seed = seed
+	return w
+}
+
+func forecastOf(trial *work, phase time.Duration) float64 {
+	trial.endsAt = time.Time{}
+	return trial.measureRunner(4*time.Second, phase) * phase.Seconds()
+}
+
+// With some of these seeds the first answer is quick and the second slow, like those of a slow runner with no latency.
+func TestAForecastTakesNoLatencyForWork(t *testing.T) {
+	for seed := uint64(1000); seed < 1030; seed++ {
+		synctest.Test(t, func(t *testing.T) {
+			forecast := forecastOf(seeded(deviceWork(t, 1, 0, runnerLatency, 0), seed), time.Minute)
+			if share := forecast * float64(fastUnit) / float64(time.Minute); share < 0.55 || share > 0.85 {
+				t.Errorf("with seed %d, work is forecast to take %.4f of the phase", seed, share)
+			}
+		})
+	}
 }
 
 func TestARunnerWithLatencyWorksOnWhileTheSealIsOverdue(t *testing.T) {

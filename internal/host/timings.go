@@ -11,6 +11,9 @@ import (
 // largestGrowth is how many times as large a request may be as the one that it is sized by.
 const largestGrowth = 16
 
+// firstAnswers is how many answers are kept, to show the range of latencies.
+const firstAnswers = 32
+
 // timing is what one request to a runner took.
 type timing struct {
 	units uint64
@@ -38,6 +41,8 @@ type timings struct {
 	latest []timing
 	// quickest took the least time, fastest had the highest pace, and before came last.
 	quickest, fastest, before timing
+	// first has the earliest answers. How much of those was latency shows only once requests have grown.
+	first []timing
 	// idle is the most time that an answer took beyond its work, were that done at the highest pace.
 	idle time.Duration
 	fit  fit
@@ -54,9 +59,16 @@ func (t *timings) add(answer timing, copies int) {
 		t.fastest = answer
 	}
 	t.fit.add(answer)
-	for _, one := range [...]timing{answer, t.quickest, t.before} {
+	if len(t.first) < firstAnswers {
+		t.first = append(t.first, answer)
+	}
+	judged := []timing{answer, t.quickest, t.before}
+	if answer == t.fastest {
+		judged = append(judged, t.first...)
+	}
+	for _, one := range judged {
 		// Only a small answer that is mostly idle counts. In others, a change of pace would pass for latency.
-		if work := t.fastest.timeFor(one.units); one.units < t.fastest.units && one.took > 2*work {
+		if work := t.fastest.timeFor(one.units); one.units <= t.fastest.units && one.took > 2*work {
 			t.idle = max(t.idle, one.took-work)
 		}
 	}

@@ -22,6 +22,8 @@ type work struct {
 	session *session
 	// requests are those to the session whose outputs no step has returned yet, in order.
 	requests []*request
+	// awaited, unless it is 0, ends a step as soon as the session has answered for so many units.
+	awaited uint64
 	// phase is the length of the work phase, and endsAt its end, if that is to come.
 	phase  time.Duration
 	endsAt time.Time
