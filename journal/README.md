@@ -465,6 +465,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [`assay keys replace` cancelled a change of keepers in silence](bug-new-a-change-cancelled-in-silence.md) |
 |  | [Commands with an old network file gave up before their search reached the list](bug-new-search-ends-too-soon.md) |
 |  | [A removed relay lost the keepers, and a cancelled change never passed a relay](bug-new-relays-miss-rosters.md) |
+|  | [A relay followed and stored one keeper's roster](bug-new-a-relay-followed-an-unsigned-roster.md) |
 |  | [One start with another network's file erased what a host had followed](bug-new-followed-file-erased.md) |
 |  | [The explorer counted the keepers that were ordered, and not those that vote](bug-new-explorer-counts-the-wrong-keepers.md) |
 |  | [The explorer said "No quorum" while two of five keepers hung](bug-new-explorer-and-two-hung-keepers.md) |
@@ -592,6 +593,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |
 |  | [A keeper believed another's forged archive](bug-new-a-forged-archive-was-believed.md) |
 |  | [One false answer to Watch wedged a host](bug-new-one-false-answer-wedged-a-host.md) |
+|  | [One keeper's old or false news made hosts discard their work](bug-new-old-news-discarded-the-work.md) |
 |  | [One batch of repeated openings outgrew an export](bug-new-repeated-openings-outgrew-an-export.md) |
 |  | [Keepers began a second backup under the mount point](bug-new-a-backup-began-under-its-mount-point.md) |
 |  | [The keepers' tests failed on a busy machine](bug-new-test-hosts-ignored-outages.md) |

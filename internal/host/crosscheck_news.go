@@ -68,7 +68,8 @@ func (x *crossChecked) noteNews(host []byte, said news, by []uint64) {
 	moved := x.clock.now() - expected
 	sealedEarly := e.GetPhase() > pb.Phase_PHASE_WORK && said.GetNow() < e.GetSealAt()
 	surprises := !protocol.SameTerms(was, e) || sealedEarly || max(moved, -moved) > clockToleranceMs ||
-		otherCheckpoint(x.news, said.WatchResponse) || !sameRole(x.news, said.WatchResponse) || contradictsItself(e)
+		otherCheckpoint(x.news, said.WatchResponse) || !sameRole(x.news, said.WatchResponse) || contradictsItself(e) ||
+		e.GetRevision() < was.GetRevision() || poorer(said.WatchResponse, x.news)
 	x.host, x.news, x.newsBy = host, said.WatchResponse, by
 	earlier := x.lookedUp
 	s := statement{about: "the epoch", by: by, test: func(_ context.Context, other *second) (finding, error) {
@@ -87,7 +88,13 @@ func (x *crossChecked) testNews(said, earlier news, other *second) finding {
 	if falseEpoch(said.GetEpoch(), later.GetEpoch()) || falseStanding(said.WatchResponse, later) || otherCheckpoint(said.WatchResponse, later) {
 		return misleading
 	}
-	if falseTime(earlier, said, other.news()) {
+	earlierTime := earlier
+	if earlier.WatchResponse == nil { // the answer came while the first test was under way
+		x.mu.Lock()
+		earlierTime = x.lookedUp
+		x.mu.Unlock()
+	}
+	if falseTime(earlierTime, said, other.news()) {
 		return untrue
 	}
 	isWorse := func(than *pb.WatchResponse) bool {

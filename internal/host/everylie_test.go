@@ -47,6 +47,7 @@ func trueAnswers(t *testing.T) (answers []proto.Message) {
 }
 
 func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
+	const midWork = "from halfway through the work"
 	truths := trueAnswers(t)
 	always := func(proto.Message) bool { return true }
 	afterTheSeed := func(m proto.Message) bool { return sealed(m.(*pb.WatchResponse).GetEpoch()) }
@@ -57,6 +58,7 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 	}{
 		{new(pb.WatchResponse), "always", always},
 		{new(pb.WatchResponse), "after the seed", afterTheSeed},
+		{new(pb.WatchResponse), midWork, func(m proto.Message) bool { return working(m.(*pb.WatchResponse).GetEpoch()) }},
 		{new(pb.PostClaimResponse), "always", always},
 		{new(pb.PostOpeningResponse), "always", always},
 		{new(pb.GetBriefsResponse), "always", always},
@@ -77,7 +79,11 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 			if slices.ContainsFunc(truths, changes) {
 				t.Run(fmt.Sprint(proto.MessageName(target.kind).Name(), ".", l.Name, " ", target.when), func(t *testing.T) {
 					t.Parallel()
-					wantPaidDespite(t, altering(tell))
+					if target.when == midWork {
+						wantWorkKeptDespite(t, altering(tell))
+					} else {
+						wantPaidDespite(t, altering(tell))
+					}
 				})
 			}
 		}

@@ -65,6 +65,8 @@ type Host struct {
 	running tasks
 	// launch is the start of the runner that the host holds, and stopped the last that it has ended. Either may be nil.
 	launch, stopped *launch
+	// held is the work that a term may go on with, the newest first.
+	held []*heldWork
 	// kept is the epoch whose challenge the folder has: nil for none, and empty while that is unknown.
 	kept *pb.Epoch
 }
@@ -152,6 +154,7 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if errors.Is(err, errMisled) {
 		return h.startAgain()
 	}
+	madeAfter := earliestMaking(request, response, askedAt)
 	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
 		err = fmt.Errorf("%w: %w", errNewerRules, err)
 	} else if err == nil {
@@ -159,6 +162,9 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	}
 	if errors.Is(err, errNewerRules) || errors.Is(err, errOlderRules) {
 		h.update(func(old *view) *view {
+			if response != nil && old.outranks(response, madeAfter) {
+				return old.next(response, madeAfter, h.config.Class)
+			}
 			next := old.successor()
 			next.rulesDiffer = true
 			return next
@@ -170,7 +176,6 @@ func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) er
 	if err := h.checkAnswer(response); err != nil {
 		return err
 	}
-	madeAfter := earliestMaking(request, response, askedAt)
 	h.update(func(old *view) *view { return old.next(response, madeAfter, h.config.Class) })
 	h.keepChallenge(response)
 	h.fetchAhead(response.GetNextPuzzle())

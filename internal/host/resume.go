@@ -36,7 +36,7 @@ func (c *claimant) resumeClaim(v *view) {
 	c.saved = c.adopted // a save may have given way to another class's outputs
 	c.host.resumed.Store(true)
 	score := v.standing.GetScore()
-	c.sent = score
+	c.sent = max(c.sent, score)
 	c.score.Store(score)
 	if score > 0 {
 		// Early posts that were missed are not made up, but the safe one is.

@@ -11,7 +11,7 @@ const (
 	// Bounds on one long poll, in milliseconds.
 	shortestPollMs = 2_000
 	longestPollMs  = 25_000
-	// answerLife is how long an answer outranks those with an older revision, which may come from a keeper that lags.
+	// answerLife is how long an answer outranks those with an older revision, from the first of them on: they may come from a keeper that lags.
 	// After that it is taken to have been false, or lost in a restore. Only the host's own clock measures this.
 	answerLife = 30 * time.Second
 )
@@ -31,8 +31,9 @@ type view struct {
 	madeAfter time.Time
 	// clockJumped is set if the answer's time was far from what the host expected.
 	clockJumped bool
-	// disputed is set if an answer with an older revision has come since.
-	disputed bool
+	// disputed is set if an answer with an older revision has come since, the first at disputedAt.
+	disputed   bool
+	disputedAt time.Time
 	// misled is set if the rest may be false. The next answer then stands, whatever its revision.
 	misled bool
 	// recalled is set if the rest is from the host's folder. It too yields to any answer, and no post rests on it.
@@ -47,12 +48,12 @@ type view struct {
 
 // next returns the view that follows from an answer, or nil if that changes nothing.
 func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *string) *view {
-	stale := !v.misled && !v.recalled && r.GetEpoch().GetRevision() < v.epoch.GetRevision() && madeAfter.Sub(v.clock.readAt) < answerLife
+	stale := v.outranks(r, madeAfter)
 	if stale && v.disputed {
 		return nil
 	}
 	next := v.successor()
-	next.disputed = stale
+	next.disputed, next.disputedAt = stale, madeAfter
 	if stale {
 		return next
 	}
@@ -64,6 +65,12 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	moved := next.clock.now() - v.clock.now()
 	next.clockJumped = v.epoch != nil && !v.clockJumped && max(moved, -moved) > shortestPollMs
 	return next
+}
+
+// outranks reports whether an answer is older than the view, and so is not to be acted on.
+func (v *view) outranks(r *pb.WatchResponse, madeAfter time.Time) bool {
+	yields := v.misled || v.recalled || v.disputed && madeAfter.Sub(v.disputedAt) >= answerLife
+	return !yields && r.GetEpoch().GetRevision() < v.epoch.GetRevision()
 }
 
 // successor returns a copy that may be changed until it is published.

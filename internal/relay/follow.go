@@ -60,9 +60,7 @@ func (r *Relay) fetchRelays(ctx context.Context, u *uplink) {
 func (r *Relay) takeProbedRosters(ctx context.Context) {
 	for _, u := range *r.keepers.Load() {
 		next, roster := *r.state.Load(), u.roster.Load()
-		if protocol.LaterRoster(roster, next.roster) && protocol.Extends(roster.GetSuccessions(), next.roster.GetSuccessions()) &&
-			protocol.CheckRoster(r.config.Network, roster) == nil {
-			next.roster = roster
+		if next.takeRoster(roster) {
 			r.state.Store(&next)
 			r.followRoster(ctx, roster)
 		}

@@ -92,7 +92,7 @@ func Open(config Config) (*Relay, error) {
 		return nil, err
 	}
 	r.keepers.Store(new([]*uplink))
-	r.state.Store(&state{relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
+	r.state.Store(&state{network: config.Network, relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
 	r.batchers = r.newBatchers(r.leastBusy)
 	r.metrics = newMetrics(r)
 	plain := plainService{Caller: r.callPlainly, relay: r}

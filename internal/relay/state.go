@@ -25,9 +25,11 @@ const seedWait = time.Second
 
 // state is the relay's copy of the open epoch. It is immutable.
 type state struct {
-	epoch  *pb.Epoch
-	roster *pb.Roster
-	facts  uint64
+	// network has the key that roster and relays are checked against.
+	network *pb.Network
+	epoch   *pb.Epoch
+	roster  *pb.Roster
+	facts   uint64
 	// relaysAt is when the list of relays last changed.
 	relays   *pb.RelayList
 	relaysAt time.Time
@@ -54,9 +56,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	}
 	next := *s
 	next.epoch, next.facts, next.fedAt, next.trouble = message.GetEpoch(), message.GetFacts(), time.Now(), ""
-	if protocol.LaterRoster(message.GetRoster(), s.roster) {
-		next.roster = message.GetRoster()
-	}
+	next.takeRoster(message.GetRoster())
 	next.takeRelays(message.GetRelays())
 	next.announce(s)
 	if !bytes.Equal(message.GetTableId(), s.tableID) {
@@ -65,7 +65,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	next.table = append(next.table, message.GetTableKeys()...)
 	seal := next.epoch.GetSeal()
 	if !bytes.Equal(seal.GetId(), s.epoch.GetSeal().GetId()) {
-		next.hosts, next.scores, next.marks = make([]byte, 0, int(protocol.SealedClaims(seal))*keySize), nil, nil
+		next.hosts, next.scores, next.marks = nil, nil, nil
 	}
 	if err := next.addClaims(message); err != nil {
 		return nil, err
@@ -83,8 +83,20 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	return &next, err
 }
 
+// takeRoster takes a later roster, if the operator has signed it.
+func (s *state) takeRoster(roster *pb.Roster) (taken bool) {
+	taken = protocol.LaterRoster(roster, s.roster) && protocol.Extends(roster.GetSuccessions(), s.roster.GetSuccessions()) &&
+		protocol.Extends(roster.GetSuccessions(), s.network.GetSuccessions()) && protocol.CheckRoster(s.network, roster) == nil
+	if taken {
+		s.roster = roster
+	}
+	return taken
+}
+
+// takeRelays does the same for a list of relays.
 func (s *state) takeRelays(list *pb.RelayList) {
-	if list.GetGeneration() > s.relays.GetGeneration() {
+	if list.GetGeneration() > s.relays.GetGeneration() && protocol.Extends(list.GetSuccessions(), s.relays.GetSuccessions()) &&
+		protocol.CheckRelays(s.network, list) == nil {
 		s.relays, s.relaysAt = list, time.Now()
 	}
 }
