@@ -110,6 +110,6 @@ func TestAFalseBalanceStopsTheWorkOnlyUntilASecondKeeperIsAsked(t *testing.T) {
 func TestOldNewsOfOtherRulesStopsNoWork(t *testing.T) {
 	wantWorkKept(t, 200*time.Second, 3*time.Second, func(_ *record, tell func(lie)) {
 		time.Sleep(20 * time.Second)
-		tell(alteringNews(working, func(a *pb.WatchResponse) { a.Epoch = nil }))
+		tell(alteringNews(working, func(a *pb.WatchResponse) { a.Epoch.Revision, a.Epoch.Rules, a.Epoch.Version = 0, 1, 1 }))
 	})
 }
