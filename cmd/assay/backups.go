@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -28,7 +29,8 @@ Close the list once "assay status" shows yours as caught up, and forget any that
 		Use:   "forget ID",
 		Short: "Let payments go on without a backup that is gone for good",
 		Long: `Let payments go on without a backup that is gone for good. "assay status" shows its ID.
-Never found a network from it afterwards. Unless the list is closed, a keeper that feeds it lists it again.`,
+Never found a network from it afterwards. Unless the list is closed, a keeper that feeds it lists it again.
+After the last, payments wait for a new one, as backup 0. To go on with none, forget that too.`,
 		Args: cobra.ExactArgs(1),
 		RunE: f.run(forgetBackup),
 	})
@@ -61,9 +63,23 @@ func forgetBackup(cmd *cobra.Command, o operator.Operator, args []string) error 
 	if err := o.ForgetBackup(cmd.Context(), id); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Payments no longer wait for backup %d.\n", id)
+	left, err := o.Backups(cmd.Context())
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Payments no longer wait for backup %d.", id)
+	if slices.ContainsFunc(left, isVacancy) {
+		text += " " + vacancyNote
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 	return err
 }
+
+const vacancyNote = "Payments wait for a successor to the last backup. Give a keeper a new --backup while the list is open or, " +
+	"to go on with none, run `assay backups forget 0`."
+
+// isVacancy reports whether a listed backup is the place that the last one has left. No keeper has listed that.
+func isVacancy(b *pb.Backup) bool { return b.GetKeeper() == 0 }
 
 // furthestOf returns the status of the keeper that has applied most, or nil.
 func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
@@ -95,6 +111,9 @@ func backupNotes(status *pb.NetworkStatus) (notes []string) {
 }
 
 func describeBackup(b *pb.Backup, s *pb.GetStatusResponse) string {
+	if isVacancy(b) {
+		return vacancyNote
+	}
 	if b.GetId() == ledger.UnopenedBackup {
 		return fmt.Sprintf("Backup %d is set up on keeper %d, and has not caught up yet. Payments wait for it.", b.GetId(), b.GetKeeper())
 	}

@@ -11,7 +11,7 @@ import (
 // No rule depends on the list: keepers only hold back their answers to orders by it.
 
 const (
-	// UnopenedBackup is the ID that stands for a backup which is set up and has never worked.
+	// UnopenedBackup is the ID that stands for a backup which has never worked: one that is set up, or the successor of the last.
 	UnopenedBackup = 0
 	// MaxBackups is the most that are listed.
 	MaxBackups = 8
@@ -86,6 +86,15 @@ func (s *state) planBackup(word *pb.Backup) (change, error) {
 		l.backups = append(l.backups, word)
 		slices.SortFunc(l.backups, func(a, b *pb.Backup) int { return cmp.Compare(a.GetId(), b.GetId()) })
 	}, nil
+}
+
+// giveUpBackup keeps the last backup's place for a successor, since keepers that will not feed that cannot know of it.
+func (l *Ledger) giveUpBackup(id uint64) {
+	wasLast := len(l.backups) == 1 && l.findBackup(id) != nil
+	l.forgetBackup(id)
+	if wasLast && id != UnopenedBackup && l.hasRules6() {
+		l.backups = []*pb.Backup{{Id: UnopenedBackup}}
+	}
 }
 
 // forgetBackup replaces the list, which Views share.

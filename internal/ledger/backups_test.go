@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestTheListOfBackupsOnlyMovesOnAndOutlastsItsEpoch(t *testing.T) {
@@ -49,4 +50,20 @@ func TestTheListOfBackupsOnlyMovesOnAndOutlastsItsEpoch(t *testing.T) {
 	accept(t, n.Order(&pb.Order{Id: "open", CloseBackups: new(false)}))
 	say(3, 1)
 	want("1@1 2@1 3@1 4@1 5@1 6@1 7@1 9@5 ")
+}
+
+func TestTheLastBackupLeavesItsPlaceToASuccessorFromRules6On(t *testing.T) {
+	for rules, waits := range map[uint32]bool{protocol.Version5: false, protocol.Version6: true} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}, Rules: rules})
+		waitsWithout := func(id uint64) bool {
+			accept(t, n.Order(&pb.Order{Id: fmt.Sprint(n.Open().Index()), ForgetBackup: &id}))
+			n.Settle()
+			return n.Open().BackupLacking(n.Open().Index()) != nil
+		}
+		equal(t, "waits after forgetting an unlisted one", waitsWithout(9), false)
+		n.Log(&pb.Command{Kind: &pb.Command_Backup{Backup: &pb.Backup{Id: 9, Keeper: 1, Index: 1}}})
+		equal(t, "waits after forgetting the last", waitsWithout(9), waits)
+		equal(t, "waits after a repeat", waitsWithout(9), waits)
+		equal(t, "waits after forgetting its place", waitsWithout(ledger.UnopenedBackup), false)
+	}
 }

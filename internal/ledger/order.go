@@ -96,7 +96,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.transfer(o, past.GetShort())
 	l.lease(o.GetLeases())
 	if o.ForgetBackup != nil {
-		l.forgetBackup(o.GetForgetBackup())
+		l.giveUpBackup(o.GetForgetBackup())
 	}
 	if o.CloseBackups != nil {
 		l.backupsClosed = o.GetCloseBackups()

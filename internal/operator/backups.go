@@ -33,6 +33,11 @@ func (o Operator) SetBackupsClosed(ctx context.Context, closed bool) ([]*pb.Back
 	if _, err := o.give(ctx, now, &pb.Order{CloseBackups: &closed}); err != nil {
 		return nil, err
 	}
-	now, err = o.settings(ctx)
+	return o.Backups(ctx)
+}
+
+// Backups returns the record's list of backups.
+func (o Operator) Backups(ctx context.Context) ([]*pb.Backup, error) {
+	now, err := o.settings(ctx)
 	return now.GetBackups(), err
 }

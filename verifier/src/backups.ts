@@ -1,5 +1,6 @@
 // The record's word on how far each backup has come.
-import type { Backup } from "../gen/assay/v1/record_pb.js";
+import { create } from "@bufbuild/protobuf";
+import { type Backup, BackupSchema } from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 
 const MAX_BACKUPS = 8;
@@ -14,4 +15,9 @@ export function noteBackup(books: Books, backup: Backup): void {
   if (backup.id === UNPROVEN && backups.size > 0) return;
   backups.delete(UNPROVEN);
   backups.set(backup.id, backup);
+}
+
+export function forgetBackup({ backups, rules }: Books, id: bigint): void {
+  const wasLast = backups.delete(id) && backups.size === 0;
+  if (wasLast && id !== UNPROVEN && rules >= 6) backups.set(UNPROVEN, create(BackupSchema));
 }

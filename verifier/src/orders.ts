@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { lease } from "./absences.js";
+import { forgetBackup } from "./backups.js";
 import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
 import { MAIN, classesAfter, fit } from "./classes.js";
@@ -150,7 +151,7 @@ function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant
   for (const key of order.thaw) changePayee(books.account(key), { frozen: false });
   if (order.roster) enterRoster(books, order.roster);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
-  if (order.forgetBackup !== undefined) books.backups.delete(order.forgetBackup);
+  if (order.forgetBackup !== undefined) forgetBackup(books, order.forgetBackup);
   books.backupsClosed = order.closeBackups ?? books.backupsClosed;
   if (order.upgrade) books.activation.order(order.upgrade);
   if (order.recovery) appoint(books, books, order.recovery);
