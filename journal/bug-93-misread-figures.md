@@ -5,12 +5,12 @@ Model testers found these on real processes.
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `b,$ 1,200,70` credited 200. | Only bare digits, or a few signs, were doubted. | A row that has a whole amount in both readings needs `--total`. | `TestARowThatHasAnAmountInBothReadingsNeedsATotal` |
-| A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. | `TestASubtotalIsDoubtedUnderAnyName` |
+| A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. This refused a sound list of 60 hosts of weight 1 and then `big-1` to `big-3` of 60, so a row is spared if the next is the same but for the number in its name. | `TestASubtotalIsDoubtedUnderAnyName` |
 | A fleet's row `Total` was looked up as a machine. | Only the list of hosts knew such labels. | The fleet's reader refuses them too, and says how to name a machine that is called so. | `TestAFleetsTotalsRowIsNoMachine` |
 | Two ditto marks in a column of remarks dropped the rows between them. | By the CSV standard they are one cell. | A quote mark that stands alone may not start a cell with a line break and a separator. | `TestDittoMarksSwallowNoRows` |
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
 
-**Cost.** More sound files need a total. A list of hosts doubts a number after any currency's code or symbol of several letters, as in `b,RM1,200,70`. `b,R1,200,70` is still read by the CSV standard there, since `b,T4,850,72` is ordinary and has the same shape (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`).
+**Cost.** More sound files need a total.
 
 ## Files saved in other ways
 
@@ -23,4 +23,14 @@ The hosts', amounts', fleet's and bank's files were each saved again in about 60
 
 `81,000`, `81.000` and `$1500` are still refused by line, since each could mean another sum.
 
-**A second reading,** by a model that built none of this. It holds that no reader can tell `R1,200,70` from `T4,850,72`. But refusing both without `--total` is a fix, and it is the one that amounts have. It was declined because ordinary lists would then need a total. Left to try: ask for one only if other rows lack their last cell too, since only then is a shifted row likely. That would narrow the case, and not close it.
+## A price that looks like a model
+
+**How it showed.** In a list of hosts, `b,R1,200,70` gave the weight 200. In a fleet's file it gave that allowance.
+
+**Cause.** Only amounts and balances were doubted in every such row. Weights were spared, since `b,T4,850,72` is ordinary, and no reader can tell the two apart.
+
+**Fix.** One rule holds for every column of figures. To ask for a total only if other rows lack their last cell would have left a file of one row misread.
+
+**Test.** `TestARowThatHasAnAmountInBothReadingsNeedsATotal` fails without it, for three prices of 14.
+
+**Cost.** An ordinary list with commas needs `--total` if a cell ends in a digit, the next has three digits, and a whole number follows the weight. That test has five such lists. A fleet's file needs quotes or semicolons there.

@@ -44,7 +44,7 @@ func fromLastDigits(text string) string {
 
 // checkUnsplit doubts the first figure at or after digits that may be one number, which its comma has split. text is the row as it is in the file.
 // The digits must be bare, unless the row is overlong: it has more cells than another, which no program would have saved.
-// Nor need they be if the row would still have an amount with them joined, since either reading would then move funds.
+// Nor need they be if the row would still have a figure with them joined, since either reading would then count.
 func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool) error {
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
 		rest := "," + strings.Join(cells[i+1:], ",")
@@ -52,7 +52,7 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 		if match == nil {
 			match = grouped.FindStringSubmatch(afterSign(cells[i]) + rest)
 		}
-		if match == nil && (overlong || s.hasAmountIfJoined(cells, i)) {
+		if match == nil && (overlong || s.hasFigureIfJoined(cells, i)) {
 			match = grouped.FindStringSubmatch(fromLastDigits(cells[i]) + rest)
 		}
 		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
@@ -83,17 +83,19 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 // dateOrDecimal matches a cell whose last digits cannot start a number.
 var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
 
-// hasAmountIfJoined reports whether a row has a whole amount or balance if one of its cells, which is not its key, is joined with the next.
-func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
-	amount, hasAmount := s.positions["amount"]
-	if slices.Contains(s.figures, "balance") {
-		amount, hasAmount = s.positions["balance"]
-	}
-	if key, hasKey := s.positions["key"]; !hasAmount || amount+1 >= len(cells) || hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
+// hasFigureIfJoined reports whether a whole number moves into a column of figures if one of a row's cells, which is not its key, is joined with the next.
+func (s *sheet) hasFigureIfJoined(cells []string, i int) bool {
+	if key, hasKey := s.positions["key"]; hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
 		return false
 	}
-	_, err := parseWhole(cells[amount+1])
-	return err == nil
+	return slices.ContainsFunc(s.figures, func(column string) bool {
+		at, found := s.positions[column]
+		if !found || at < i || at+1 >= len(cells) {
+			return false
+		}
+		_, err := parseWhole(cells[at+1])
+		return err == nil
+	})
 }
 
 // firstFigure returns the first column of figures from one position up to another, or "".
@@ -151,6 +153,13 @@ func runFromTop(above, run int) bool { return run > 1 && run == above }
 // noRun is for a table that moves no funds.
 func noRun(int, int) bool { return false }
 
+// startsSeries reports whether the first two rows differ only in the number that ends their names, as "big-1" and "big-2" do.
+// Subtotals that are numbered so have their groups' rows between them.
+func startsSeries(rows []figure) bool {
+	stem := func(f figure) string { return strings.TrimSuffix(f.name, fromLastDigits(f.name)) }
+	return len(rows) > 1 && rows[0].value == rows[1].value && stem(rows[0]) == stem(rows[1])
+}
+
 // checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
 func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
 	runs := addsUp(figures)
@@ -159,7 +168,7 @@ func (c *control) checkNoSubtotal(column string, figures []figure, within reach)
 		if f.hasKey || f.value == 0 || !isSum {
 			continue
 		}
-		if within(i, runs[i]) || mentionsTotal.MatchString(f.name) {
+		if within(i, runs[i]) && !startsSeries(figures[i:]) || mentionsTotal.MatchString(f.name) {
 			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
 			return c.doubt(column, what, "delete it")
 		}

@@ -3,8 +3,6 @@ package weights
 import (
 	"strings"
 	"testing"
-
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
@@ -144,7 +142,9 @@ func TestASubtotalIsDoubtedUnderAnyName(t *testing.T) {
 		"n1,9\nn2,100\nn3,200\nn4,300\nn5,50":               {"n4", ""},
 		"a,5\nNorth hall,5\nb,70":                           {},
 		"a,5\nb,5\nc,5\nd,5\ne,5\nf,5":                      {},
-		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {"big-1", "big-1"},
+		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {},
+		"a,5\nb,5\nrack-1,10\nbig-1,10\nbig-2,10":           {"rack-1", "rack-1"},
+		"a,5\nb,5\nrack-1,10\nc,10\nrack-2,10":              {"rack-1", "rack-1"},
 	} {
 		_, _, hostsErr := importHosts(t, "name,weight\n"+rows)
 		_, _, amountsErr := ReadAmounts(strings.NewReader("name,amount\n"+rows), false, nil)
@@ -194,12 +194,12 @@ func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
 		expectError(t, sheet, err, "1,200 may be one number")
 		_, _, err = importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200,70\n")
 		expectError(t, price+" before a balance", err, "1,200 may be one number")
-	}
-	for _, price := range []string{"RM1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
-		_, _, err := importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")
+		_, _, err = importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")
 		expectError(t, price, err, "1,200 may be one number")
+		_, _, err = ReadFleetFile(saved(t, "machine,price,allowance,note\na,"+price+",200,70\n"))
+		expectError(t, price+" before an allowance", err, "1,200 may be one number")
 	}
-	// These have the same shape. As lists of hosts they are ordinary.
+	// These are ordinary, and have the same shape.
 	for _, sheet := range []string{
 		"name,rack,N,invoice\na,us-east-1,500,7\nb,H100,500,8\nc,INV-7,500,9",
 		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000",
@@ -210,15 +210,10 @@ func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
 		_, _, amountsErr := ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false, nil)
-		expectError(t, sheet, weightsErr, "")
-		expectError(t, sheet, hostsErr, "")
+		expectError(t, sheet, weightsErr, "give --total")
+		expectError(t, sheet, hostsErr, "give --total")
 		expectError(t, sheet, amountsErr, "give --total")
 	}
 	_, _, err := ReadAmounts(strings.NewReader("key,amount,invoice\n"+strings.Repeat("a1", 32)+",500,7"), true, nil)
 	expectError(t, "a key that ends in a digit", err, "")
-}
-
-func TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight(t *testing.T) {
-	_, _, err := importHosts(t, "name,price,weight,note\na,R1,200,70\n")
-	knownbug.Want(t, err != nil, "R1,200 is read as a model and a weight")
 }
