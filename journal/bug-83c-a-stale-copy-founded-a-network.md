@@ -8,14 +8,25 @@
 
 **Fix.** A sound backup is at most 20 s behind its network: 5 s to the next entry, 10 s to its turn, and 5 s for the write. If keepers streamed to any backup, `init` refuses one whose log, with the survivors', ends longer than that before `--ended`. The default is now, so an operator who gives nothing is refused, and not believed.
 
-**Weighed, not built.** The ID of the last order is exact, but the operator does not know those of owners and hosts. A mark that ties the backup to its volume would refuse a moved backup, and pass a snapshot that was put back.
+**Weighed, not built.** A mark that ties the backup to its volume would refuse a moved backup, and pass a snapshot that was put back.
 
 **Test.** `TestAnOlderCopyOfTheBackupFoundsNoNetwork`.
 
 **A hole, found by a model's reading.** The check at first covered only a backup that its own log lists. One that had lost its ID, or all of its log in epoch 1, passed at any age. `TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor` fails with that condition.
 
-**Cost, and what is left.** One more flag after a disaster. A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANetwork`), and so does any if the time given is too early. The copy of a network that streamed to no backup is taken at any age, and `init` says that later orders are lost.
+**A second hole, found by a model tester.** A copy with no settled epoch and no `entries/` founded a network at entry 0, and `init` said that payments had not waited for it. The lack of any trace of streaming was taken for proof of none. Now only a log that goes on after its last epoch can show that. The same test fails without this, when all of `entries/` is deleted.
 
-**Why `init` cannot close the last 20 s.** Take two networks with one history up to a snapshot, which both fail a second later. One confirms a debit in that second. Its snapshot and the other's true backup are the same bytes, and the time of the disaster is the same. So whatever refuses the first refuses a sound backup too. Streaming more often narrows the window to the slowest write, and no further. Only a survivor, or the receipts that [the payout script](../docs/deployment.md#pay-exactly-once) takes again, can tell the two apart, and both are used.
+**Cost.** One more flag after a disaster, also for a keeper's own prefix and for a single copy that ends with a settlement. The copy of a network that streamed to no backup is taken at any age, and `init` says that later orders are lost.
 
-**A second reading,** by a model that built none of this. The argument holds: no check of the files and the time can tell the two apart. It does not rule out one more fact from outside. `init` could demand the ID of the operator's last confirmed order, as weighed above. That would close the window for credits and debits, which the test plays, and leave it for owners and hosts.
+## The last 20 s
+
+A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANetwork`), and so does any if the time given is too early.
+
+**Why files and time cannot close them.** Take two networks with one history up to a snapshot, which both fail a second later. One confirms a debit in that second. Its snapshot and the other's true backup are the same bytes, and the time of the disaster is the same. So whatever refuses the first refuses a sound backup too. Streaming more often narrows the window to the slowest write, and no further. A second reader, a model that built none of this, agreed, and asked for one more fact from outside.
+
+**That was [built](../experiments/faulty-feeder/last-order.patch), and lost.** `init` demanded the ID of the last order that had succeeded, and refused a backup without it. The known issue's test passed. But:
+
+- The flag can have no default, so every documented refounding from a sound backup was refused too. An operator who has lost its site may not know the ID, and with orders at once there is no last one.
+- It does not close the window. Let the order in that second be a host's or an owner's. The operator took no part in it, so its books too are the same for both networks, and nothing that it could be asked tells them apart. With the patch, a copy that lacked a confirmed pause was still taken.
+
+So `init` says up to which entry and time it has the orders, and claims no more. Survivors, and the receipts that [the payout script](../docs/deployment.md#pay-exactly-once) takes again, are the only other witnesses, and both are used.

@@ -63,9 +63,13 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
 	}
 	start = operator.Succeeding(books.Checkpoint)
-	if books.Awaited {
-		report += "Payments waited for this backup until then. It has every order that was confirmed by that time, and no later one.\n"
-	} else {
+	switch {
+	case books.Awaited:
+		report += "Payments waited for this backup until then. It has every order that was confirmed by that time, and no later one. " +
+			"If it is a copy, look in your own logs for later ones.\n"
+	case books.Streamed:
+		report += "Nothing shows that payments waited for this backup. Any later order is lost.\n"
+	default:
 		report += "Payments did NOT wait for this backup, so any later order is lost.\n"
 	}
 	if key := books.GetPaymentsKey(); len(key) > 0 {
@@ -102,6 +106,10 @@ func (r remains) checkReach(books backup.Books) error {
 	gap := ended.Sub(time.UnixMilli(books.GetStamp()))
 	if !books.Streamed || gap <= backups.LongestLag {
 		return nil
+	}
+	if books.GetStamp() == 0 {
+		return fmt.Errorf("the backup has no log, so it may be an older copy or have lost its entries/; use a whole one or add a --survivor, "+
+			"or take just its genesis with --ended %s", time.Unix(0, 0).UTC().Format(time.RFC3339))
 	}
 	return fmt.Errorf("the backup's log ends at %s, which is %v before %s, so it may be an older copy that lacks confirmed orders; "+
 		"use the backup itself or add a --survivor, and give --ended the time at which the old network or its backup failed",

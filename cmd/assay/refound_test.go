@@ -78,7 +78,7 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 
 func TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor(t *testing.T) {
 	t.Parallel()
-	for _, deleted := range []string{"*.entries", "id"} {
+	for _, deleted := range []string{"*.entries", "id", "*"} {
 		snapshot, taken := snapshotBeforeADebit(t)
 		files, err := filepath.Glob(filepath.Join(snapshot, "entries", deleted))
 		noError(t, err)

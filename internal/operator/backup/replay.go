@@ -20,7 +20,8 @@ type Books struct {
 	*pb.Checkpoint
 	// Awaited is set if answers to orders were waiting for this backup when its log ended.
 	Awaited bool
-	// Streamed is set if keepers streamed to a backup, be it this one or another.
+	// Streamed is set unless the log shows that keepers streamed to no backup, be it this one or another.
+	// One with no entry after its last epoch shows nothing, since it may have lost them.
 	Streamed bool
 	// Unrecalled says why the books lack the earnings and orders' IDs that rules 1 to 3 forgot, if they do.
 	// That is no failure, since a damaged old epoch must not keep the only backup from founding a network.
@@ -63,7 +64,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 		// Refusals waited for it too, so no tail that continues its log has a refused order.
 		return Books{Checkpoint: replayed.Books(), Awaited: true, Streamed: true}, nil
 	}
-	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(listed, hasWorked)
+	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(listed, hasWorked) || replayed.View().Index() == last.GetIndex()
 	return Books{Checkpoint: replayed.Books(), Streamed: streamed, Doubtful: doubts}, nil
 }
 
