@@ -19,7 +19,10 @@ The testers, who are models, listed what they suspected and had no time to show.
 | Any page of `ListOrders` decoded all of an epoch's orders. | It looked through all for those of an upgrade. | Those come first, so it reads one, and then the page. | `TestAPageOfOrdersDecodesNoOthers` |
 | A lost file that was put back by hand reached the bucket only after a restart. | Only a fetched file was stored again. | Each repaired epoch is. | `TestAFileThatIsPutBackByHandReachesTheBucketWithNoRestart` |
 | A refill that waited for its bucket showed only "catching up". | Only its log said why. | It is the bucket's trouble in the status. | `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` |
-| A ninth backup was never listed, and nothing said so. | The list has eight places. | Its keeper's status says so. | none |
+| A ninth backup was never listed, and nothing said so. | The list has eight places. | Its keeper's status says so. | `TestAKeeperSaysThatTheListHasNoPlaceForItsBackup` |
+| A copy of a backup with no settled epoch and no `entries/` founded a network at entry 0. | No trace of streaming counted as proof of none. | [It takes a log to show that.](bug-83c-a-stale-copy-founded-a-network.md) | `TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor` |
+| A keeper that could not read its attestations said nothing. | The error was dropped. | It warns. It still starts, since the others attest again. | `TestARunnerThatCannotReadItsAttestationsStartsAndSaysSo` |
+| A donor's sound copy was called too large for `--memory`, if the wait for a larger room was cut short. | The first room's error was returned. | The wait's is. | `TestACopyThatNeverGotItsTurnIsNotCalledTooLarge` |
 | Two followers that held two changes of voters, with no proof of either's commit, elected a leader under the oldest voters and forked the log. The test hides the commit from them, which a sound leader does only while they catch up. | In Raft, holding a change shows that the one before is committed. Here a commit needs proof. | A leader makes the next change only once most voters report the last as committed, which takes about a beat. A faulty leader need not wait: see below. | `TestKeepersThatAreTwoChangesBehindMakeNoFork` |
 | At 256 kbit/s, `assay follow` got one page of 20,000 items in 180 s, and fetched 5.8 MB. | Several full pages shared the link, and each was given up before it had arrived. | A source is asked for 1,024 items, and then for what it brings in 4 s. The same run ends in 90 s, with 2.9 MB for a feed of 1.5. A large epoch takes one more round trip. | `TestAThinLinkCarriesTheFeedWithLittleWaste` |
 | A key could spend a day's quota in one epoch. Keepers held 565 bytes for each lease and 671 for each credit, so about 6 GB. | Only rows a day were bounded. Cutoffs are the smaller part: each row also keeps a copy of its account. | Rules 6 bound a key's rows in an epoch. A hold adds 10,000 an hour, so no key is barred for good. | `TestAKeyCannotFillOneEpochWithItsWholeQuota` |
@@ -61,7 +64,6 @@ By reading, too.
 | --- | --- |
 | A faulty leader makes two changes of voters, and hides their commit from a majority of the old voters, who reach none of the new. | Shown, by `TestKnownIssueALeaderThatHidesTwoChangesForks`. No fix was tried. If a keeper that holds two uncommitted changes did not stand, two junk changes would stop all elections. If it refused the second, it could not catch up. |
 | Two keepers never agree on `assay earnings` while many hosts with `--restake` raise their claims. | Not played. By reading it can fail: a claim that stakes earnings changes the list, and each keeper lists as of its own moment. The command then pays nobody, and works after the seal. |
-| A copy of a backup with no settled epoch and no `entries/` founds a network at entry 0, and says that payments did not wait for it. | A tester of version 6 saw it twice. It has no test. |
 
 ## Leads that nobody has tried
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"sync"
@@ -112,12 +113,15 @@ func NewRunner(cfg Config) (*Runner, error) {
 	nodeConfig.Forkers, nodeConfig.OnFork, nodeConfig.LaterVoters = cfg.Forkers, cfg.OnFork, cfg.LaterVoters
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
-	var err error
-	if nodeConfig.Attestations, err = disk.ReadFile(cfg.Data, attestationsFile); err != nil {
-		nodeConfig.Attestations = nil // the other keepers give them again
+	var unread, err error
+	if nodeConfig.Attestations, unread = disk.ReadFile(cfg.Data, attestationsFile); unread != nil {
+		nodeConfig.Attestations = nil
 	}
 	if r.node, err = NewNode(nodeConfig); err != nil {
 		return nil, err
+	}
+	if unread != nil && !errors.Is(unread, fs.ErrNotExist) {
+		r.node.cfg.Logger.Warn("cannot read who votes, so the other keepers must attest that again", "reason", unread)
 	}
 	r.commit.Store(r.node.hard.GetCommit())
 	r.view.Store(&view{leaderChanged: make(chan struct{})})

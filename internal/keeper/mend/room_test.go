@@ -1,11 +1,15 @@
 package mend
 
 import (
+	"context"
 	"errors"
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -42,16 +46,24 @@ func endingWith(moduleBytes int, memory uint64) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(get(proto.Marshal(&epochs.Ending{Layout: 2})), field, protowire.BytesType), after)
 }
 
-// takeRecord has a keeper with no other peer take a record of one row, and returns all that this allocated.
+var firstRecord = archive.File{Epoch: 1, Part: archive.Record}
+
+// withRecordToTake returns a keeper whose only peer has a record of one row.
+func withRecordToTake(t *testing.T, memory uint64, row []byte) (*Mender, archive.Source) {
+	t.Helper()
+	donor, own := get(archive.Open(get(disk.OS(t.TempDir())))), get(archive.Open(get(disk.OS(t.TempDir()))))
+	get(0, donor.WritePacked(firstRecord, new(archive.Packing), archive.Rows([]archive.Row{{Key: archive.PositionKey(0), Value: row}}, nil)))
+	m := New(Config{Archive: own, Core: coreWith{store: epochs.NewStore(own, nil)}, Memory: memory, Others: func() (_, _ []uint64) { return nil, nil }})
+	return m, donor.Source()
+}
+
+// takeRecord has that keeper take the record, and returns all that this allocated.
 func takeRecord(t *testing.T, memory uint64, snapshot *pb.Checkpoint, row []byte) (allocated uint64, _ error) {
 	t.Helper()
-	f := archive.File{Epoch: 1, Part: archive.Record}
-	donor, own := get(archive.Open(get(disk.OS(t.TempDir())))), get(archive.Open(get(disk.OS(t.TempDir()))))
-	get(0, donor.WritePacked(f, new(archive.Packing), archive.Rows([]archive.Row{{Key: archive.PositionKey(0), Value: row}}, nil)))
-	m := New(Config{Archive: own, Core: coreWith{store: epochs.NewStore(own, nil)}, Memory: memory, Others: func() (_, _ []uint64) { return nil, nil }})
+	m, source := withRecordToTake(t, memory, row)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := m.take(t.Context(), &donors{snapshot: snapshot}, 1, donor.Source(), f, nil)
+	err := m.take(t.Context(), &donors{snapshot: snapshot}, 1, source, firstRecord, nil)
 	runtime.ReadMemStats(&after)
 	return after.TotalAlloc - before.TotalAlloc, err
 }
@@ -75,4 +87,16 @@ func TestALargeRowIsCheckedIfTheMemoryOrTheNetworkIsAsLarge(t *testing.T) {
 			t.Errorf("with %d MiB, it does not come to asking a second keeper: %v", memory>>20, err)
 		}
 	}
+}
+
+func TestACopyThatNeverGotItsTurnIsNotCalledTooLarge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, source := withRecordToTake(t, leastMemory, endingWith(0, 16<<20))
+		m.turns.Store(uint64(1), semaphore.NewWeighted(0))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := m.take(ctx, new(donors), 1, source, firstRecord, nil); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it gives %v", err)
+		}
+	})
 }

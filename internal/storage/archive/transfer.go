@@ -65,6 +65,9 @@ func (a *Archive) CopyWithin(ctx context.Context, rooms iter.Seq[uint64], source
 		return cannotStore(err)
 	}
 	err = checkCopy(untilDone{ctx, draft}, size, f, rooms, checks)
+	if errors.Is(err, ErrNoRoom) && ctx.Err() != nil {
+		return ctx.Err() // the wait for a larger room was cut short
+	}
 	// The damage is the source's, and must not pass for damage to this disk.
 	if damage, ok := errors.AsType[*disk.CorruptError](err); ok {
 		return fmt.Errorf("%w: %s", ErrBadCopy, damage.Error())
