@@ -151,8 +151,10 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	get(0, throughRelay.Release(ctx))
 	n.Play()
 	n.Play()
+	n.Until("the status says why", func() bool { return strings.Contains(n.Status(1).GetBackupTrouble(), "hangs") })
 
 	d.hangs.Unlock()
+	n.Until("the trouble is over", func() bool { return n.Status(1).GetBackupTrouble() == "" })
 	get(0, debit(t, n.AsOperator(), "payout"))
 	awaitBackups(n.Cluster, 1)
 	get(0, debit(t, throughRelay, "payout"))

@@ -590,6 +590,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A raise that an outage held up lowered a capped host's pay](bug-new-a-held-raise-lowered-the-pace.md) |
 |  | [A client that was closed during a race kept a connection](bug-new-close-during-a-race.md) |
 |  | [A short pause sent clients to an overloaded keeper](bug-new-the-race-chose-a-full-keeper.md) |
+|  | [Faults of the operator's tools](bug-new-the-operators-tools.md) |
 |  | [A leader that passed heartbeats could censor for good](bug-new-a-censor-passed-heartbeats.md) |
 |  | [A keeper believed another's forged archive](bug-new-a-forged-archive-was-believed.md) |
 |  | [One false answer to Watch wedged a host](bug-new-one-false-answer-wedged-a-host.md) |
@@ -635,7 +636,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 105 | [The newest epoch needed the bucket for its export](bug-105d-kept-epochs-needed-the-bucket.md) |
 | 88 | [An archive's rows were decoded with no bound](bug-88r-rows-were-decoded-unbounded.md) |
 | 99 | [An owner's orders were counted, but not their size](bug-99e-owners-orders-had-no-bound-in-size.md) |
-| 105 | [A plain debit needs the bucket (open)](bug-105e-a-plain-debit-needs-the-bucket.md) |
+| 105 | [A plain debit needed the bucket](bug-105e-a-plain-debit-needs-the-bucket.md) |
 | 99 | [A limited key stores orders, and takes IDs (open for credits)](bug-99f-a-limited-key-takes-ids.md) |
 | 99 | [One epoch's orders took all keepers past their memory](bug-99o-an-epochs-orders-passed-the-memory.md) |
 | 99 | [A refounding dropped fields of rules 6](bug-99r-a-refounding-dropped-fields.md) |

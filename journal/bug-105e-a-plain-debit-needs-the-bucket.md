@@ -1,4 +1,4 @@
-# A plain debit needs the bucket (open)
+# A plain debit needed the bucket
 
 **Found by** a model tester, at 42241152.
 
@@ -6,10 +6,10 @@
 
 **Cause.** To catch a debit that is meant to undo a credit, the command searches 30 days of the account's statement. A disk keeps 7.
 
-**Fix.** None. To search only the disk would let that slip take earnings. The error now names the flags that need no search.
+**Fix.** The index of statements of a keeper with a bucket has a copy of the credits and debits of those 30 days, and the command asks for just those lines. The check of `credit --earnings` does so too. Under rules 5 it asks that way only after the whole statement has failed, since a keeper of version 5 would ignore the filter and disagree with the others.
 
-A rule could keep each account's largest recent credit, and its epoch, in the checkpoint. That was weighed on paper, and not built. It needs three new fields, and the search would remain for 30 days after an upgrade.
+**Weighed, not built.** To search only the disk would let that slip take earnings. A rule could keep each account's largest recent credit in the checkpoint, but once that is 30 days old, the next largest is unknown.
 
-**Cost.** None.
+**Cost.** Up to 1,440 more files, with one row for each credit and debit. After an upgrade or a refill they are made from the bucket, and until then the debit still needs it.
 
-**Tests.** `TestKnownIssueAPlainDebitNeedsTheBucket`.
+**Tests.** `TestSlipsAreToldFromPlainDebitsWithoutTheBucket` was the known issue's test. `TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged` covers the copies.

@@ -30,6 +30,9 @@ func PayoutLines(host *pb.HostRecord, settledAt int64) (lines []*pb.Line) {
 	return lines
 }
 
+// UndoEpochs is how far back the commands look for a credit or debit that a new order may undo. It is 30 days of the default period.
+const UndoEpochs = 1440
+
 // AddUp returns what an account holds after lines, oldest first, given what it held
 // before them. It refuses a line whose total is not the one before it plus its amount.
 func AddUp(held uint64, lines []*pb.Line) (uint64, error) {

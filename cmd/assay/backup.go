@@ -135,7 +135,7 @@ that is newer from the others, and counts in no quorum until then. Nothing is lo
 If a majority of keepers have lost their data, see "assay init --from-backup".` + placeHelp,
 		Args: cobra.ExactArgs(1),
 	}
-	data := dataFlag(cmd)
+	data, shelving := dataFlag(cmd), shelvingFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, err := file.read()
 		if err != nil {
@@ -146,6 +146,9 @@ If a majority of keepers have lost their data, see "assay init --from-backup".` 
 			return badIfDamaged(err)
 		}
 		defer b.Close()
+		if b.Shelving, err = shelving(); err != nil {
+			return err
+		}
 		if err := b.Restore(cmd.Context(), *data, network); err != nil {
 			return badIfDamaged(err)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -210,6 +211,32 @@ func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
 	}
 	if said, err := found("--bucket", place); err != nil || !strings.Contains(said, "in epoch 4") {
 		t.Errorf("with it, init says %q (%v)", said, err)
+	}
+}
+
+func TestARestoreMovesOldEpochsToTheKeepersBucket(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(new(buckettest.Server))
+	t.Cleanup(server.Close)
+	place, err := buckettest.Place(t.TempDir(), server.URL, "assay/epochs")
+	noError(t, err)
+	var keys string
+	c, data := withDataOnDisk(t, 1, func(config *keeper.Config) { keys = string(config.Keys) })
+	for range 4 {
+		c.Play()
+	}
+	folder, restored := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	expectOn(t, c, keeperCommand(), 0, "holds 4 settled", "backup", "--data", data, folder)
+	config := fileHolding(t, fmt.Sprintf("keys = %q\nbucket = %q\nkeep-epochs = 2\nkeep-openings = 1\n", keys, place))
+	for range 2 {
+		expectOn(t, c, keeperCommand(), 0, "Restored 4", "restore", "--config", config, "--data", restored, folder)
+	}
+	epochs, err := disk.OS(filepath.Join(restored, setup.ArchiveFolder))
+	noError(t, err)
+	for number := uint64(1); number <= 4; number++ {
+		if moved := shelf.New(epochs, nil).Moved(number); moved != (number <= 2) {
+			t.Errorf("epoch %d has left the disk: %t", number, moved)
+		}
 	}
 }
 

@@ -153,6 +153,9 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer c.Close()
+	if err := operator.CheckConfirmable(cmd.Context(), c, order); err != nil {
+		return safeToRepeat(err)
+	}
 	answer, err := c.PostOrder(cmd.Context(), &pb.PostOrderRequest{Order: order})
 	if err != nil {
 		return safeToRepeat(err)

@@ -8,6 +8,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 )
 
@@ -48,6 +50,27 @@ func (f *storageFlags) apply(ctx context.Context, data string, config *keeper.Co
 	}
 	config.Backup = stream
 	return err
+}
+
+// shelvingFlags gives a restore the keeper's flags about its bucket. The function returns nil if it has none.
+func shelvingFlags(cmd *cobra.Command) func() (*backup.Shelving, error) {
+	flags, s := cmd.Flags(), new(backup.Shelving)
+	url := flags.String("bucket", "", "move old epochs to the keeper's bucket at this `URL`")
+	keyFolder := flags.String("keys", "", "with --bucket, the keeper's key `folder`")
+	flags.Uint64Var(&s.KeepEpochs, "keep-epochs", keeper.DefaultKeepEpochs, "with --bucket, how many of the latest `epochs` stay on the disk")
+	flags.Uint64Var(&s.KeepOpenings, "keep-openings", keeper.DefaultKeepOpenings, "with --bucket, how many of the latest `epochs` get their openings' proofs")
+	return func() (*backup.Shelving, error) {
+		all, err := openBucket(cmd.Context(), "bucket", *url)
+		if all == nil {
+			return nil, err
+		}
+		identity, err := keys.Folder(*keyFolder).Identity()
+		if err != nil {
+			return nil, fmt.Errorf("--bucket needs the keeper's --keys: %w", err)
+		}
+		s.Place = setup.PlaceOf(all, identity.ID())
+		return s, nil
+	}
 }
 
 // openBucket returns nil for a flag that was not given.

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -161,5 +164,40 @@ func TestNoAddressIsSignedThatCouldOnlyCountLater(t *testing.T) {
 	})
 	if pb.ReasonOf(err) != pb.Reason_REASON_LIMIT {
 		t.Errorf("the answer is %v", err)
+	}
+}
+
+func TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
+	t.Parallel()
+	c, draft := keepertest.New(t, keepertest.Options{Keepers: 5}), filepath.Join(t.TempDir(), "draft.json")
+	before := balanceOf(t, c, "host-0")
+	expectOn(t, c, debitCommand(), 0, "Nothing is ordered yet", "--id", "a", "host-0", "5", "--operator-key", fmt.Sprintf("%x", c.Operator.Public()), "--draft", draft)
+	expectOn(t, c, draftCommand(), 0, "It is signed", "sign", draft, "--yes", "--key", c.Layout.OperatorKey())
+	c.Stop(4)
+	c.Stop(5)
+	c.Leader()
+	expectOn(t, c, draftCommand(), exitUnavailable, "debited nothing", "send", draft)
+	expectBalance(t, c, "host-0", before)
+}
+
+// The courier delivers each order once it is signed, as a try whose answer is lost does.
+func TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	o := c.AsOperator().With(signing.Key{Public: c.Operator.Public()})
+	o.Courier = func(ctx context.Context, d *pb.Draft) error {
+		signing.Sign(d, c.Operator.Key)
+		noError(t, signing.Complete(d))
+		_, err := c.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: signing.LoneOrder(d)})
+		return err
+	}
+	for run, want := range []string{"1 credited now, 0 already before. A retry", "0 credited now, 1 already before."} {
+		count, err := o.Transfer(t.Context(), "credit", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Credit)
+		if said := describeCount(count, "credit"); err != nil || !strings.HasPrefix(said, want) {
+			t.Errorf("run %d says %q (%v)", run, said, err)
+		}
+		if repeated, err := o.Lease(t.Context(), "lease", []string{"host-0"}, 1); err != nil || repeated != (run > 0) {
+			t.Errorf("in run %d, the lease is called a repeat: %t (%v)", run, repeated, err)
+		}
 	}
 }

@@ -87,11 +87,19 @@ lets it go on, though a leader that signs two histories could then have it paid 
 		if *asJSON {
 			err = printJSON(cmd, count)
 		} else {
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %q: %d %sed now, %d already before.\n", *id, count.Done, verb, count.Repeated)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Order %q: %s\n", *id, describeCount(count, verb))
 		}
 		return cmp.Or(err, reportShort(cmd, *id, rows, count, *receipt))
 	})
 	return cmd
+}
+
+func describeCount(count operator.Transferred, verb string) string {
+	text := fmt.Sprintf("%d %sed now, %d already before.", count.Done+count.Meanwhile, verb, count.Repeated-count.Meanwhile)
+	if count.Meanwhile > 0 {
+		text += " A retry or another run sent it too, and it counted once."
+	}
+	return text
 }
 
 func directionOf(debit bool, file, receipt string, row weights.Amount) operator.Direction {

@@ -9,12 +9,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Lease excuses hosts, given by name or key, from claiming for some epochs. It reports whether the order had been carried out before.
+// Lease excuses hosts, given by name or key, from claiming for some epochs. It reports whether the order had been carried out before the call.
 func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs uint64) (repeated bool, _ error) {
 	if err := protocol.CheckName(id); err != nil {
 		return false, fmt.Errorf("the ID: %w", err)
 	}
-	now, err := o.settings(ctx)
+	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
 	if err != nil {
 		return false, err
 	}
@@ -28,6 +28,6 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 			order.Leases = append(order.Leases, &pb.Lease{Host: a.GetKey(), Epochs: epochs})
 		}
 	}
-	answer, err := o.giveUnderID(ctx, now, order)
-	return answer.GetRepeated(), err
+	_, err = o.giveUnderID(ctx, now, order)
+	return now.GetOrder() != nil, err
 }

@@ -5,12 +5,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -18,12 +20,8 @@ import (
 // ErrNeedsForce means that an order is likely to be a slip.
 var ErrNeedsForce = errors.New("add --force if you mean it")
 
-const (
-	// undoEpochs is how far back a statement is searched for what an order may undo. It is 30 days of the default period.
-	undoEpochs = 1440
-	// rowsAtOnce is how many rows have their statements read at once.
-	rowsAtOnce = 8
-)
+// rowsAtOnce is how many rows have their statements read at once.
+const rowsAtOnce = 8
 
 // refuseSlips refuses a new order that may take or make earnings by mistake. Its transfers have their keys.
 func (o Operator) refuseSlips(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
@@ -126,19 +124,31 @@ func payOfAnEpoch(open *pb.Epoch, hosts []*pb.Account) (pay float64) {
 	return pay
 }
 
-// findLine returns a recent line of a kind that moved at least an amount, or nil.
+// findLine returns a recent credit or debit that moved at least an amount, or nil.
 func (o Operator) findLine(ctx context.Context, host []byte, kind pb.LineKind, amount uint64, open *pb.Epoch) (*pb.Line, error) {
-	first := open.GetNumber() - min(open.GetNumber(), undoEpochs)
-	for line, err := range o.Client.Statement(ctx, hex.EncodeToString(host), first, 0) {
-		if err != nil {
-			return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
-				"and so does --earnings or --deposit on a debit: %w", host, err)
+	search := func(transfersOnly bool) (*pb.Line, error) {
+		ask := &pb.ListStatementRequest{
+			Host: hex.EncodeToString(host), FirstEpoch: open.GetNumber() - min(open.GetNumber(), protocol.UndoEpochs),
+			OldestFirst: true, PageSize: math.MaxUint32, TransfersOnly: transfersOnly,
 		}
-		if line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
-			return line, nil
+		for line, err := range client.StatementPages(ctx, ask, o.Client.ListStatement) {
+			if err != nil || line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
+				return line, err
+			}
 		}
+		return nil, nil
 	}
-	return nil, nil
+	// Under rules 5 some keepers may ignore transfers_only, and so disagree with the others. It is then the second choice.
+	allKnowIt := protocol.RulesOf(open) >= protocol.Version6
+	line, err := search(allKnowIt)
+	if !allKnowIt && client.Retryable(err) {
+		line, err = search(true)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
+			"and so does --earnings or --deposit on a debit: %w", host, err)
+	}
+	return line, nil
 }
 
 // eachTransfer returns the first error of check. A key that has no account is left for the keepers to judge.

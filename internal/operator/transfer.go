@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -22,6 +23,8 @@ type Transferred struct {
 	Done int `json:"done"`
 	// Repeated rows had been carried out under the same ID before.
 	Repeated int `json:"repeated"`
+	// Meanwhile counts those of them that the record lacked when the call began, so that its own first try may have carried them out.
+	Meanwhile int `json:"-"`
 	// Short rows were left out, now or before, since the free balance did not cover them. They count from 1.
 	Short []int `json:"short"`
 	// Carried has the other rows, with their keys.
@@ -172,8 +175,8 @@ func impossibleOrder(id string, grant *pb.Grant, usableKey []byte) *pb.Order {
 func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
 	count := Transferred{Short: []int{}}
 	if done := countDone(parts); done < len(parts) {
-		if err := o.Client.CheckDebitKeepers(ctx, parts[done].order); err != nil {
-			return count, fmt.Errorf("this run has debited nothing, as too few keepers could confirm it; start the others, or lower --keepers: %w", err)
+		if err := CheckConfirmable(ctx, o.Client, parts[done].order); err != nil {
+			return count, err
 		}
 	}
 	for i, p := range parts {
@@ -187,9 +190,21 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 		case err != nil:
 			return count, err
 		}
+		before := count.Repeated
 		count.add(p.order.GetTransfers(), answer)
+		if p.now.GetOrder() == nil {
+			count.Meanwhile += count.Repeated - before
+		}
 	}
 	return count, nil
+}
+
+// CheckConfirmable must pass before an order is sent. It fails for a debit that would take the funds and not be confirmed.
+func CheckConfirmable(ctx context.Context, c *client.Client, order *pb.Order) error {
+	if err := c.CheckDebitKeepers(ctx, order); err != nil {
+		return fmt.Errorf("this run has debited nothing, as too few keepers could confirm it; start the others, or give `assay debit` a lower --keepers: %w", err)
+	}
+	return nil
 }
 
 // ErrPartlyDone means that a file's first parts are carried out, and a later one may not be.

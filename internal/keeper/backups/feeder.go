@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -96,9 +97,12 @@ func (f *Feeder) note(o *outcome, err error) {
 	if o.failingSince.IsZero() {
 		o.failingSince = time.Now()
 	}
-	if time.Since(o.failingSince) < troubleAfter {
-		return
+	if time.Since(o.failingSince) >= troubleAfter {
+		f.complain(o, err)
 	}
+}
+
+func (f *Feeder) complain(o *outcome, err error) {
 	o.failure.Store(&err)
 	o.warnings.Do(func() { f.Logger.Warn("cannot write the backup", "reason", err) })
 }
@@ -139,7 +143,7 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		// The start is read first, so that it is never past the end.
 		log := Log{Start: f.Core.LastArchived(), Entries: f.Replica.Entries}
 		log.End = f.Core.View().Index()
-		word, err := f.Target.Append(ctx, log, f.listed)
+		word, err := f.appendWatched(ctx, log)
 		f.note(&f.streaming, err)
 		if err == nil || epochs.IsForeign(err) {
 			f.parted.Store(err != nil)
@@ -156,6 +160,22 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		pauses.Reset()
 		f.awaitBooking(ctx, log.End)
 	}
+}
+
+var errHangs = fmt.Errorf("it hangs: a write has taken over %v", streamEvery)
+
+// appendWatched complains of a write that does not return. A first copy of epochs may rightly take hours, so only the log is watched.
+func (f *Feeder) appendWatched(ctx context.Context, log Log) (*pb.Backup, error) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	writing, returned := context.WithCancel(ctx)
+	defer returned()
+	watcher.Go(func() {
+		for wake.Sleep(writing, streamEvery, nil) {
+			f.complain(&f.streaming, errHangs)
+		}
+	})
+	return f.Target.Append(ctx, log, f.listed)
 }
 
 // awaitBooking waits up to streamEvery for an order or a settlement after the given entry.

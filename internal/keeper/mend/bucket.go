@@ -14,8 +14,8 @@ import (
 const (
 	// ownBucket stands for the keeper's bucket among donors. It is no keeper, so its word counts for nothing.
 	ownBucket = 0
-	// leastKept epochs stay on the disk, since archiving reads the one before.
-	leastKept = 2
+	// LeastKept epochs stay on the disk, since archiving reads the one before.
+	LeastKept = 2
 	// mostReturned is how many moved epochs may be back on the disk after a repair. A bucket that is lost must not fill it.
 	mostReturned = 64
 )
@@ -29,7 +29,7 @@ func (m *Mender) FirstKept(end *pb.Checkpoint) uint64 {
 		return 1
 	}
 	last := end.GetEpoch() - 1
-	return min(last+1-min(last, max(m.KeepEpochs, leastKept)), m.Core.FirstOpenings(last))
+	return min(last+1-min(last, max(m.KeepEpochs, LeastKept)), m.Core.FirstOpenings(last))
 }
 
 // MoveIfSound moves files of an archived epoch to the bucket, once it has read every byte and found that it leads to the next.

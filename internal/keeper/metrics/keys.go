@@ -26,6 +26,9 @@ func keysChecksum(view *ledger.View) float64 {
 	text := fmt.Append(nil, len(view.Roster().GetSuccessions()), view.OrderedRoster().GetGeneration(), view.PaymentsKey(), view.Recovery().GetKey().GetKey())
 	for _, g := range view.Grants() {
 		text = fmt.Append(text, g.GetKey(), g.GetRights(), g.GetLimit(), g.GetUntil())
+		if g.GetQuota() > 0 { // so that an upgrade changes no checksum
+			text = fmt.Append(text, " ", g.GetQuota())
+		}
 	}
 	return float64(crc32.ChecksumIEEE(text))
 }

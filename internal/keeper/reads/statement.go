@@ -22,7 +22,7 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 	if err != nil {
 		return nil, err
 	}
-	query := statements.Query{First: max(r.GetFirstEpoch(), 1), OldestFirst: r.GetOldestFirst(), Size: pageSize(r.GetPageSize())}
+	query := statements.Query{First: max(r.GetFirstEpoch(), 1), OldestFirst: r.GetOldestFirst(), TransfersOnly: r.GetTransfersOnly(), Size: pageSize(r.GetPageSize())}
 	if query.From, err = parsePlace(r.GetPageToken()); err != nil {
 		return nil, err
 	}

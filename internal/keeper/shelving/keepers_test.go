@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -28,7 +29,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -188,18 +188,24 @@ func TestANetworkInBuckets(t *testing.T) {
 	n.refillAndFoundAgain()
 }
 
-func TestKnownIssueAPlainDebitNeedsTheBucket(t *testing.T) {
+func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
 	t.Parallel()
 	store := new(buckettest.Server)
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
 		config.KeepOpenings, config.Bucket = 1, keeper.BucketConfig{Bucket: store.Open(t, "epochs"), Claim: backup.Claim}
 	}})
+	const credited = 6
+	amountOf := func(amount uint64) []weights.Amount { return []weights.Amount{{Name: "host-1", Amount: amount}} }
+	get(c.AsOperator().Transfer(t.Context(), "old", amountOf(credited), operator.Credit))
 	for range 3 {
 		c.Play()
 	}
 	folder := get(c.Disk(1).Sub(setup.ArchiveFolder))
 	c.Until("epoch 1 has left the disk", func() bool {
 		return shelf.New(folder, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+	})
+	c.Until("the index has caught up", func() bool {
+		return slices.Contains(get(get(c.Disk(1).Sub(statements.Folder)).List()), archive.File{Epoch: 1, Part: "transfers-1"}.Name())
 	})
 	store.Fail(buckettest.Down)
 	c.Stop(1) // so that it forgets what it has fetched
@@ -208,9 +214,9 @@ func TestKnownIssueAPlainDebitNeedsTheBucket(t *testing.T) {
 	o := c.AsOperator()
 	o.Cautious, o.Client = true, get(client.New(c.Network, client.Options{}))
 	defer o.Client.Close()
-	_, err := o.Transfer(t.Context(), "plain", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit)
-	if err != nil && !strings.Contains(err.Error(), "--earnings or --deposit") {
-		t.Errorf("the error names no way on: %v", err)
+	_, err := o.Transfer(t.Context(), "slip", amountOf(credited), operator.Debit)
+	if !errors.Is(err, operator.ErrNeedsForce) {
+		t.Errorf("a debit that may undo the old credit gives %v", err)
 	}
-	knownbug.Want(t, err == nil, "the debit gives %v", err)
+	get(o.Transfer(t.Context(), "plain", amountOf(credited+1), operator.Debit))
 }

@@ -48,6 +48,9 @@ type Record interface {
 
 // Index is safe for concurrent use. Only Run writes its files.
 type Index struct {
+	// CopiedEpochs is how many of the latest have their credits and debits copied. It may be set before Run.
+	CopiedEpochs uint64
+
 	record  Record
 	log     *slog.Logger
 	dir     disk.FS
@@ -93,12 +96,13 @@ func (x *Index) Run(ctx context.Context) error {
 
 // Build makes every file that is missing, the newest first. It must not run beside Run.
 func (x *Index) Build(ctx context.Context) error {
+	uncopied := x.copyTransfers(ctx)
 	for _, s := range slices.Backward(widestSpans(1, x.record.Archived())) {
 		if err := x.build(ctx, s); err != nil {
 			return err
 		}
 	}
-	return nil
+	return uncopied
 }
 
 // build makes what is missing of a span's files, as far as its epochs are archived.

@@ -2,6 +2,7 @@ package statements
 
 import (
 	"encoding/hex"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -72,6 +73,8 @@ type Query struct {
 	// First and Last bound the epochs. Last must have begun.
 	First, Last uint64
 	OldestFirst bool
+	// TransfersOnly leaves out all but credits and debits.
+	TransfersOnly bool
 	// From is the Next of the page before, or the zero Place.
 	From Place
 	Size int
@@ -91,19 +94,25 @@ type Page struct {
 // List returns one page of a statement. It may be short and still have a next one.
 func (x *Index) List(q Query) (Page, error) {
 	// The line after the page's last shows where the next page starts.
-	search := Search{Host: hex.EncodeToString(q.Key[:]), First: q.First, Last: q.Last, OldestFirst: q.OldestFirst, Want: q.Size + 1, Reach: q.Reach}
+	search := Search{Host: hex.EncodeToString(q.Key[:]), First: q.First, Last: q.Last, OldestFirst: q.OldestFirst, Want: q.Size + 1}
 	if q.OldestFirst {
 		search.First = max(q.First, q.From.Epoch)
 	} else if q.From.Epoch > 0 {
 		search.Last = min(q.Last, q.From.Epoch)
 	}
 	var linesRead atomic.Int64
-	found, err := Find(x, search, func(number uint64) ([]*pb.Line, error) {
-		var lines []*pb.Line
-		err := x.EachLine(number, q.Key, func(line *pb.Line) {
+	found, err := Find(x, search, func(number uint64) (lines []*pb.Line, err error) {
+		take := func(line *pb.Line) {
 			linesRead.Add(1)
 			lines = q.keep(lines, line)
-		})
+		}
+		if q.TransfersOnly {
+			err = x.eachCopiedTransfer(number, q.Key, take)
+		}
+		if !q.TransfersOnly || errors.Is(err, errLost) {
+			lines = nil
+			_, err = reachAndRead(q.Reach, number, func(uint64) ([]any, error) { return nil, x.EachLine(number, q.Key, take) })
+		}
 		if !q.OldestFirst {
 			slices.Reverse(lines)
 		}
@@ -126,6 +135,8 @@ func (x *Index) List(q Query) (Page, error) {
 func (q Query) keep(lines []*pb.Line, line *pb.Line) []*pb.Line {
 	full, inFirstEpoch := len(lines) > q.Size, line.GetEpoch() == q.From.Epoch
 	switch {
+	case q.TransfersOnly && !epochs.IsTransfer(line):
+		return lines
 	case q.OldestFirst && (full || inFirstEpoch && line.GetIndex() < q.From.Index):
 		return lines
 	case !q.OldestFirst && inFirstEpoch && line.GetIndex() > q.From.Index:

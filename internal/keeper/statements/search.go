@@ -62,7 +62,7 @@ func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) 
 			readStep := func() (err error) {
 				s.read = true
 				if s.isEpoch() {
-					s.items, err = reachAndRead(search, s.first, read)
+					s.items, err = reachAndRead(search.Reach, s.first, read)
 				} else {
 					s.parts, err = x.partsWith(s.span, term)
 				}
@@ -95,9 +95,9 @@ func (x *Index) readsAtOnce(search Search, next span) int {
 	return readsAtOnce
 }
 
-func reachAndRead[T any](search Search, epoch uint64, read func(epoch uint64) ([]T, error)) ([]T, error) {
-	if search.Reach != nil {
-		if err := search.Reach(epoch); err != nil {
+func reachAndRead[T any](reach func(epoch uint64) error, epoch uint64, read func(epoch uint64) ([]T, error)) ([]T, error) {
+	if reach != nil {
+		if err := reach(epoch); err != nil {
 			return nil, err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -115,6 +116,9 @@ func (h *history) checkQueries(t *testing.T) {
 				q.First, q.Last = 1+random.Uint64N(open/2), open/3+random.Uint64N(open/2)
 			}
 			want := slices.DeleteFunc(slices.Clone(all), func(l *pb.Line) bool { return l.GetEpoch() < q.First || l.GetEpoch() > q.Last })
+			if q.TransfersOnly = try%3 == 0; q.TransfersOnly {
+				want = slices.DeleteFunc(want, func(l *pb.Line) bool { return l.GetOrder() == "" })
+			}
 			if !q.OldestFirst {
 				slices.Reverse(want)
 			}
@@ -197,5 +201,34 @@ func BenchmarkPageOfTheLargestOwner(b *testing.B) {
 	h, query := largestOwner(b)
 	for b.Loop() {
 		get(h.List(query))
+	}
+}
+
+// copyLatestTransfers also checks that older copies are dropped.
+func (h *history) copyLatestTransfers(t *testing.T) {
+	t.Helper()
+	for _, h.CopiedEpochs = range []uint64{3 * fanOut, 2 * fanOut} {
+		get(0, h.Build(t.Context()))
+		copies := slices.DeleteFunc(get(h.dir.List()), func(name string) bool { return !strings.HasSuffix(name, transfersPart) })
+		if uint64(len(copies)) != h.CopiedEpochs || slices.Max(copies) != transfersFile(settledEpochs).Name() {
+			t.Errorf("of %d epochs, there are the copies %v", h.CopiedEpochs, copies)
+		}
+	}
+}
+
+func TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged(t *testing.T) {
+	const paidIn = 2 * fanOut * fanOut
+	h := playHistory(t)
+	q := Query{Key: protocol.Key(h.seldom.Public()), First: paidIn, Last: paidIn, Size: 100, TransfersOnly: true}
+	want := get(h.List(q)).Lines
+	h.copyLatestTransfers(t)
+	for _, damaged := range []bool{false, true} {
+		var readArchive bool
+		q.Reach = func(uint64) error { readArchive = true; return nil }
+		got := get(h.List(q)).Lines
+		if len(got) == 0 || fmt.Sprint(got) != fmt.Sprint(want) || readArchive != damaged {
+			t.Errorf("with damage: %t, it reads the archive: %t, and gives %v", damaged, readArchive, got)
+		}
+		get(0, disk.WriteFile(h.dir, transfersFile(paidIn).Name(), []byte("rot")))
 	}
 }

@@ -7,11 +7,8 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -34,6 +31,8 @@ type Backup struct {
 	Witness *pb.GetStatusResponse
 	// KeepersBucket is the bucket of the keeper whose data folder is read. The caller sets it if that has one.
 	KeepersBucket *bucket.Bucket
+	// Shelving is set by the caller before Restore, if the keeper has a bucket.
+	Shelving *Shelving
 
 	// patience is how long Update waits for what the keeper lacks.
 	patience time.Duration
@@ -137,58 +136,4 @@ func checkIn(a *archive.Archive) epochs.Ensure {
 		}
 		return &disk.CorruptError{Path: a.Path(f), Reason: "it is missing"}
 	}
-}
-
-// Restore fills an empty data folder's archive, and may be run again after a
-// failure. The keeper then gets the rest from the others, as after a lost disk.
-func (b *Backup) Restore(ctx context.Context, data string, network *pb.Network) error {
-	if err := b.isOf(network); err != nil {
-		return err
-	}
-	// The first look spares the wait for a running keeper's lock. The second is the one that counts.
-	if err := checkHasNoLog(data); err != nil {
-		return err
-	}
-	lock, err := disk.LockContext(ctx, data)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	if err := checkHasNoLog(data); err != nil {
-		return err
-	}
-	if err := setup.ClaimForRestore(data, network); err != nil {
-		return err
-	}
-	folder, err := inFolder(data).sub(setup.ArchiveFolder)
-	if err != nil {
-		return err
-	}
-	target, err := archive.Open(folder)
-	if err != nil {
-		return err
-	}
-	return b.fill(ctx, target, data)
-}
-
-// fill gives a data folder's archive the epochs that it lacks.
-func (b *Backup) fill(ctx context.Context, target *archive.Archive, data string) error {
-	if err := target.Fill(ctx, b.archive.Source(), 1, b.Epoch, 1); err != nil {
-		return err
-	}
-	// This also covers the files that the folder had before.
-	if err := b.checkHistory(target); err != nil {
-		return fmt.Errorf("%w; empty %s before its keeper starts", err, data)
-	}
-	return nil
-}
-
-func checkHasNoLog(data string) error {
-	_, err := os.Stat(filepath.Join(data, setup.LogFolder))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return fmt.Errorf("%s holds a keeper's log, which may be newer than the backup: restore into an empty folder", data)
 }

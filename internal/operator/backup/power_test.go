@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -59,15 +60,14 @@ func TestARestoreIsCompletedAfterAPowerCutAtAnyStep(t *testing.T) {
 	get(0, b.Update(ctx, m.settle(2), keeper.DefaultKeepOpenings))
 	for steps := 0; ; steps++ {
 		d := memdisk.New()
-		target := get(archive.Open(d))
 		d.StopAfter(steps)
-		cut := b.fill(ctx, target, "data")
+		cut := b.fill(ctx, shelf.New(d, nil), b.Epoch, b.Epoch, "data")
 		d.Crash(rand.New(rand.NewPCG(uint64(steps), 0)))
 
-		target = get(archive.Open(d))
 		if cut != nil {
-			get(0, b.fill(ctx, target, "data"))
+			get(0, b.fill(ctx, shelf.New(d, nil), b.Epoch, b.Epoch, "data"))
 		}
+		target := get(archive.Open(d))
 		if err := b.checkHistory(target); err != nil || len(get(target.Files())) != len(get(b.archive.Files())) {
 			t.Fatalf("a cut after %d steps leaves %v: %v", steps, get(target.Files()), err)
 		}

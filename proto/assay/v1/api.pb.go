@@ -2739,8 +2739,10 @@ type ListStatementRequest struct {
 	// Leaves out later epochs. If this one is settled, no quorum is needed. 0 is the open epoch.
 	LastEpoch uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// Leaves out earlier epochs.
-	FirstEpoch    uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	OldestFirst   bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	FirstEpoch  uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	OldestFirst bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
+	// Leaves out all but credits and debits. Those of the last 1,440 epochs need no bucket. A keeper of version 5 ignores it.
+	TransfersOnly bool `protobuf:"varint,60001,opt,name=transfers_only,json=transfersOnly,proto3" json:"transfers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2813,6 +2815,13 @@ func (x *ListStatementRequest) GetFirstEpoch() uint64 {
 func (x *ListStatementRequest) GetOldestFirst() bool {
 	if x != nil {
 		return x.OldestFirst
+	}
+	return false
+}
+
+func (x *ListStatementRequest) GetTransfersOnly() bool {
+	if x != nil {
+		return x.TransfersOnly
 	}
 	return false
 }
@@ -3773,7 +3782,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x06length\x18\x03 \x01(\rR\x06length\"?\n" +
 	"\x11GetModuleResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xc9\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\xf2\x01\n" +
 	"\x14ListStatementRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -3783,7 +3792,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"last_epoch\x18\x04 \x01(\x04R\tlastEpoch\x12\x1f\n" +
 	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
 	"firstEpoch\x12!\n" +
-	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\"y\n" +
+	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\x12'\n" +
+	"\x0etransfers_only\x18\xe1\xd4\x03 \x01(\bR\rtransfersOnly\"y\n" +
 	"\x15ListStatementResponse\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
