@@ -19,7 +19,7 @@ import (
 const (
 	// secondOpinion is how many keepers make an answer more than one faulty keeper's word.
 	secondOpinion = 2
-	// tiebreakWait is how long an answer of which others leave some doubt waits for a better one.
+	// tiebreakWait is how long an answer whose moving numbers lag waits for a better one.
 	tiebreakWait = 500 * time.Millisecond
 	// loneWait is how long the other keepers have to answer before one counts as the only one that can.
 	loneWait = 3 * time.Second
@@ -34,17 +34,19 @@ type agreement[T any] struct {
 	ask func(context.Context, *Client) (T, error)
 	// gist returns the part of an answer that must be the same.
 	gist func(T) string
-	// moving has the numbers that the gist leaves out, and that other keepers must bear out all the same.
-	moving fieldSet
+	// split, if set, returns the gist in its place, with the moving numbers that it leaves out.
+	split func(T) (string, []uint64)
 	// needs returns how many of a roster's keepers must give an answer. The default is secondOpinion, which is also enough for any refusal.
 	needs func(keepers int) int
 	// lookUp is set if a keeper may answer otherwise later. Its answers must be messages.
 	lookUp bool
 	// lone, if set, reports whether to take the word of the only keeper that answers.
 	lone func(ctx context.Context, keeper uint64, answer T) bool
+	// unmet, if set, lets one keeper's word stand beside keepers of version 5 that never read the same state, and is told of it.
+	unmet func(keeper uint64)
 }
 
-// confirm makes a look-up until two keepers give answers with the same gist, or others bear all of one out.
+// confirm makes a look-up until two keepers give answers with the same gist.
 func confirm[R any, T proto.Message](ctx context.Context, c *Client, lookUp func(*Client, context.Context, R) (T, error), request R, gist func(T) string) (T, error) {
 	ask := func(ctx context.Context, keeper *Client) (T, error) { return lookUp(keeper, ctx, request) }
 	return agreement[T]{ask: ask, gist: gist, lookUp: true}.reach(ctx, c)
@@ -55,16 +57,24 @@ type opinion[T any] struct {
 	keeper uint64
 	answer T
 	gist   string
+	moving []uint64
+	date   *pb.AsOf
 	err    error
-	// last is set if the keeper is not asked again in this way, and carried if that was through another keeper.
-	last, carried bool
+	// way is how the keeper was asked, and last is set if it is not asked again so.
+	way  *Client
+	last bool
 }
 
 func (o opinion[T]) counts() bool { return o.err == nil || isKeepersRefusal(o.err) }
 
 func (o opinion[T]) isLike(other opinion[T]) bool {
-	return o.counts() && other.counts() && (o.err == nil) == (other.err == nil) && o.gist == other.gist
+	if !o.counts() || !other.counts() || (o.err == nil) != (other.err == nil) {
+		return false
+	}
+	return o.gist == other.gist || o.err == nil && isStartOf(o.answer, other.answer)
 }
+
+func (o opinion[T]) hasNumbersOf(other opinion[T]) bool { return slices.Equal(o.moving, other.moving) }
 
 // isKeepersRefusal reports whether a keeper has turned down the request itself.
 func isKeepersRefusal(err error) bool {
@@ -108,6 +118,10 @@ type tally[T any] struct {
 	asking     int
 	askers     sync.WaitGroup
 	hasCarrier bool
+	// aligning has the pairs whose alignment is under way, and aligned those that gave the same answer.
+	aligning   map[pair]bool
+	alignments chan alignment[T]
+	aligned    []alignment[T]
 }
 
 func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) {
@@ -115,29 +129,42 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 		return none, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	t := &tally[T]{agreement: a, patience: c.options.Patience, opinions: make(chan opinion[T]), heard: map[uint64][]opinion[T]{}}
+	t := &tally[T]{
+		agreement: a, patience: c.options.Patience, opinions: make(chan opinion[T]), heard: map[uint64][]opinion[T]{},
+		aligning: map[pair]bool{}, alignments: make(chan alignment[T]),
+	}
 	defer t.askers.Wait() // the caller may then change its request
 	defer cancel()
 	stillInForce, lonely := c.seekKeepersInForce(ctx), time.Tick(loneWait)
 	var inForce []*pb.Keeper
 	var tiebreakOver <-chan time.Time
+	var news opinion[T]
 	for {
 		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
 		t.askAll(ctx, listed, c.witness)
 		agreed, found, firm := t.outcome(listed, inForce)
-		switch {
+		if !firm && news.isDated() {
+			t.align(ctx, news)
+		}
+		news = opinion[T]{}
+		switch one, cannotMeet := t.cannotMeet(); {
 		case found && (firm || t.hasNoThird()):
 			return agreed.answer, agreed.err
 		case found && tiebreakOver == nil:
 			tiebreakOver = time.After(tiebreakWait)
-		case t.asking == 0 && ctx.Err() == nil:
+		case !found && cannotMeet && t.unmet != nil:
+			t.unmet(one.keeper)
+			return one.answer, nil
+		case t.asking == 0 && len(t.aligning) == 0 && ctx.Err() == nil:
 			return none, c.explainWitnesses(t.tooFew(len(listed)))
 		case !found && t.isShort(listed):
 			t.askThroughCarrier(ctx, c, listed)
 		}
 		select {
-		case o := <-t.opinions:
-			t.note(o)
+		case news = <-t.opinions:
+			t.note(news)
+		case outcome := <-t.alignments:
+			t.noteAlignment(outcome)
 		case <-changed:
 		case inForce = <-stillInForce:
 			t.askAll(ctx, inForce, func(k *pb.Keeper) *Client { return c.AtLeaver(ctx, k) })
@@ -174,16 +201,12 @@ func (t *tally[T]) begin(ctx context.Context, keeper *pb.Keeper, reach func(*pb.
 
 // keepAsking asks one keeper until ctx ends, or the client's patience does.
 func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func(*pb.Keeper) *Client) {
+	if t.lookUp {
+		ctx = asOf(ctx, latestEntry)
+	}
 	giveUpAt := time.Now().Add(t.patience)
 	for pauses, round := retry.Doubling(hedge.LeastDelay, time.Second), 1; ; round++ {
-		way := reach(keeper)
-		o := opinion[T]{keeper: keeper.GetId(), carried: way.isCarried()}
-		o.answer, o.err = t.ask(ctx, way)
-		if o.err == nil {
-			o.gist = t.gist(o.answer)
-		} else {
-			o.gist = pb.ReasonOf(o.err).String()
-		}
+		o := t.hear(ctx, keeper.GetId(), reach(keeper))
 		o.last = o.err == nil && !t.lookUp || time.Now().After(giveUpAt) && (o.err != nil || round >= leastRounds)
 		select {
 		case t.opinions <- o:
@@ -194,6 +217,22 @@ func (t *tally[T]) keepAsking(ctx context.Context, keeper *pb.Keeper, reach func
 			return
 		}
 	}
+}
+
+// hear asks one keeper once.
+func (a agreement[T]) hear(ctx context.Context, keeper uint64, way *Client) opinion[T] {
+	answer, err := a.ask(ctx, way)
+	o := opinion[T]{keeper: keeper, way: way, err: err}
+	o.answer, o.date = undated(answer)
+	switch {
+	case err != nil:
+		o.gist = pb.ReasonOf(err).String()
+	case a.split != nil:
+		o.gist, o.moving = a.split(o.answer)
+	default:
+		o.gist = a.gist(o.answer)
+	}
+	return o
 }
 
 // boundedPause returns a refusal that asks for no longer a pause than the client's patience, or one keeper could hold a call for ever.
@@ -211,7 +250,7 @@ func (t *tally[T]) note(o opinion[T]) {
 	}
 	earlier := t.heard[o.keeper]
 	switch {
-	case o.carried && !o.counts():
+	case o.way.isCarried() && !o.counts():
 	case t.lookUp:
 		t.heard[o.keeper] = append([]opinion[T]{o}, earlier[:min(len(earlier), keptOpinions-1)]...)
 	case len(earlier) == 0 || earlier[0].err != nil:

@@ -22,6 +22,7 @@ type appeal[T any] struct {
 // ruling is the outcome of one try, and who gave it.
 type ruling[T any] struct {
 	answer T
+	date   *pb.AsOf
 	err    error
 	by     []uint64
 	took   time.Duration
@@ -31,7 +32,8 @@ func (a appeal[T]) hear(ctx context.Context, c *Client) ruling[T] {
 	ctx, heard := speakers.With(ctx)
 	start := time.Now()
 	answer, err := a.ask(ctx, c)
-	return ruling[T]{answer, err, heard.Keepers(), time.Since(start)}
+	answer, date := undated(answer)
+	return ruling[T]{answer, date, err, heard.Keepers(), time.Since(start)}
 }
 
 // decide returns an answer, or a refusal for which two keepers give the same reason.

@@ -45,7 +45,7 @@ func (c *Client) Figures(ctx context.Context, epochs []uint64) (figures []*pb.Fi
 // ListFigures returns the figures of the first of some epochs, and at least of one. [Client.Figures] returns all.
 func (c *Client) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListFiguresResponse, error) {
-		answer, err := e.unary().ListFigures(ctx, r)
+		answer, err := e.unary().ListFigures(ctx, dated(ctx, r))
 		if n := len(answer.GetFigures()); err == nil && (n == 0 || n > len(r.GetEpochs())) {
 			return nil, errors.New("its figures are not those asked for")
 		}
@@ -64,7 +64,7 @@ func (c *Client) Orders(ctx context.Context, first, last uint64) iter.Seq2[*pb.O
 // ListOrders returns one page of past orders. [Client.Orders] returns all.
 func (c *Client) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListOrdersResponse, error) {
-		page, err := e.unary().ListOrders(ctx, r)
+		page, err := e.unary().ListOrders(ctx, dated(ctx, r))
 		if err == nil && !advances(r, page) {
 			return nil, errors.New("its page of orders ends before it begins")
 		}

@@ -13,7 +13,7 @@ import (
 
 // callUnary is call for a request that is answered at once, and whose answer needs no further step.
 func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, method func(envelope.Caller, context.Context, Q) (R, error)) (R, error) {
-	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, request) })
+	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, dated(ctx, request)) })
 }
 
 // call returns an answer on the word of as many keepers as the table of words asks for.

@@ -43,7 +43,9 @@ type mock struct {
 	framed      bool
 	books       books
 	// answer, if set, is given to the look-up that has its type.
-	answer atomic.Pointer[func() proto.Message]
+	answer atomic.Pointer[func(*pb.AsOf) proto.Message]
+	// old makes a busy mock give no dates, like a keeper of version 5.
+	old bool
 	// refusesAll, if set, is given to every call over Connect.
 	refusesAll atomic.Pointer[pb.Refusal]
 	*wire
@@ -229,7 +231,7 @@ func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostC
 
 // Watch answers at once, as if there were news.
 func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse, error) {
-	if answer, is := scripted[*pb.WatchResponse](m); is {
+	if answer, is := scripted[*pb.WatchResponse](m, nil); is {
 		return answer, nil
 	}
 	if m.holdsWatch.Load() {
@@ -241,11 +243,11 @@ func (m *mock) Watch(ctx context.Context, _ *pb.WatchRequest) (*pb.WatchResponse
 	return &pb.WatchResponse{Roster: m.roster, Relays: m.relays}, nil
 }
 
-func (m *mock) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
+func (m *mock) GetSettings(_ context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	if m.books.unserved {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
 	}
-	if answer, is := scripted[*pb.GetSettingsResponse](m); is {
+	if answer, is := scripted[*pb.GetSettingsResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return cmp.Or(m.books.settings, new(pb.GetSettingsResponse)), nil

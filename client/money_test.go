@@ -38,22 +38,22 @@ func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderRe
 	return &pb.PostOrderResponse{Short: m.books.short}, nil
 }
 
-func (m *mock) ListAccounts(context.Context, *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
-	if answer, is := scripted[*pb.ListAccountsResponse](m); is {
+func (m *mock) ListAccounts(_ context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	if answer, is := scripted[*pb.ListAccountsResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return &pb.ListAccountsResponse{Accounts: []*pb.Account{m.books.payee}}, nil
 }
 
-func (m *mock) GetAccounts(context.Context, *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
-	if answer, is := scripted[*pb.GetAccountsResponse](m); is {
+func (m *mock) GetAccounts(_ context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	if answer, is := scripted[*pb.GetAccountsResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return &pb.GetAccountsResponse{Accounts: []*pb.Account{m.books.payee}}, nil
 }
 
-func (m *mock) GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	if answer, is := scripted[*pb.GetAccountResponse](m); is {
+func (m *mock) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	if answer, is := scripted[*pb.GetAccountResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return &pb.GetAccountResponse{Account: m.books.payee}, nil

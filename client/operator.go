@@ -38,7 +38,7 @@ func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb
 
 func (c *Client) settingsSender(r *pb.GetSettingsRequest) func(context.Context, *endpoint) (*pb.GetSettingsResponse, error) {
 	return func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
-		response, err := e.operator().GetSettings(ctx, r)
+		response, err := e.operator().GetSettings(ctx, dated(ctx, r))
 		ordered := protocol.OrderedRoster(response.GetRoster(), response.GetNextRoster())
 		c.cluster.learn(ordered)
 		c.cluster.noteLeaving(protocol.KeepersNotIn(response.GetRoster().GetKeepers(), ordered.GetKeepers()))

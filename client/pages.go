@@ -111,11 +111,14 @@ func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest
 		r := &pb.ListAccountsRequest{PageSize: pageSize}
 		proto.Merge(r, which)
 		r.PageToken = token
+		if token == "" {
+			r = dated(ctx, r) // the token names the entry for the rest
+		}
 		page, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
 			return e.operator().ListAccounts(ctx, r)
 		})
 		all.Owner, all.Books = page.GetOwner(), cmp.Or(all.GetBooks(), page.GetBooks())
-		all.PayoutDelayMs = page.GetPayoutDelayMs()
+		all.PayoutDelayMs, all.AsOf = page.GetPayoutDelayMs(), cmp.Or(all.GetAsOf(), page.GetAsOf())
 		return page, err
 	}
 	for account, err := range paging.Items((*pb.ListAccountsResponse).GetAccounts, get) {

@@ -16,25 +16,53 @@ const secondWait = 500 * time.Millisecond
 // One's word stands only if no other answers, so that settled epochs can be read while only one is up.
 func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
 	a := appeal[T]{ask: ask, shownAfter: loneWait}
-	first := a.rule(ctx, c)
-	if first.err != nil || len(first.by) == 0 || c.isAlone() {
+	first := a.rule(asOf(ctx, latestEntry), c)
+	if first.err != nil {
 		return first.answer, first.err
 	}
-	asking, cancel := context.WithTimeout(ctx, secondWait+first.took)
-	defer cancel()
-	others, done := c.without(slices.Concat(c.route.shunnedKeepers(), first.by))
-	second := a.hear(asking, others)
-	done()
-	switch {
-	case second.err == nil && proto.Equal(first.answer, asFarAs(first.answer, second.answer)):
-		return first.answer, nil
-	case second.err == nil && proto.Equal(second.answer, asFarAs(second.answer, first.answer)):
-		return second.answer, nil
-	case second.err == nil || isKeepersRefusal(second.err) || asking.Err() != nil:
-		return secondedByAny(ctx, c, ask)
+	if answer, settled := secondedByOne(ctx, c, a, first); settled {
+		return answer, nil
 	}
-	c.noteUnconfirmed(first.by[0])
-	return first.answer, nil
+	return secondedByAny(ctx, c, ask)
+}
+
+// secondedByOne reports whether one more keeper settles a look-up, or all others are plainly down.
+func secondedByOne[T proto.Message](ctx context.Context, c *Client, a appeal[T], first ruling[T]) (answer T, settled bool) {
+	if len(first.by) == 0 || c.isAlone() {
+		return first.answer, true
+	}
+	hear := func(keeper *Client, index uint64, usual time.Duration) (_ ruling[T], late bool) {
+		asking, cancel := context.WithTimeout(asOf(ctx, index), secondWait+usual)
+		defer cancel()
+		return a.hear(asking, keeper), asking.Err() != nil
+	}
+	others, done := c.without(slices.Concat(c.route.shunnedKeepers(), first.by))
+	second, late := hear(others, latestEntry, first.took)
+	done()
+	if second.err != nil && !isKeepersRefusal(second.err) && !late {
+		c.noteUnconfirmed(first.by[0])
+		return first.answer, true
+	}
+	if second.date.GetIndex() < first.date.GetIndex() {
+		first, second = second, first
+	}
+	answer, settled = shared(first, second)
+	if settled || first.date == nil || first.date.GetIndex() == second.date.GetIndex() || len(first.by) != 1 {
+		return answer, settled
+	}
+	first, _ = hear(c.Via(first.by[0]), second.date.GetIndex(), first.took)
+	return shared(first, second)
+}
+
+// shared returns what two keepers have both answered.
+func shared[T proto.Message](a, b ruling[T]) (answer T, found bool) {
+	switch {
+	case a.err != nil || b.err != nil:
+		return answer, false
+	case proto.Equal(a.answer, b.answer) || isStartOf(a.answer, b.answer):
+		return a.answer, true
+	}
+	return b.answer, isStartOf(b.answer, a.answer)
 }
 
 // secondedByAny asks all keepers. One counts as the only one that answers once it has done so twice, so that a slow look-up leaves the others time.
@@ -54,6 +82,7 @@ func secondedByAny[T proto.Message](ctx context.Context, c *Client, ask func(con
 		c.noteUnconfirmed(keeper)
 		return true
 	}
+	all.unmet = c.noteUnconfirmed
 	patient := *c
 	patient.options.Patience = max(c.options.Patience, loneWait+secondWait)
 	return all.canvass(ctx, &patient)

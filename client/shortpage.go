@@ -12,22 +12,26 @@ import (
 
 // A keeper ends a page of figures or orders early if its reads take long, so sound keepers give pages of different lengths.
 
-// asFarAs returns an answer as it would be if it ended as early as a page does. Any other kind of answer stays as it is.
-func asFarAs(page, answer proto.Message) proto.Message {
-	switch short := page.(type) {
+// isStartOf reports whether a page is another that has ended early.
+func isStartOf[T any](page, other T) bool {
+	switch short := any(page).(type) {
 	case *pb.ListFiguresResponse:
-		figures := answer.(*pb.ListFiguresResponse).GetFigures()
-		return &pb.ListFiguresResponse{Figures: figures[:min(len(figures), len(short.GetFigures()))]}
+		return proto.Equal(short, &pb.ListFiguresResponse{Figures: asMany(any(other).(*pb.ListFiguresResponse).GetFigures(), short.GetFigures())})
 	case *pb.ListOrdersResponse:
-		long := answer.(*pb.ListOrdersResponse)
+		long := any(other).(*pb.ListOrdersResponse)
 		end, _ := placeOf(short.GetNextPageToken())
 		if further, _ := placeOf(long.GetNextPageToken()); end < further && end%placesAnEpoch == 0 {
 			isLater := func(o *pb.OrderSummary) bool { return o.GetEpoch() >= end/placesAnEpoch }
-			return &pb.ListOrdersResponse{Orders: slices.DeleteFunc(slices.Clone(long.GetOrders()), isLater), NextPageToken: short.GetNextPageToken()}
+			return proto.Equal(short, &pb.ListOrdersResponse{
+				Orders: slices.DeleteFunc(slices.Clone(long.GetOrders()), isLater), NextPageToken: short.GetNextPageToken(),
+			})
 		}
 	}
-	return answer
+	return false
 }
+
+// asMany returns the first items of a list, as many as another has.
+func asMany[T any](list, as []T) []T { return list[:min(len(list), len(as))] }
 
 const placesAnEpoch = 1 << 32
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -39,7 +38,7 @@ func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
 }
 
 func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(moving)), maps.Keys(erratic)) {
+	for name := range moving {
 		if _, err := protoregistry.GlobalFiles.FindDescriptorByName(name); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -47,27 +46,27 @@ func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
 }
 
 // says has a mock give one answer to every look-up that has that type.
-func (m *mock) says(answer proto.Message) { m.reads(func() proto.Message { return answer }) }
+func (m *mock) says(answer proto.Message) { m.reads(func(*pb.AsOf) proto.Message { return answer }) }
 
 // reads is says for an answer that changes.
-func (m *mock) reads(answer func() proto.Message) { m.answer.Store(&answer) }
+func (m *mock) reads(answer func(*pb.AsOf) proto.Message) { m.answer.Store(&answer) }
 
-func scripted[R proto.Message](m *mock) (answer R, is bool) {
+func scripted[R proto.Message](m *mock, asOf *pb.AsOf) (answer R, is bool) {
 	if given := m.answer.Load(); given != nil {
-		answer, is = (*given)().(R)
+		answer, is = (*given)(asOf).(R)
 	}
 	return answer, is
 }
 
 func (m *mock) GetEpoch(ctx context.Context, r *pb.GetEpochRequest) (*pb.GetEpochResponse, error) {
-	if answer, is := scripted[*pb.GetEpochResponse](m); is {
+	if answer, is := scripted[*pb.GetEpochResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.GetEpoch(ctx, r)
 }
 
 func (m *mock) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostResponse, error) {
-	if answer, is := scripted[*pb.GetHostResponse](m); is {
+	if answer, is := scripted[*pb.GetHostResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.GetHost(ctx, r)
@@ -81,7 +80,8 @@ func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, co
 			lie.Tell(truth) // so that each field has a value to hide
 		}
 	}
-	test := func(t *testing.T) {
+	want, _ := undated(truth)
+	test := func(t *testing.T, truth R) {
 		c, liar, sound := liarFirst(t)
 		for _, m := range sound {
 			m.says(truth)
@@ -94,13 +94,16 @@ func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, co
 				if !asker.wary && words[callOf(any(new(Q)).(proto.Message))] == twoKeepersIfWary {
 					continue
 				}
-				if got, err := lookUp(asker, t.Context(), new(Q)); err != nil || !proto.Equal(got, truth) {
+				if got, err := lookUp(asker, t.Context(), new(Q)); err != nil || !proto.Equal(got, want) {
 					t.Errorf("%T: %s, and the client has %v (%v)", truth, lie.Name, got, err)
 				}
 			}
 		}
 	}
-	return func(t *testing.T) { synctest.Test(t, test) }
+	return func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) { test(t, truth) })
+		synctest.Test(t, func(t *testing.T) { test(t, want) }) // keepers of version 5 give no date
+	}
 }
 
 func TestOneFaultyKeeperFalsifiesNoFieldOfALookUp(t *testing.T) {

@@ -46,10 +46,6 @@ type operatorService struct {
 	reads *reads.Service
 }
 
-func (s operatorService) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
-	return s.reads.ListAccounts(ctx, r)
-}
-
 // openServices makes the parts that answer other keepers, clients and relays.
 func (k *Keeper) openServices(relays *pb.RelayList) error {
 	const leastReaders, bucketReaders = 2, 8

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -34,6 +35,8 @@ type account struct {
 	// uncoveredLoss is what its fee and burn exceed its earnings by. The settlement sets it.
 	uncoveredLoss uint64
 	holding       atomic.Pointer[holding]
+	// changes is its bank's.
+	changes *undo.Log
 	// earlier has it as it was before each of this epoch's recent orders, oldest first. It is added to, or replaced whole.
 	earlier atomic.Pointer[[]earlier]
 }
@@ -81,6 +84,7 @@ func (a *account) read() holding {
 func (a *account) change(edit func(*holding)) {
 	h := a.read()
 	edit(&h)
+	a.changes.Note(&a.holding, a.holding.Load())
 	a.holding.Store(&h)
 }
 
@@ -139,18 +143,20 @@ type bank struct {
 	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
 	// The log waits for its readers, so they may hold it only for a few accounts.
 	transferring sync.RWMutex
+	// changes lets an exact View leave out later entries.
+	changes *undo.Log
 }
 
 // newBank takes accounts in order of key.
 func newBank(from []*pb.Account) *bank {
 	b := &bank{byKey: newLookup[protocol.Key, *account](len(from)), byName: newLookup[string, *account](len(from))}
 	accounts, holdings := make([]account, len(from)), make([]holding, len(from))
-	b.all = make([]*account, len(from))
+	b.all, b.changes = make([]*account, len(from)), undo.NewLog(undoneChanges)
 	for i, stored := range from {
 		a := &accounts[i]
 		a.key, a.weight, a.weightedEpoch, a.bond = protocol.Key(stored.GetKey()), stored.GetWeight(), stored.GetWeightedEpoch(), stored.GetBond()
 		a.row, a.claim, a.position = absent, absent, absent
-		a.class = stored.GetClass()
+		a.class, a.changes = stored.GetClass(), b.changes
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
 		holdings[i].absence = stored.GetAbsence()
 		holdings[i].payee = stored.GetPayee()
@@ -191,7 +197,8 @@ func (b *bank) find(host string) *account {
 func (b *bank) open(key []byte) *account {
 	a := b.of(key)
 	if a == nil {
-		a = &account{key: protocol.Key(key), row: absent, claim: absent, position: absent}
+		a = &account{key: protocol.Key(key), row: absent, claim: absent, position: absent, changes: b.changes}
+		b.changes.Note(&a.holding, (*holding)(nil))
 		a.holding.Store(new(holding))
 		b.byKey.add(a.key, a)
 		b.opened.add(a)

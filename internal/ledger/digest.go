@@ -17,8 +17,13 @@ import (
 // BookedSoFar returns the open epoch's lines in order of time, without their indexes. Some may be of later entries than the View's.
 func (v *View) BookedSoFar() []*pb.Line { return v.bank.booked.all() }
 
-// Orders returns the epoch's orders as they were carried out. Some may be of later entries than the View's.
-func (v *View) Orders() []*pb.OrderSummary { return v.bank.orders.all() }
+// Orders returns the epoch's orders as they were carried out. Some may be of later entries, unless the View is exact.
+func (v *View) Orders() []*pb.OrderSummary {
+	if v.pastBank != nil {
+		return v.bank.orders.all()[:v.ordersListed]
+	}
+	return v.bank.orders.all()
+}
 
 // Figures returns the epoch's figures, which while it is open are only its books after the View's entry.
 func (v *View) Figures() *pb.Figures {

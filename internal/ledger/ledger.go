@@ -98,7 +98,8 @@ func (l *Ledger) publish() {
 	if l.old != nil {
 		v = l.oldView()
 	} else {
-		v = &View{l.state}
+		l.endEntry()
+		v = &View{state: l.state}
 		v.summary = proto.CloneOf(l.summary)
 	}
 	v.signers = l.signers.after(&v.state)

@@ -98,7 +98,7 @@ func (v *View) Lines(key protocol.Key) (lines []*pb.Line) {
 func (v *View) EachLine(key protocol.Key, take func(*pb.Line)) {
 	v.bank.transferring.RLock()
 	a := v.bank.of(key[:])
-	booked := a.read().lines
+	booked := v.then(a).read().lines
 	v.bank.transferring.RUnlock()
 	var settled *pb.HostRecord
 	if a != nil && v.payouts != nil && a.position != absent {

@@ -2,12 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -66,9 +68,10 @@ func (b *bank) openedByKey() []*account {
 }
 
 // ListedAt returns a View whose lists show the orders up to an earlier entry of the open epoch, and no later one.
+// They show no later claim either, unless too much has changed since.
 func (v *View) ListedAt(index uint64) *View {
 	then := *v
-	then.index = index
+	then.index, then.pastBank = index, v.bank.changes.After(index)
 	return &then
 }
 
@@ -76,8 +79,12 @@ func (v *View) ListedAt(index uint64) *View {
 // Ask after reading one.
 func (v *View) Overtaken() bool { return v.index < v.bank.listableFrom.Load() }
 
-// listed returns an account without the orders after the View's entry. A stake may be of a later claim.
+// listed returns an account without the orders after the View's entry. A stake may be of a later claim, unless the View is exact.
 func (v *View) listed(a *account) *pb.Account {
+	if v.pastBank != nil {
+		then := v.then(a)
+		return cmp.Or(then.message(then.read()), &pb.Account{Key: a.key[:]})
+	}
 	// An order remembers an account before it changes it. So if this shows a change, the next line finds what was before.
 	now := a.message(a.read())
 	if replaced := a.earlierAfter(v.index); len(replaced) > 0 {
@@ -175,7 +182,7 @@ func (v *View) accountsThat(r Range, pass func(weight, earnings uint64, payee *p
 				a, old = v.bank.of(old[0].GetKey()), old[1:]
 			}
 			// Most are passed over with no message made. These two are read in the same order as in listed.
-			if h := a.holding.Load(); !pass(a.weight+h.absence.GetExcusedWeight(), h.earnings, h.payee) && a.earlier.Load() == nil {
+			if h := undo.Load(v.pastBank, &a.holding); h == nil || !pass(a.weight+h.absence.GetExcusedWeight(), h.earnings, h.payee) && a.earlier.Load() == nil {
 				continue
 			}
 			if listed := v.listed(a); pass(protocol.KeptWeight(listed), listed.GetEarnings(), listed.GetPayee()) && !yield(listed) {

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/court"
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -137,15 +138,16 @@ func (v *View) Name(key []byte) string {
 func (v *View) Host(position int) *pb.HostRecord {
 	m := v.snapshot.members[position]
 	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Earnings: m.earnings, Seat: v.seatOf(m.account)}
-	record.Class = m.classWith(m.holding.Load())
+	h := undo.Load(v.pastBank, &m.holding)
+	record.Class = m.classWith(h)
 	if v.payouts != nil {
 		record.Payout = v.payouts[position]
 	}
 	if m.row != absent {
-		record.RefusedVotes = v.court.RefusedVotes(m.row)
+		record.RefusedVotes = v.court.RefusedVotes(m.row, v.pastCourt)
 	}
 	if m.claim != absent {
-		h, c := m.holding.Load(), v.sitting().ClaimRecord(uint32(m.claim))
+		c := v.sitting().ClaimRecord(uint32(m.claim), v.pastCourt)
 		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], v.claimBond(h), v.unusedOvertime(h)
 		record.Claim = c
 	}

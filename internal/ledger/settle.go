@@ -53,7 +53,7 @@ func (l *Ledger) settle() (Record, error) {
 	l.enter(pb.Phase_PHASE_SETTLED)
 	l.after = l.checkpoint(accounts, func(class string) *pb.TableOrigin { return classes[class].nextOrigin() })
 	l.chooseRules(l.after)
-	settled := &View{l.state}
+	settled := &View{state: l.state}
 	if err := l.openEpoch(settled.after); err != nil {
 		return nil, fmt.Errorf("settling epoch %d: %w", settled.Number(), err)
 	}

@@ -34,6 +34,8 @@ type state struct {
 	totals      totals
 	bank        *bank
 	ordersByID  *lookup[string, *pb.PastOrder]
+	// ordersListed counts the bank's orders up to this entry.
+	ordersListed int
 	// cutoffsBySubject has only added keys, since a cutoff can be replaced.
 	cutoffsBySubject *lookup[string, *pb.Cutoff]
 	// module and nextModule are those that the open and the next epoch's params name, if any.

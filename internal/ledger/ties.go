@@ -51,6 +51,9 @@ func (a *account) readTies() *ties {
 
 func (a *account) changeTies(edit func(*ties)) {
 	t := *a.readTies()
+	before := t
+	before.machines = nil // no reader needs that list, which can be long
+	a.changes.Note(&a.ties, &before)
 	edit(&t)
 	a.ties.Store(&t)
 }

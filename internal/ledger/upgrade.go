@@ -67,7 +67,7 @@ func linesIn(epoch Record, key protocol.Key, booked []*pb.Line) []*pb.Line {
 
 func (l *Ledger) oldView() *View {
 	e := l.old.Open()
-	v := &View{state{
+	v := &View{state: state{
 		network: l.network, verifier: l.verifier, index: l.index, now: l.now, upgrading: true, stopped: l.old.Stopped(),
 		bank: newBank(nil), summary: proto.CloneOf(e.Summary()), before: e.Before(), table: e.Table(), facts: e.Facts(),
 	}}

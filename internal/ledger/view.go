@@ -3,14 +3,19 @@ package ledger
 import (
 	"bytes"
 
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // View is the ledger after one entry. Any number of goroutines may read it, with no
 // lock, while later entries are applied. Its summary, settings and facts never change.
-// An account or a claim's votes may show later entries too, all of which are committed.
-type View struct{ state }
+// An account or a claim's votes may show later entries too, all of which are committed, unless it is [View.Exact].
+type View struct {
+	state
+	// These are nil unless it is exact.
+	pastBank, pastCourt *undo.Past
+}
 
 // Index returns the log index of the last entry applied.
 func (v *View) Index() uint64 { return v.index }
@@ -35,7 +40,7 @@ func (v *View) Accounts(hosts []string) []*pb.Account {
 	defer v.bank.transferring.RUnlock()
 	accounts := make([]*pb.Account, len(hosts))
 	for i, host := range hosts {
-		a := v.bank.find(host)
+		a := v.then(v.bank.find(host))
 		accounts[i] = a.message(a.read())
 	}
 	return accounts

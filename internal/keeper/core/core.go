@@ -82,6 +82,7 @@ type Core struct {
 	// ledger belongs to Apply and Restore. All others read state, with no lock.
 	ledger *ledger.Ledger
 	state  atomic.Pointer[state]
+	recent recentViews
 	// publishing keeps Apply and Archive from replacing state at the same time.
 	publishing sync.Mutex
 	broken     atomic.Bool
@@ -183,6 +184,7 @@ func (c *Core) Apply(committed replica.Entry) error {
 	if digests := epochs.ProofsOf(entry.Entry, epoch); len(digests) > 0 {
 		c.config.Proofs.Logged(epoch, digests)
 	}
+	c.recent.pass(c.View(), c.ledger.View())
 	c.publish(func(s *state) {
 		s.view = c.ledger.View()
 		if applied.Settled != nil {
@@ -227,6 +229,7 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 		return fmt.Errorf("restore the snapshot at entry %d: %w", index, err)
 	}
 	c.ledger = restored
+	c.recent.pass(c.View(), restored.View())
 	c.publish(func(s *state) { *s = state{view: restored.View()} })
 	return nil
 }

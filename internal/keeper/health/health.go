@@ -29,6 +29,7 @@ type Replica interface {
 // Ledger is the part of the core that it depends on.
 type Ledger interface {
 	View() *ledger.View
+	ViewAt(index uint64) *ledger.View
 	Broken() bool
 }
 

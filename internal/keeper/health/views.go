@@ -40,8 +40,11 @@ var errUpgrading = &pb.Refusal{
 	Message: "the keepers are closing an epoch of earlier rules; if that lasts, their logs say why",
 }
 
-// ConfirmedView returns the ledger with all that was committed before the call.
+// ConfirmedView returns the ledger with all that was committed before the call, unless [AsOf] has named an entry.
 func (m *Monitor) ConfirmedView(ctx context.Context) (*ledger.View, error) {
+	if d, isDated := ctx.Value(dateKey{}).(*date); isDated {
+		return m.viewAsOf(ctx, d)
+	}
 	if err := m.Barrier(ctx); err != nil {
 		return nil, err
 	}

@@ -69,6 +69,7 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		}
 	}
 	view = view.ListedAt(at.index)
+	defer chargeForUndoing(ctx, view)
 	answer := new(pb.ListAccountsResponse)
 	if r.GetAll() && r.GetPageToken() == "" {
 		answer.Books = view.Figures().GetBooks()

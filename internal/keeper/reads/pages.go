@@ -91,7 +91,7 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 	search := statements.Search{Host: host, First: 1, Last: last, Want: pageSize(r.GetPageSize())}
 	found, err := readInTurn(ctx, s, func(reach reach) (statements.Found[*pb.HostRecord], error) {
 		search.Reach = reach
-		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(host, number) })
+		return statements.Find(s.Statements, search, func(number uint64) ([]*pb.HostRecord, error) { return s.recordOf(ctx, host, number) })
 	})
 	if err != nil {
 		return nil, err
@@ -105,8 +105,8 @@ func (s *Service) ListHistory(ctx context.Context, r *pb.ListHistoryRequest) (*p
 }
 
 // recordOf returns a host's record in an epoch, or none if it has no part in it.
-func (s *Service) recordOf(host string, number uint64) ([]*pb.HostRecord, error) {
-	epoch, err := s.Core.Epoch(number)
+func (s *Service) recordOf(ctx context.Context, host string, number uint64) ([]*pb.HostRecord, error) {
+	epoch, err := s.epoch(ctx, number)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,7 @@ func peek[T any](ctx context.Context, s *Service, number uint64, read func(epoch
 		if err := reach(number); err != nil {
 			return none, err
 		}
-		epoch, err := s.Core.Epoch(number)
+		epoch, err := s.epoch(ctx, number)
 		if err != nil {
 			return none, err
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/serve"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -37,7 +38,7 @@ func (s *Service) ListStatement(ctx context.Context, r *pb.ListStatementRequest)
 		return nil, err
 	}
 	page, err := readInTurn(ctx, s, func(reach reach) (statements.Page, error) {
-		query.Reach = reach
+		query.Reach, query.Open = reach, health.DatedView(ctx)
 		page, err := s.Statements.List(query)
 		serve.Charge(ctx, time.Duration(page.Reads)*fileWork+time.Duration(page.LinesRead)*lineWork)
 		return page, err

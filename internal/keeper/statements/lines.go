@@ -78,6 +78,8 @@ type Query struct {
 	// From is the Next of the page before, or the zero Place.
 	From Place
 	Size int
+	// Open, if set, is read in place of its epoch as that is now.
+	Open *ledger.View
 	// Reach is that of a Search.
 	Reach func(epoch uint64) error
 }
@@ -111,7 +113,7 @@ func (x *Index) List(q Query) (Page, error) {
 		}
 		if !q.TransfersOnly || errors.Is(err, errLost) {
 			lines = nil
-			_, err = reachAndRead(q.Reach, number, func(uint64) ([]any, error) { return nil, x.EachLine(number, q.Key, take) })
+			_, err = reachAndRead(q.Reach, number, func(uint64) ([]any, error) { return nil, x.eachQueried(q, number, take) })
 		}
 		if !q.OldestFirst {
 			slices.Reverse(lines)
@@ -129,6 +131,14 @@ func (x *Index) List(q Query) (Page, error) {
 		page.Next = Place{found.Next, math.MaxUint32}
 	}
 	return page, err
+}
+
+func (x *Index) eachQueried(q Query, number uint64, take func(*pb.Line)) error {
+	if q.Open == nil || q.Open.Number() != number {
+		return x.EachLine(number, q.Key, take)
+	}
+	q.Open.EachLine(q.Key, take)
+	return nil
 }
 
 // keep adds an epoch's next line to those that may be on the page, or just after it.

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -38,8 +39,12 @@ type refusedVote struct {
 }
 
 // RefusedVotes returns those that are noted of the validator with a row of the weight table.
-func (c *Court) RefusedVotes(row int32) (messages []*pb.RefusedVote) {
-	for _, r := range c.voters[row].refusedVotes() {
+func (c *Court) RefusedVotes(row int32, past *undo.Past) (messages []*pb.RefusedVote) {
+	refused := undo.Load(past, &c.voters[row].refused)
+	if refused == nil {
+		return nil
+	}
+	for _, r := range *refused {
 		messages = append(messages, &pb.RefusedVote{Round: uint32(r.round), Claim: uint64(r.claim), Fate: pb.Fate(r.fate)})
 	}
 	return messages
@@ -138,7 +143,8 @@ func (s *Sitting) votingClosed(round uint32) bool {
 	return s.PastSecondDeadline
 }
 
-func (v *voter) noteRefused(b *Ballot) {
+func (v *voter) noteRefused(b *Ballot, changes *undo.Log) {
+	changes.Note(&v.refused, v.refused.Load())
 	refused := slices.Clone(v.refusedVotes())
 	for i, fate := range b.fates {
 		if fate != pb.Fate_FATE_COUNTED && len(refused) < maxRefusedVotes {
@@ -191,6 +197,7 @@ func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
 	s.markTheRest(fresh)
 	for n, b := range fresh {
 		s.fetchCast(b)
+		s.noteVotes(b)
 		answers[from[n]] = s.logBallot(b, s.countVotes(b), held)
 	}
 	s.reviewTouched()
@@ -236,7 +243,7 @@ func (s *Sitting) logBallot(b *Ballot, counted int, held bool) Answer {
 	voter, refused, logged := &s.voters[b.row], len(b.fates)-counted, &loggedBallot{hash: b.hash, index: s.Index, stamp: s.Stamp}
 	if refused > 0 {
 		logged.fates = slices.Clone(b.fates)
-		voter.noteRefused(b)
+		voter.noteRefused(b, s.changes)
 		refused -= voter.excuseUncalled(b) + late
 	}
 	voter.present.Store(true)

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/parallel"
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -80,6 +81,7 @@ type Court struct {
 	complete uint32
 	// touched lists the claims that the entry being applied may have changed.
 	touched []uint32
+	changes *undo.Log
 }
 
 // New returns a court in which nothing has happened yet.
@@ -100,6 +102,7 @@ func New(config Config) *Court {
 		voters:       makeWritten[voter](validators),
 		ballots:      newLoggedBallots(validators),
 		late:         make([]lateVotes, claims),
+		changes:      undo.NewLog(undoneVotes),
 	}
 	unopened := new(vote.Outputs)
 	for i, sealed := range config.Claims {

@@ -125,6 +125,7 @@ func (s *Sitting) countEarlyVotes(read *Opening) {
 			c.invalid[half].Or(wrong)
 		}
 	}
+	s.changes.Note(&c.marked, false)
 	c.marked.Store(true)
 	s.counts().SlotsVoted += uint64(bitSet(cast[:]).len())
 }

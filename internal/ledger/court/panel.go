@@ -66,6 +66,15 @@ func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
 	return panel{}, vote.Samples{}
 }
 
+// castOn returns the cast of that panel.
+func (c *Court) castOn(claim, round uint32) bitSet {
+	if round == protocol.FirstRound {
+		return c.cast[claim][:]
+	}
+	votes, _ := c.panel(claim, round)
+	return votes.cast
+}
+
 func (s *secondCommittee) panel() panel { return panel{cast: s.cast[:], invalid: s.invalid[:]} }
 
 // listed returns the samples that a claim's committee is asked for.

@@ -1,28 +1,31 @@
 package court
 
 import (
+	"cmp"
+
+	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // ClaimRecord returns all that has happened to a claim since the seal.
-func (s *Sitting) ClaimRecord(index uint32) *pb.ClaimRecord {
+func (s *Sitting) ClaimRecord(index uint32, past *undo.Past) *pb.ClaimRecord {
 	// The status comes first, so that the votes are no older than the facts that rest on them.
-	known := s.status(index)
+	known := cmp.Or(undo.Load(past, &s.statuses[index]), &untouched)
 	record := &pb.ClaimRecord{
 		Index: index, Score: s.dockets[index].Score,
-		OpenedAt: s.claims[index].openedAt.Load(), Rulings: known.rulingMessages(s.Epoch.GetNumber(), index), RuledFalse: known.ruledFalse,
+		OpenedAt: undo.Load(past, &s.claims[index].openedAt), Rulings: known.rulingMessages(s.Epoch.GetNumber(), index), RuledFalse: known.ruledFalse,
 		Acceptance: s.published(known.acceptance), Verdict: s.published(known.verdict), Resolution: s.published(known.resolution),
 		Finding: s.finding(index, known), // guard: claim-record
 	}
 	if lacking := known.lacksSecond(); !lacking.Empty() {
 		record.Unseconded = lacking.Append(nil)
 	}
-	if first := s.firstPanel(index); s.hasCommittee(index) || first.cast.len() > 0 {
+	if first := s.firstPanel(index).asIn(past); record.GetOpenedAt() != 0 && s.hasCommittee(index) || first.cast.len() > 0 {
 		record.FirstVotes = first.recorded(s.rounds[0])
 	}
 	if second := known.second; second != nil {
 		record.CalledAt, record.Listed = second.calledAt, second.listed.Append(nil)
-		record.SecondVotes = second.panel().recorded(s.rounds[1])
+		record.SecondVotes = second.panel().asIn(past).recorded(s.rounds[1])
 	}
 	return record
 }

@@ -111,7 +111,7 @@ func (s *Sitting) review(index uint32) {
 			is.acceptance = s.conclude(index, conclusion{pb.Outcome_OUTCOME_ACCEPTED, pb.Basis_BASIS_COVERED}, first)
 		}
 	}
-	s.statuses[index].Store(&is)
+	s.setStatus(index, &is)
 	o.status = is
 	s.patience[index] = o.patience(s.firstPanel(index))
 }

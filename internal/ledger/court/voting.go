@@ -56,11 +56,17 @@ func (c *Court) status(claim uint32) *status {
 func (c *Court) change(claim uint32, edit func(*status)) {
 	s := *c.status(claim)
 	edit(&s)
-	c.statuses[claim].Store(&s)
+	c.setStatus(claim, &s)
+}
+
+func (c *Court) setStatus(claim uint32, s *status) {
+	c.changes.Note(&c.statuses[claim], c.statuses[claim].Load())
+	c.statuses[claim].Store(s)
 }
 
 func (c *Court) open(claim uint32, outputs *vote.Outputs, stamp int64) {
 	c.dockets[claim].outputs = outputs
+	c.changes.Note(&c.claims[claim].openedAt, int64(0))
 	c.claims[claim].openedAt.Store(stamp) // guard: opening-time
 	c.openedBits[claim/64].Or(1 << (claim % 64))
 }

@@ -1734,6 +1734,7 @@ func (*VouchResponse) Descriptor() ([]byte, []int) {
 type GetEpochRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1775,9 +1776,17 @@ func (x *GetEpochRequest) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *GetEpochRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetEpochResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         *Epoch                 `protobuf:"bytes,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1819,9 +1828,17 @@ func (x *GetEpochResponse) GetEpoch() *Epoch {
 	return nil
 }
 
+func (x *GetEpochResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,9 +1880,17 @@ func (x *GetAccountRequest) GetHost() string {
 	return ""
 }
 
+func (x *GetAccountRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetAccountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       *Account               `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,10 +1932,18 @@ func (x *GetAccountResponse) GetAccount() *Account {
 	return nil
 }
 
+func (x *GetAccountResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 25 of them.
 	Hosts         []string `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	AsOf          *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1952,10 +1985,18 @@ func (x *GetAccountsRequest) GetHosts() []string {
 	return nil
 }
 
+func (x *GetAccountsRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetAccountsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the order asked for.
 	Accounts      []*Account `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	AsOf          *AsOf      `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1997,10 +2038,18 @@ func (x *GetAccountsResponse) GetAccounts() []*Account {
 	return nil
 }
 
+func (x *GetAccountsResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetVerdictRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2049,12 +2098,20 @@ func (x *GetVerdictRequest) GetHost() string {
 	return ""
 }
 
+func (x *GetVerdictRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetVerdictResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Verdict    *Fact                  `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Resolution *Fact                  `protobuf:"bytes,2,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Present if the claim was accepted before it passed or was upheld.
 	Acceptance    *Fact `protobuf:"bytes,3,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	AsOf          *AsOf `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2110,12 +2167,20 @@ func (x *GetVerdictResponse) GetAcceptance() *Fact {
 	return nil
 }
 
+func (x *GetVerdictResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetCommitteeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// 1 (the default) or 2.
 	Round         uint32 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2169,6 +2234,13 @@ func (x *GetCommitteeRequest) GetRound() uint32 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GetCommitteeRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
 }
 
 // One slot of a committee.
@@ -2237,6 +2309,7 @@ type GetCommitteeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SealId        []byte                 `protobuf:"bytes,1,opt,name=seal_id,json=sealId,proto3" json:"seal_id,omitempty"`
 	Slots         []*Slot                `protobuf:"bytes,2,rep,name=slots,proto3" json:"slots,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2285,10 +2358,18 @@ func (x *GetCommitteeResponse) GetSlots() []*Slot {
 	return nil
 }
 
+func (x *GetCommitteeResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetHostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2337,9 +2418,17 @@ func (x *GetHostRequest) GetHost() string {
 	return ""
 }
 
+func (x *GetHostRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetHostResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          *HostRecord            `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2381,6 +2470,13 @@ func (x *GetHostResponse) GetHost() *HostRecord {
 	return nil
 }
 
+func (x *GetHostResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListHostsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Epoch     uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -2388,6 +2484,7 @@ type ListHostsRequest struct {
 	PageToken string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// In place of a page: the hosts that made these claims, in this order. At most 500.
 	Claims        []uint32 `protobuf:"varint,4,rep,packed,name=claims,proto3" json:"claims,omitempty"`
+	AsOf          *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2450,10 +2547,18 @@ func (x *ListHostsRequest) GetClaims() []uint32 {
 	return nil
 }
 
+func (x *ListHostsRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*HostRecord          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,11 +2607,19 @@ func (x *ListHostsResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *ListHostsResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	PageSize      uint32                 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2562,10 +2675,18 @@ func (x *ListHistoryRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListHistoryRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListHistoryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*HostRecord          `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	AsOf          *AsOf                  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2612,6 +2733,13 @@ func (x *ListHistoryResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListHistoryResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
 }
 
 type GetModuleRequest struct {
@@ -2742,7 +2870,8 @@ type ListStatementRequest struct {
 	FirstEpoch  uint64 `protobuf:"varint,5,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	OldestFirst bool   `protobuf:"varint,6,opt,name=oldest_first,json=oldestFirst,proto3" json:"oldest_first,omitempty"`
 	// Leaves out all but credits and debits. Those of the last 1,440 epochs need no bucket. A keeper of version 5 ignores it.
-	TransfersOnly bool `protobuf:"varint,60001,opt,name=transfers_only,json=transfersOnly,proto3" json:"transfers_only,omitempty"`
+	TransfersOnly bool  `protobuf:"varint,60001,opt,name=transfers_only,json=transfersOnly,proto3" json:"transfers_only,omitempty"`
+	AsOf          *AsOf `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2826,6 +2955,13 @@ func (x *ListStatementRequest) GetTransfersOnly() bool {
 	return false
 }
 
+func (x *ListStatementRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListStatementResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Newest first, unless asked otherwise. A page may be short, or empty, and still have a next one.
@@ -2833,6 +2969,7 @@ type ListStatementResponse struct {
 	NextPageToken string  `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// The key that `host` stands for. Ask for later pages by it.
 	Host          []byte `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2888,10 +3025,18 @@ func (x *ListStatementResponse) GetHost() []byte {
 	return nil
 }
 
+func (x *ListStatementResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListFiguresRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 500 of them. 0 is the open epoch.
 	Epochs        []uint64 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	AsOf          *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2933,10 +3078,18 @@ func (x *ListFiguresRequest) GetEpochs() []uint64 {
 	return nil
 }
 
+func (x *ListFiguresRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListFiguresResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those of the first epochs asked for, and at least one. Ask again for the rest.
 	Figures       []*Figures `protobuf:"bytes,1,rep,name=figures,proto3" json:"figures,omitempty"`
+	AsOf          *AsOf      `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2978,6 +3131,13 @@ func (x *ListFiguresResponse) GetFigures() []*Figures {
 	return nil
 }
 
+func (x *ListFiguresResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out earlier epochs.
@@ -2986,6 +3146,7 @@ type ListOrdersRequest struct {
 	LastEpoch     uint64 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3048,11 +3209,19 @@ func (x *ListOrdersRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListOrdersRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListOrdersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first. A page may be short, or empty, and still have a next one.
 	Orders        []*OrderSummary `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	NextPageToken string          `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	AsOf          *AsOf           `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3099,6 +3268,13 @@ func (x *ListOrdersResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListOrdersResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
 }
 
 type StreamFactsRequest struct {
@@ -3719,22 +3895,29 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x126\n" +
 	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\x12\x1c\n" +
 	"\bsnapshot\x18\xe0\xd4\x03 \x01(\fR\bsnapshot\"\x0f\n" +
-	"\rVouchResponse\"'\n" +
+	"\rVouchResponse\"N\n" +
 	"\x0fGetEpochRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"9\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"`\n" +
 	"\x10GetEpochResponse\x12%\n" +
-	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\"'\n" +
+	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"N\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"A\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"h\n" +
 	"\x12GetAccountResponse\x12+\n" +
-	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\"*\n" +
+	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"Q\n" +
 	"\x12GetAccountsRequest\x12\x14\n" +
-	"\x05hosts\x18\x01 \x03(\tR\x05hosts\"D\n" +
+	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"k\n" +
 	"\x13GetAccountsResponse\x12-\n" +
-	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\"=\n" +
+	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"d\n" +
 	"\x11GetVerdictRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\"\x9e\x01\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc5\x01\n" +
 	"\x12GetVerdictResponse\x12(\n" +
 	"\averdict\x18\x01 \x01(\v2\x0e.assay.v1.FactR\averdict\x12.\n" +
 	"\n" +
@@ -3742,47 +3925,56 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"resolution\x12.\n" +
 	"\n" +
 	"acceptance\x18\x03 \x01(\v2\x0e.assay.v1.FactR\n" +
-	"acceptance\"U\n" +
+	"acceptance\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"|\n" +
 	"\x13GetCommitteeRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\rR\x05round\"@\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"@\n" +
 	"\x04Slot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04vote\x18\x03 \x01(\rR\x04vote\"U\n" +
+	"\x04vote\x18\x03 \x01(\rR\x04vote\"|\n" +
 	"\x14GetCommitteeResponse\x12\x17\n" +
 	"\aseal_id\x18\x01 \x01(\fR\x06sealId\x12$\n" +
-	"\x05slots\x18\x02 \x03(\v2\x0e.assay.v1.SlotR\x05slots\":\n" +
+	"\x05slots\x18\x02 \x03(\v2\x0e.assay.v1.SlotR\x05slots\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"a\n" +
 	"\x0eGetHostRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\";\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"b\n" +
 	"\x0fGetHostResponse\x12(\n" +
-	"\x04host\x18\x01 \x01(\v2\x14.assay.v1.HostRecordR\x04host\"|\n" +
+	"\x04host\x18\x01 \x01(\v2\x14.assay.v1.HostRecordR\x04host\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xa3\x01\n" +
 	"\x10ListHostsRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x16\n" +
-	"\x06claims\x18\x04 \x03(\rR\x06claims\"g\n" +
+	"\x06claims\x18\x04 \x03(\rR\x06claims\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x8e\x01\n" +
 	"\x11ListHostsResponse\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"d\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x8b\x01\n" +
 	"\x12ListHistoryRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x90\x01\n" +
 	"\x13ListHistoryResponse\x12*\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x14.assay.v1.HostRecordR\x05hosts\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"Z\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"Z\n" +
 	"\x10GetModuleRequest\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\"?\n" +
 	"\x11GetModuleResponse\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\fR\x06module\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\"\xf2\x01\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"\x99\x02\n" +
 	"\x14ListStatementRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -3793,15 +3985,19 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\x05 \x01(\x04R\n" +
 	"firstEpoch\x12!\n" +
 	"\foldest_first\x18\x06 \x01(\bR\voldestFirst\x12'\n" +
-	"\x0etransfers_only\x18\xe1\xd4\x03 \x01(\bR\rtransfersOnly\"y\n" +
+	"\x0etransfers_only\x18\xe1\xd4\x03 \x01(\bR\rtransfersOnly\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xa0\x01\n" +
 	"\x15ListStatementResponse\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\fR\x04host\",\n" +
+	"\x04host\x18\x03 \x01(\fR\x04host\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"S\n" +
 	"\x12ListFiguresRequest\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"B\n" +
+	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"i\n" +
 	"\x13ListFiguresResponse\x12+\n" +
-	"\afigures\x18\x01 \x03(\v2\x11.assay.v1.FiguresR\afigures\"\x8f\x01\n" +
+	"\afigures\x18\x01 \x03(\v2\x11.assay.v1.FiguresR\afigures\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xb6\x01\n" +
 	"\x11ListOrdersRequest\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
@@ -3809,10 +4005,12 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"l\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x93\x01\n" +
 	"\x12ListOrdersResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.assay.v1.OrderSummaryR\x06orders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\",\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\",\n" +
 	"\x12StreamFactsRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
@@ -3960,17 +4158,18 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Keeper)(nil),                  // 72: assay.v1.Keeper
 	(*Backup)(nil),                  // 73: assay.v1.Backup
 	(*Succession)(nil),              // 74: assay.v1.Succession
-	(*Fact)(nil),                    // 75: assay.v1.Fact
-	(*HostRecord)(nil),              // 76: assay.v1.HostRecord
-	(*Line)(nil),                    // 77: assay.v1.Line
-	(*Figures)(nil),                 // 78: assay.v1.Figures
-	(*OrderSummary)(nil),            // 79: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 80: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 81: assay.v1.Cutoff
-	(*Class)(nil),                   // 82: assay.v1.Class
-	(*Network)(nil),                 // 83: assay.v1.Network
-	(*Checkpoint)(nil),              // 84: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 85: assay.v1.Entry
+	(*AsOf)(nil),                    // 75: assay.v1.AsOf
+	(*Fact)(nil),                    // 76: assay.v1.Fact
+	(*HostRecord)(nil),              // 77: assay.v1.HostRecord
+	(*Line)(nil),                    // 78: assay.v1.Line
+	(*Figures)(nil),                 // 79: assay.v1.Figures
+	(*OrderSummary)(nil),            // 80: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 81: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 82: assay.v1.Cutoff
+	(*Class)(nil),                   // 83: assay.v1.Class
+	(*Network)(nil),                 // 84: assay.v1.Network
+	(*Checkpoint)(nil),              // 85: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 86: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	57, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -3997,90 +4196,112 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	56, // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
 	56, // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
 	74, // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	59, // 24: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	57, // 25: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	57, // 26: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	75, // 27: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	75, // 28: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	75, // 29: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	35, // 30: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	76, // 31: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	76, // 32: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	76, // 33: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	77, // 34: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	78, // 35: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	79, // 36: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	75, // 37: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	57, // 38: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	80, // 39: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	81, // 40: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	82, // 41: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	83, // 42: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	84, // 43: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	85, // 44: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	59, // 45: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	75, // 46: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	76, // 47: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	84, // 48: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	54, // 49: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	22, // 50: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 51: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 52: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 53: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 54: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 55: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	15, // 56: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 57: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	13, // 58: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	17, // 59: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	19, // 60: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	21, // 61: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	26, // 62: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	28, // 63: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	30, // 64: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	32, // 65: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	34, // 66: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	37, // 67: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	39, // 68: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	41, // 69: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	43, // 70: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	45, // 71: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	47, // 72: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	49, // 73: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	51, // 74: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	53, // 75: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	24, // 76: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 77: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 78: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 79: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 80: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 81: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	16, // 82: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 83: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	14, // 84: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	18, // 85: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	20, // 86: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	22, // 87: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	27, // 88: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	29, // 89: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	31, // 90: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	33, // 91: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	36, // 92: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	38, // 93: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	40, // 94: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	42, // 95: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	44, // 96: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	46, // 97: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	48, // 98: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	50, // 99: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	52, // 100: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	55, // 101: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	25, // 102: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	77, // [77:103] is the sub-list for method output_type
-	51, // [51:77] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	75, // 24: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	59, // 25: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	75, // 26: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 27: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	57, // 28: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	75, // 29: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 30: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	57, // 31: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	75, // 32: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 33: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	76, // 34: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	76, // 35: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	76, // 36: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	75, // 37: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 38: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	35, // 39: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	75, // 40: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 41: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	77, // 42: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	75, // 43: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 44: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	77, // 45: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	75, // 46: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 47: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	77, // 48: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	75, // 49: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 50: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	78, // 51: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	75, // 52: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 53: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	79, // 54: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	75, // 55: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	75, // 56: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	80, // 57: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	75, // 58: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	76, // 59: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	57, // 60: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	81, // 61: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	82, // 62: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	83, // 63: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	84, // 64: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	85, // 65: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	86, // 66: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	59, // 67: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	76, // 68: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	77, // 69: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	85, // 70: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	54, // 71: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	22, // 72: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,  // 73: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,  // 74: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,  // 75: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,  // 76: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,  // 77: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	15, // 78: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11, // 79: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	13, // 80: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	17, // 81: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	19, // 82: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	21, // 83: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	26, // 84: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	28, // 85: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	30, // 86: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	32, // 87: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	34, // 88: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	37, // 89: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	39, // 90: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	41, // 91: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	43, // 92: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	45, // 93: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	47, // 94: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	49, // 95: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	51, // 96: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	53, // 97: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	24, // 98: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,  // 99: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,  // 100: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,  // 101: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,  // 102: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10, // 103: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	16, // 104: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12, // 105: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	14, // 106: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	18, // 107: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	20, // 108: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	22, // 109: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	27, // 110: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	29, // 111: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	31, // 112: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	33, // 113: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	36, // 114: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	38, // 115: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	40, // 116: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	42, // 117: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	44, // 118: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	46, // 119: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	48, // 120: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	50, // 121: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	52, // 122: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	55, // 123: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	25, // 124: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	99, // [99:125] is the sub-list for method output_type
+	73, // [73:99] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

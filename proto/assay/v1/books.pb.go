@@ -538,6 +538,62 @@ func (*FeedItem_Line) isFeedItem_Kind() {}
 
 func (*FeedItem_Books) isFeedItem_Kind() {}
 
+// The log entry after which a look-up reads the open epoch. For the same one, all keepers give the same answer.
+// An answer has it if the request has, and the open epoch was read.
+type AsOf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a request, 0 is the latest. Any other must be among the open epoch's latest, or the call is unavailable.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// In an answer: the version of the rules in force. From 6 on, every keeper that serves knows this message.
+	Rules         uint32 `protobuf:"varint,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AsOf) Reset() {
+	*x = AsOf{}
+	mi := &file_assay_v1_books_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AsOf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AsOf) ProtoMessage() {}
+
+func (x *AsOf) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_books_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AsOf.ProtoReflect.Descriptor instead.
+func (*AsOf) Descriptor() ([]byte, []int) {
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AsOf) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AsOf) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
 var File_assay_v1_books_proto protoreflect.FileDescriptor
 
 const file_assay_v1_books_proto_rawDesc = "" +
@@ -581,7 +637,10 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\x04fact\x18\x01 \x01(\v2\x0e.assay.v1.FactH\x00R\x04fact\x12$\n" +
 	"\x04line\x18\x02 \x01(\v2\x0e.assay.v1.LineH\x00R\x04line\x12'\n" +
 	"\x05books\x18\x03 \x01(\v2\x0f.assay.v1.BooksH\x00R\x05booksB\x06\n" +
-	"\x04kindB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
+	"\x04kind\"2\n" +
+	"\x04AsOf\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05rules\x18\x02 \x01(\rR\x05rulesB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
 var (
 	file_assay_v1_books_proto_rawDescOnce sync.Once
@@ -595,7 +654,7 @@ func file_assay_v1_books_proto_rawDescGZIP() []byte {
 	return file_assay_v1_books_proto_rawDescData
 }
 
-var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_assay_v1_books_proto_goTypes = []any{
 	(*Books)(nil),        // 0: assay.v1.Books
 	(*Figures)(nil),      // 1: assay.v1.Figures
@@ -603,24 +662,25 @@ var file_assay_v1_books_proto_goTypes = []any{
 	(*OrderSummary)(nil), // 3: assay.v1.OrderSummary
 	(*FeedPlace)(nil),    // 4: assay.v1.FeedPlace
 	(*FeedItem)(nil),     // 5: assay.v1.FeedItem
-	(*Totals)(nil),       // 6: assay.v1.Totals
-	(*Order)(nil),        // 7: assay.v1.Order
-	(*Fact)(nil),         // 8: assay.v1.Fact
-	(*Line)(nil),         // 9: assay.v1.Line
+	(*AsOf)(nil),         // 6: assay.v1.AsOf
+	(*Totals)(nil),       // 7: assay.v1.Totals
+	(*Order)(nil),        // 8: assay.v1.Order
+	(*Fact)(nil),         // 9: assay.v1.Fact
+	(*Line)(nil),         // 10: assay.v1.Line
 }
 var file_assay_v1_books_proto_depIdxs = []int32{
-	6, // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
-	0, // 1: assay.v1.Figures.books:type_name -> assay.v1.Books
-	2, // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
-	7, // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
-	8, // 4: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
-	9, // 5: assay.v1.FeedItem.line:type_name -> assay.v1.Line
-	0, // 6: assay.v1.FeedItem.books:type_name -> assay.v1.Books
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7,  // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
+	0,  // 1: assay.v1.Figures.books:type_name -> assay.v1.Books
+	2,  // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
+	8,  // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
+	9,  // 4: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
+	10, // 5: assay.v1.FeedItem.line:type_name -> assay.v1.Line
+	0,  // 6: assay.v1.FeedItem.books:type_name -> assay.v1.Books
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_books_proto_init() }
@@ -641,7 +701,7 @@ func file_assay_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_books_proto_rawDesc), len(file_assay_v1_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

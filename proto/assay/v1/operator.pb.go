@@ -98,6 +98,7 @@ type GetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of an order to look up, if any.
 	OrderId       string `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +140,13 @@ func (x *GetSettingsRequest) GetOrderId() string {
 	return ""
 }
 
+func (x *GetSettingsRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type GetSettingsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Roster *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -170,6 +178,7 @@ type GetSettingsResponse struct {
 	NextClasses []*Class `protobuf:"bytes,140,rep,name=next_classes,json=nextClasses,proto3" json:"next_classes,omitempty"`
 	// As in Checkpoint.
 	Usage         []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
+	AsOf          *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +318,13 @@ func (x *GetSettingsResponse) GetUsage() []*Usage {
 	return nil
 }
 
+func (x *GetSettingsResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 100 by default, and at most 1,000.
@@ -321,7 +337,8 @@ type ListAccountsRequest struct {
 	// Lists the accounts that have a payout address instead, or wait for one.
 	WithAddress bool `protobuf:"varint,80,opt,name=with_address,json=withAddress,proto3" json:"with_address,omitempty"`
 	// Lists every account instead.
-	All           bool `protobuf:"varint,70,opt,name=all,proto3" json:"all,omitempty"`
+	All           bool  `protobuf:"varint,70,opt,name=all,proto3" json:"all,omitempty"`
+	AsOf          *AsOf `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +415,13 @@ func (x *ListAccountsRequest) GetAll() bool {
 	return false
 }
 
+func (x *ListAccountsRequest) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
+	}
+	return nil
+}
+
 type ListAccountsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
@@ -409,6 +433,7 @@ type ListAccountsResponse struct {
 	PayoutDelayMs uint64 `protobuf:"varint,80,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	// On the first page of all accounts: the books that the whole list adds up to.
 	Books         *Books `protobuf:"bytes,70,opt,name=books,proto3" json:"books,omitempty"`
+	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +499,13 @@ func (x *ListAccountsResponse) GetPayoutDelayMs() uint64 {
 func (x *ListAccountsResponse) GetBooks() *Books {
 	if x != nil {
 		return x.Books
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetAsOf() *AsOf {
+	if x != nil {
+		return x.AsOf
 	}
 	return nil
 }
@@ -1726,9 +1758,10 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x06roster\x18\x02 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
-	"\x05deals\x18\x04 \x03(\fR\x05deals\"/\n" +
+	"\x05deals\x18\x04 \x03(\fR\x05deals\"V\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
-	"\border_id\x18\x01 \x01(\tR\aorderId\"\x9b\x05\n" +
+	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc2\x05\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1746,7 +1779,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x123\n" +
 	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\x12&\n" +
-	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\"\xc1\x01\n" +
+	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xe8\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1754,13 +1788,15 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
 	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\x12!\n" +
 	"\fwith_address\x18P \x01(\bR\vwithAddress\x12\x10\n" +
-	"\x03all\x18F \x01(\bR\x03all\"\xe5\x01\n" +
+	"\x03all\x18F \x01(\bR\x03all\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x8c\x02\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
 	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x12%\n" +
-	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\"\xc9\x01\n" +
+	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\x12%\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc9\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
@@ -1889,84 +1925,89 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*KeeperStart)(nil),             // 24: assay.v1.KeeperStart
 	(*DraftSignature)(nil),          // 25: assay.v1.DraftSignature
 	(*Roster)(nil),                  // 26: assay.v1.Roster
-	(*Epoch)(nil),                   // 27: assay.v1.Epoch
-	(*Params)(nil),                  // 28: assay.v1.Params
-	(*TableOrigin)(nil),             // 29: assay.v1.TableOrigin
-	(*PastOrder)(nil),               // 30: assay.v1.PastOrder
-	(*Backup)(nil),                  // 31: assay.v1.Backup
-	(*Grant)(nil),                   // 32: assay.v1.Grant
-	(*Recovery)(nil),                // 33: assay.v1.Recovery
-	(*Class)(nil),                   // 34: assay.v1.Class
-	(*Usage)(nil),                   // 35: assay.v1.Usage
-	(*Account)(nil),                 // 36: assay.v1.Account
-	(*Books)(nil),                   // 37: assay.v1.Books
-	(*Order)(nil),                   // 38: assay.v1.Order
-	(*Succession)(nil),              // 39: assay.v1.Succession
-	(*Keeper)(nil),                  // 40: assay.v1.Keeper
-	(*Network)(nil),                 // 41: assay.v1.Network
-	(*Checkpoint)(nil),              // 42: assay.v1.Checkpoint
-	(*RelayList)(nil),               // 43: assay.v1.RelayList
-	(*Consent)(nil),                 // 44: assay.v1.Consent
+	(*AsOf)(nil),                    // 27: assay.v1.AsOf
+	(*Epoch)(nil),                   // 28: assay.v1.Epoch
+	(*Params)(nil),                  // 29: assay.v1.Params
+	(*TableOrigin)(nil),             // 30: assay.v1.TableOrigin
+	(*PastOrder)(nil),               // 31: assay.v1.PastOrder
+	(*Backup)(nil),                  // 32: assay.v1.Backup
+	(*Grant)(nil),                   // 33: assay.v1.Grant
+	(*Recovery)(nil),                // 34: assay.v1.Recovery
+	(*Class)(nil),                   // 35: assay.v1.Class
+	(*Usage)(nil),                   // 36: assay.v1.Usage
+	(*Account)(nil),                 // 37: assay.v1.Account
+	(*Books)(nil),                   // 38: assay.v1.Books
+	(*Order)(nil),                   // 39: assay.v1.Order
+	(*Succession)(nil),              // 40: assay.v1.Succession
+	(*Keeper)(nil),                  // 41: assay.v1.Keeper
+	(*Network)(nil),                 // 42: assay.v1.Network
+	(*Checkpoint)(nil),              // 43: assay.v1.Checkpoint
+	(*RelayList)(nil),               // 44: assay.v1.RelayList
+	(*Consent)(nil),                 // 45: assay.v1.Consent
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	26, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
-	26, // 1: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
-	27, // 2: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
-	28, // 3: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
-	29, // 4: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
-	26, // 5: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
-	30, // 6: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
-	31, // 7: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
-	32, // 8: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
-	33, // 9: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
-	34, // 10: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
-	35, // 11: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
-	36, // 12: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	36, // 13: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	37, // 14: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	26, // 15: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	38, // 16: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 17: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	39, // 18: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	40, // 19: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	26, // 20: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	41, // 21: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	42, // 22: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 23: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	23, // 24: assay.v1.Draft.papers:type_name -> assay.v1.Paper
-	21, // 25: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
-	25, // 26: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
-	38, // 27: assay.v1.Paper.order:type_name -> assay.v1.Order
-	26, // 28: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
-	43, // 29: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
-	24, // 30: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
-	44, // 31: assay.v1.Paper.approval:type_name -> assay.v1.Consent
-	28, // 32: assay.v1.Paper.replaced:type_name -> assay.v1.Params
-	1,  // 33: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 34: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 35: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 36: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 37: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
-	11, // 38: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	13, // 39: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	15, // 40: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	17, // 41: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	19, // 42: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 43: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 44: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 45: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 46: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 47: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
-	12, // 48: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	14, // 49: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	16, // 50: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	18, // 51: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	20, // 52: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	43, // [43:53] is the sub-list for method output_type
-	33, // [33:43] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 1: assay.v1.GetSettingsRequest.as_of:type_name -> assay.v1.AsOf
+	26, // 2: assay.v1.GetSettingsResponse.roster:type_name -> assay.v1.Roster
+	28, // 3: assay.v1.GetSettingsResponse.epoch:type_name -> assay.v1.Epoch
+	29, // 4: assay.v1.GetSettingsResponse.next_params:type_name -> assay.v1.Params
+	30, // 5: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
+	26, // 6: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
+	31, // 7: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
+	32, // 8: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
+	33, // 9: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
+	34, // 10: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
+	35, // 11: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
+	36, // 12: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
+	27, // 13: assay.v1.GetSettingsResponse.as_of:type_name -> assay.v1.AsOf
+	27, // 14: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	37, // 15: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	37, // 16: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	38, // 17: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	27, // 18: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	26, // 19: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	39, // 20: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 21: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	40, // 22: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	41, // 23: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 24: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	42, // 25: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	43, // 26: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 27: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	23, // 28: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 29: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 30: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	39, // 31: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 32: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	44, // 33: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 34: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	45, // 35: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	29, // 36: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 37: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 38: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 39: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 40: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 41: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 42: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 43: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 44: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 45: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 46: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 47: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 48: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 49: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 50: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 51: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 52: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 53: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 54: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 55: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 56: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	47, // [47:57] is the sub-list for method output_type
+	37, // [37:47] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

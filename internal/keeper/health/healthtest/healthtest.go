@@ -68,3 +68,5 @@ func (p parts) View() *ledger.View {
 	p.Looks.Add(1)
 	return p.net.View()
 }
+
+func (parts) ViewAt(uint64) *ledger.View { return nil }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,26 +13,26 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func (m *mock) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
-	if answer, is := scripted[*pb.ListFiguresResponse](m); is {
+	if answer, is := scripted[*pb.ListFiguresResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.ListFigures(ctx, r)
 }
 
 func (m *mock) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
-	if answer, is := scripted[*pb.ListOrdersResponse](m); is {
+	if answer, is := scripted[*pb.ListOrdersResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.ListOrders(ctx, r)
 }
 
 func (m *mock) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {
-	if answer, is := scripted[*pb.ListStatementResponse](m); is {
+	if answer, is := scripted[*pb.ListStatementResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.ListStatement(ctx, r)
@@ -41,13 +42,24 @@ func (m *mock) ListStatement(ctx context.Context, r *pb.ListStatementRequest) (*
 func keepBusy(mocks []*mock, stateAt func(entry uint64) proto.Message) (wasGiven func(proto.Message) bool) {
 	var mu sync.Mutex
 	var given []proto.Message
+	rules := uint32(protocol.Version6)
+	if slices.ContainsFunc(mocks, func(m *mock) bool { return m.old }) {
+		rules--
+	}
 	for i, m := range mocks {
 		m.delay.Store(int64(i+1) * int64(7*time.Millisecond))
-		m.reads(func() proto.Message {
+		m.reads(func(asOf *pb.AsOf) proto.Message {
 			mu.Lock()
 			defer mu.Unlock()
-			given = append(given, stateAt(uint64(100+len(given))))
-			return given[len(given)-1]
+			latest := uint64(100 + len(given))
+			given = append(given, stateAt(latest))
+			if m.old || asOf == nil {
+				return given[len(given)-1]
+			}
+			entry := cmp.Or(asOf.GetIndex(), latest)
+			answer := proto.Clone(given[min(entry, latest)-100])
+			pb.SetAsOf(answer.(pb.Dated), &pb.AsOf{Index: min(entry, latest), Rules: rules})
+			return answer
 		})
 	}
 	return func(answer proto.Message) bool {
@@ -89,9 +101,7 @@ func TestALookUpInABusyRecordGivesOneKeepersWholeAnswer(t *testing.T) {
 			},
 		},
 		"two balances": {
-			func(n uint64) proto.Message {
-				return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: n}, {Balance: 1e6 - n}}}
-			},
+			twoBalances,
 			func(ctx context.Context, c *Client) (proto.Message, error) {
 				return c.GetAccounts(ctx, new(pb.GetAccountsRequest))
 			},
@@ -179,9 +189,9 @@ func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(time.Hour) })
 				c, liar, sound := liarFirst(t)
 				wasGiven := keepBusy(sound, func(n uint64) proto.Message { return &pb.ListAccountsResponse{Accounts: accountsAt(n)} })
-				liar.reads(func() proto.Message {
-					truth, _ := scripted[*pb.ListAccountsResponse](sound[0])
-					return &pb.ListAccountsResponse{Accounts: lie(proto.CloneOf(truth).GetAccounts())}
+				liar.reads(func(asOf *pb.AsOf) proto.Message {
+					truth, _ := scripted[*pb.ListAccountsResponse](sound[0], asOf)
+					return &pb.ListAccountsResponse{Accounts: lie(proto.CloneOf(truth).GetAccounts()), AsOf: truth.GetAsOf()}
 				})
 				for down, next := range sound {
 					got, err := c.Wary().AllAccounts(t.Context(), new(pb.ListAccountsRequest))
@@ -195,22 +205,65 @@ func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneKeeperMisstatesWhatIsChanging(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		const total = 1000
-		balances := func(a, b uint64) proto.Message {
-			return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: a}, {Balance: b}}}
-		}
-		c, liar, sound := liarFirst(t)
-		sound[0].says(balances(100, total-100))
-		sound[1].says(balances(200, total-200)) // it is one transfer ahead
-		sound[2].stop()
-		sound[3].stop()
-		liar.says(balances(190, total-110))
-		got := must[*pb.GetAccountsResponse](t)(c.Wary().GetAccounts(t.Context(), new(pb.GetAccountsRequest))).GetAccounts()
-		sum := got[0].GetBalance() + got[1].GetBalance()
-		knownbug.Want(t, sum == total, "two accounts always hold %d together, and the client has %d", total, sum)
-	})
+// twoBalances returns two accounts, which always hold a million together.
+func twoBalances(entry uint64) proto.Message {
+	return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: 100 * entry}, {Balance: 1e6 - 100*entry}}}
+}
+
+func TestOneFaultyKeeperMisstatesNothingThatIsChanging(t *testing.T) {
+	t.Parallel()
+	type answer = *pb.GetAccountsResponse
+	for name, lie := range map[string]func(answer){
+		"between two states":     func(a answer) { a.Accounts[0].Balance += 50 },
+		"as if of version 5":     func(a answer) { a.Accounts[0].Balance += 50; a.AsOf = nil },
+		"as of an entry to come": func(a answer) { a.Accounts[0].Balance += 50; a.AsOf.Index += 1e6 },
+		"true but stale":         func(a answer) { a.Accounts, a.AsOf.Index = twoBalances(100).(answer).GetAccounts(), 100 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Hour) })
+				c, liar, sound := liarFirst(t)
+				keepBusy(sound, twoBalances)
+				sound[1].delay.Store(int64(2 * time.Second))
+				sound[2].stop()
+				sound[3].stop()
+				scripted[answer](sound[0], nil) // entry 100 is past
+				liar.reads(func(asOf *pb.AsOf) proto.Message {
+					told, _ := scripted[answer](sound[0], cmp.Or(asOf, new(pb.AsOf)))
+					lie(told)
+					return told
+				})
+				for _, asker := range []*Client{c, c.Wary()} {
+					got := must[answer](t)(asker.GetAccounts(t.Context(), new(pb.GetAccountsRequest))).GetAccounts()
+					if got[0].GetBalance()+got[1].GetBalance() != 1e6 || got[0].GetBalance() <= 100*100 {
+						t.Errorf("the client has %v", got)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning(t *testing.T) {
+	t.Parallel()
+	for upgraded := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Hour) })
+			c, first, others := liarFirst(t)
+			all := append(others, first)
+			for _, m := range all[upgraded:] {
+				m.old = true
+			}
+			wasGiven, warned := keepBusy(all, twoBalances), false
+			c.options.Unconfirmed = func(uint64) { warned = true }
+			if got, err := c.GetAccounts(t.Context(), new(pb.GetAccountsRequest)); !wasGiven(got) || warned != (upgraded < 2) {
+				t.Errorf("with %d upgraded, the client has %v (%v), and warned: %v", upgraded, got, err, warned)
+			}
+			if _, err := c.Wary().GetAccounts(t.Context(), new(pb.GetAccountsRequest)); Retryable(err) != (upgraded < 2) {
+				t.Errorf("with %d upgraded, a wary client has %v", upgraded, err)
+			}
+		})
+	}
 }
 
 func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {

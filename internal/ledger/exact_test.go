@@ -1,0 +1,61 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"slices"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// lookUps returns all that clients can have two keepers confirm.
+func lookUps(v *ledger.View, hosts []*ledgertest.Host) (all []proto.Message) {
+	for position := range v.Hosts() {
+		all = append(all, v.Host(position))
+	}
+	for _, order := range v.Orders() {
+		all = append(all, order)
+	}
+	for _, a := range slices.AppendSeq(slices.Collect(v.AllAccounts(ledger.Range{})), v.Earners(ledger.Range{})) {
+		all = append(all, a)
+	}
+	for _, h := range hosts {
+		all = append(all, v.Account(hex.EncodeToString(h.Public())))
+		for _, line := range v.Lines(protocol.Key(h.Public())) {
+			all = append(all, line)
+		}
+	}
+	return append(all, v.Figures())
+}
+
+func TestAnExactViewShowsNoLaterEntry(t *testing.T) {
+	t.Parallel()
+	const lag = 12
+	for _, seed := range []uint64{1, 2, 9} {
+		c := newChaos(t, protocol.Version, seed)
+		for range 3 {
+			c.playEpoch()
+		}
+		l, err := ledger.New(c.Network, c.Genesis, ledgertest.Combine)
+		accept(t, ledger.Result{Err: err})
+		var checks []func()
+		for i, entry := range c.entries {
+			v, then := l.View(), lookUps(l.View(), c.Hosts)
+			checks = append(checks, func() {
+				if !slices.EqualFunc(lookUps(v.Exact(), c.Hosts), then, proto.Equal) {
+					t.Errorf("seed %d: the View of entry %d has changed", seed, v.Index())
+				}
+			})
+			var reader sync.WaitGroup
+			reader.Go(checks[max(i-i%5*lag/4, 0)])
+			_, err := l.ApplyRead(c.ReadBy(l.View(), entry))
+			reader.Wait()
+			accept(t, ledger.Result{Err: err})
+		}
+	}
+}
