@@ -45,6 +45,7 @@ func (c *Client) export(ctx context.Context, request *pb.ExportRequest) iter.Seq
 func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) iter.Seq2[*pb.ExportResponse, error] {
 	return func(yield func(*pb.ExportResponse, error) bool) {
 		yielded, relayed := uint64(0), newRelayedExport(c, request, yield)
+		var pieces exportPieces
 		resume := func(e *endpoint) (bool, error) {
 			switch {
 			case e.relay && yielded == 0 && request.GetSkip() == 0:
@@ -52,8 +53,8 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 			case e.relay || relayed.yielded > 0:
 				return false, ErrExportAgain // the first relay has come, or the last has gone
 			}
-			before, rest := yielded, restOf(request, yielded, nil)
-			err := receive(ctx, c, e, rest, recordStreams.Export, func(message *pb.ExportResponse) error {
+			rest := restOf(request, yielded, nil)
+			return pieces.receive(ctx, c, e, rest, func(message *pb.ExportResponse) error {
 				if startsOver(rest, message) {
 					yield(nil, ErrExportAgain)
 					return errStop
@@ -64,7 +65,6 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 				}
 				return nil
 			})
-			return yielded > before, err
 		}
 		err := c.failover(ctx, new(deadline), resume)
 		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {

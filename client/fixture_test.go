@@ -28,6 +28,8 @@ import (
 
 // mock is a keeper that does as a test says.
 type mock struct {
+	// serveFacts, if set, answers StreamFacts.
+	serveFacts func(context.Context, *pb.StreamFactsRequest, func(*pb.StreamFactsResponse) error) error
 	// serveModule, if set, answers GetModule.
 	serveModule func(*pb.GetModuleRequest) *pb.GetModuleResponse
 	assayv1connect.UnimplementedNodeServiceHandler
@@ -291,6 +293,9 @@ const mockFacts = 14_000
 
 // StreamFacts breaks off after 5,000 facts, or if the keeper is cut off, skips one.
 func (m *mock) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, stream *connect.ServerStream[pb.StreamFactsResponse]) error {
+	if m.serveFacts != nil {
+		return m.serveFacts(ctx, r, stream.Send)
+	}
 	next := r.GetCursor()
 	for range 50 {
 		batch := new(pb.StreamFactsResponse)

@@ -37,15 +37,21 @@ func onlyHolds(o *pb.Order) bool {
 
 // nobodyDenies reports whether the status of some other keeper bears one keeper out, or else none of them gives any.
 func (c *Client) nobodyDenies(ctx context.Context, keeper uint64, bearsOut func(*pb.GetStatusResponse) bool) bool {
+	statuses := c.statusesOfOthers(ctx, keeper)
+	if len(statuses) > 0 || ctx.Err() != nil {
+		return slices.ContainsFunc(statuses, bearsOut)
+	}
+	c.noteUnconfirmed(keeper)
+	return true
+}
+
+// statusesOfOthers returns those that all keepers but one give in time.
+func (c *Client) statusesOfOthers(ctx context.Context, keeper uint64) []*pb.GetStatusResponse {
 	var statuses []*pb.GetStatusResponse
 	for _, r := range report(ctx, protocol.KeepersNotIn(c.Keepers(), []*pb.Keeper{{Id: keeper}}), loneWait, c.Via) {
 		if r.GetStatus() != nil {
 			statuses = append(statuses, r.GetStatus())
 		}
 	}
-	if len(statuses) > 0 || ctx.Err() != nil {
-		return slices.ContainsFunc(statuses, bearsOut)
-	}
-	c.noteUnconfirmed(keeper)
-	return true
+	return statuses
 }

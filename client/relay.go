@@ -164,18 +164,22 @@ func (r *route) moveIfOnTime(from, to *endpoint, limit time.Duration, due time.T
 	}
 }
 
-// pollFacts hands take each answer to a question for the facts from a cursor on, which take must move.
-func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*pb.StreamFactsResponse) error) error {
+// pollFacts hands take each answer to a question for the facts from a cursor on, which take must move, and the keepers that gave it.
+func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*endpoint, *pb.StreamFactsResponse, []uint64) error) error {
 	for ; e.relay; e = c.route.current() {
 		request := &pb.StreamFactsRequest{Cursor: *cursor}
-		response, err := callHedged(ctx, c, new(deadline), e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
+		asking, heard := speakers.With(ctx)
+		response, err := callHedged(asking, c, new(deadline), e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
 			return envelope.Caller(askKeeper).NextFacts(ctx, request)
 		})
 		if err != nil {
+			for _, keeper := range heard.Keepers() {
+				speakers.Note(ctx, keeper)
+			}
 			return err
 		}
 		c.route.noteAnswer(e)
-		if err := take(response); err != nil {
+		if err := take(e, response, heard.Keepers()); err != nil {
 			return err
 		}
 	}

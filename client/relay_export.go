@@ -34,6 +34,7 @@ type relayedExport struct {
 	// yielded counts messages, and digest lets a keeper confirm them when the export resumes.
 	yielded uint64
 	digest  protocol.ExportDigest
+	pieces  exportPieces
 	// index and facts are what the last checkpoint must say, if those messages are all that lead to it.
 	index, facts uint64
 	// holds counts the relays that were left as slow.
@@ -55,7 +56,7 @@ func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool,
 	defer timer.Stop()
 	before, rest := x.yielded, restOf(x.request, x.yielded, x.digest.Sum())
 	var ended error
-	err = receive(limited, x.client, e, rest, recordStreams.Export, func(message *pb.ExportResponse) error {
+	progress, err = x.pieces.receive(limited, x.client, e, rest, func(message *pb.ExportResponse) error {
 		// The reader's time is not the relay's.
 		timer.Stop()
 		left := time.Until(deadline)
@@ -73,7 +74,7 @@ func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool,
 		timer.Reset(left)
 		return nil
 	})
-	progress, x.refused = x.yielded > before, false
+	x.refused = false
 	switch {
 	case err == nil || errors.Is(ended, errExportCut):
 		return progress, x.leave(e, errExportCut)

@@ -23,7 +23,7 @@ func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.
 	if answer, settled := secondedByOne(ctx, c, a, first); settled {
 		return answer, nil
 	}
-	return secondedByAny(ctx, c, ask)
+	return secondedByAny(ctx, c, ask, func(context.Context, uint64) bool { return true })
 }
 
 // secondedByOne reports whether one more keeper settles a look-up, or all others are plainly down.
@@ -66,7 +66,9 @@ func shared[T proto.Message](a, b ruling[T]) (answer T, found bool) {
 }
 
 // secondedByAny asks all keepers. One counts as the only one that answers once it has done so twice, so that a slow look-up leaves the others time.
-func secondedByAny[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
+func secondedByAny[T proto.Message](
+	ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error), mayStandAlone func(ctx context.Context, keeper uint64) bool,
+) (T, error) {
 	var answers atomic.Int32
 	all := wholeAnswers(func(ctx context.Context, keeper *Client) (T, error) {
 		answer, err := ask(ctx, keeper)
@@ -75,8 +77,8 @@ func secondedByAny[T proto.Message](ctx context.Context, c *Client, ask func(con
 		}
 		return answer, err
 	}, true)
-	all.lone = func(_ context.Context, keeper uint64, _ T) bool {
-		if answers.Load() < 2 {
+	all.lone = func(ctx context.Context, keeper uint64, _ T) bool {
+		if answers.Load() < 2 || !mayStandAlone(ctx, keeper) {
 			return false
 		}
 		c.noteUnconfirmed(keeper)

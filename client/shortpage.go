@@ -17,6 +17,8 @@ func isStartOf[T any](page, other T) bool {
 	switch short := any(page).(type) {
 	case *pb.ListFiguresResponse:
 		return proto.Equal(short, &pb.ListFiguresResponse{Figures: asMany(any(other).(*pb.ListFiguresResponse).GetFigures(), short.GetFigures())})
+	case *pb.StreamFactsResponse:
+		return proto.Equal(short, &pb.StreamFactsResponse{Facts: asMany(any(other).(*pb.StreamFactsResponse).GetFacts(), short.GetFacts())})
 	case *pb.ListOrdersResponse:
 		long := any(other).(*pb.ListOrdersResponse)
 		end, _ := placeOf(short.GetNextPageToken())

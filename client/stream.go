@@ -16,26 +16,24 @@ import (
 // errStop ends a stream whose reader wants no more.
 var errStop = errors.New("the reader has stopped")
 
+var errStreamEnded = errors.New("it ended the stream")
+
 // Facts yields every acceptance, verdict, resolution and settlement whose seq is
 // cursor or more, in order, once each, as they are made. It carries on across keepers
 // and outages of any length, so only ctx or a final refusal ends it, with an
-// error.
+// error. Two keepers have given each fact, unless only one serves.
 func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, error] {
 	return func(yield func(*pb.Fact, error) bool) {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		cursor, keepUp := cursor, sync.OnceFunc(func() { c.keepUpBeside(ctx) })
-		take := func(response *pb.StreamFactsResponse) error {
-			for _, fact := range response.GetFacts() {
-				if fact.GetSeq() != cursor {
-					return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), cursor)
-				}
-				cursor++
-				if !yield(fact, nil) {
-					return errStop
-				}
+		take := func(e *endpoint, response *pb.StreamFactsResponse, by []uint64) error {
+			err := c.yieldSeconded(ctx, response.GetFacts(), by, &cursor, yield)
+			if errors.Is(err, errOtherFacts) {
+				c.reject(e)
+				return e.unavailable(err)
 			}
-			return nil
+			return err
 		}
 		follow := appeal[any]{ask: func(ctx context.Context, c *Client) (any, error) {
 			return nil, c.failover(ctx, new(deadline), func(e *endpoint) (bool, error) {
@@ -45,9 +43,11 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 					return cursor > request.GetCursor(), err
 				}
 				keepUp()
-				err := receive(ctx, c, e, request, recordStreams.StreamFacts, take)
+				err := receive(ctx, c, e, request, recordStreams.StreamFacts, func(response *pb.StreamFactsResponse) error {
+					return take(e, response, []uint64{e.keeper()})
+				})
 				if err == nil {
-					err = e.unavailable(errors.New("it ended the stream"))
+					err = e.unavailable(errStreamEnded)
 				}
 				return cursor > request.GetCursor(), err
 			})
@@ -62,6 +62,32 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 			yield(nil, err)
 		}
 	}
+}
+
+// yieldSeconded yields the facts that some keepers have sent from a cursor on, or the true ones in their place, and moves the cursor.
+func (c *Client) yieldSeconded(ctx context.Context, sent []*pb.Fact, by []uint64, cursor *uint64, yield func(*pb.Fact, error) bool) error {
+	for i, fact := range sent {
+		if due := *cursor + uint64(i); fact.GetSeq() != due {
+			return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), due)
+		}
+	}
+	for len(sent) > 0 {
+		agreed, err := c.secondFacts(ctx, sent, by)
+		if err != nil {
+			return err
+		}
+		for i, fact := range agreed {
+			*cursor++
+			if !yield(fact, nil) {
+				return errStop
+			}
+			if !proto.Equal(fact, sent[i]) {
+				return errOtherFacts
+			}
+		}
+		sent = sent[len(agreed):]
+	}
+	return nil
 }
 
 // receive hands take each message of one keeper's stream.

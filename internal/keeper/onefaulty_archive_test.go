@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,10 +121,25 @@ func TestOneFaultyKeeperFalsifiesNoVerdictForTheClient(t *testing.T) {
 	truth := outcomeBy(t, c.Client.PatientlyAt(2))
 	outcomeBy(t, c.Client.PatientlyAt(1)) // the liar serves again
 	for spread := range byte(16) {
-		if said := outcomeBy(t, c.Client.Share(client.Options{Spread: []byte{spread}})); said != truth {
+		reader := c.Client.Share(client.Options{Spread: []byte{spread}})
+		if said := outcomeBy(t, reader); said != truth {
 			t.Errorf("the client took %v for %v", said, truth)
 		}
+		if said, truth := streamedBy(t, reader), streamedBy(t, c.Client.PatientlyAt(2)); !slices.Equal(said, truth) {
+			t.Errorf("the client's stream had %v for %v", said, truth)
+		}
 	}
+}
+
+// streamedBy returns the outcomes of epoch 1's facts.
+func streamedBy(t *testing.T, c *client.Client) (outcomes []pb.Outcome) {
+	for fact, err := range c.Facts(t.Context(), 0) {
+		if get(fact, err).GetEpoch() > 1 {
+			break
+		}
+		outcomes = append(outcomes, fact.GetOutcome())
+	}
+	return outcomes
 }
 
 func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -63,16 +62,10 @@ func TestAnExportOutlastsItsConnections(t *testing.T) {
 		n.Vote(e, h)
 	}
 	n.RunTo(2, pb.Phase_PHASE_WORK)
-	whole := get(exportThrough(t.Context(), n.Client, 1))
-	for _, direct := range []bool{true, false} {
-		got, cuts, err := exportOverShortConnections(t, n.file(), direct, connectionBytes)
-		if cuts < 2 || !slices.EqualFunc(got, whole, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
-			t.Errorf("direct %v: after %d cuts the export has %d of %d items, and the error %v", direct, cuts, len(got), len(whole), err)
-		}
-	}
+	wantWholeExports(t, n, connectionBytes)
 }
 
-func TestKnownIssueAMessageThatOutlastsEveryConnectionStopsAnExport(t *testing.T) {
+func TestAnExportGoesOnInsideAMessageThatOutlastsEveryConnection(t *testing.T) {
 	t.Parallel()
 	n, order := newNetwork(t, keepertest.Options{}, 1), &pb.Order{Id: "long", Epoch: 1}
 	for i := range 3000 {
@@ -80,7 +73,15 @@ func TestKnownIssueAMessageThatOutlastsEveryConnectionStopsAnExport(t *testing.T
 	}
 	get(n.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: n.Operator.Order(order)}))
 	n.Play()
+	wantWholeExports(t, n, proto.Size(order)/2)
+}
+
+func wantWholeExports(t *testing.T, n *network, connectionBytes int) {
 	whole := get(exportThrough(t.Context(), n.Client, 1))
-	got, cuts, err := exportOverShortConnections(t, n.file(), true, proto.Size(order)/2)
-	knownbug.Want(t, len(got) == len(whole), "after %d cuts the export has %d of %d items, and the error %v", cuts, len(got), len(whole), err)
+	for _, direct := range []bool{true, false} {
+		got, cuts, err := exportOverShortConnections(t, n.file(), direct, connectionBytes)
+		if cuts < 2 || !slices.EqualFunc(got, whole, func(a, b *pb.ExportResponse) bool { return proto.Equal(a, b) }) {
+			t.Errorf("direct %v: after %d cuts the export has %d of %d items, and the error %v", direct, cuts, len(got), len(whole), err)
+		}
+	}
 }

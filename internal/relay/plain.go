@@ -60,7 +60,7 @@ func (p plainService) StreamFacts(ctx context.Context, request *pb.StreamFactsRe
 		if len(next.GetFacts()) == 0 {
 			continue
 		}
-		if err := stream.Send(next); err != nil {
+		if err := stream.Send(next); err != nil || request.GetOnce() {
 			return err
 		}
 		cursor += uint64(len(next.GetFacts()))
@@ -68,11 +68,12 @@ func (p plainService) StreamFacts(ctx context.Context, request *pb.StreamFactsRe
 }
 
 func (p plainService) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
+	send := serve.InPieces(request, stream.Send)
 	for message, err := range p.relay.exporter.ExportMessages(ctx, request) {
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(message); err != nil {
+		if err := send(message); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ func (s *Service) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, str
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(&pb.StreamFactsResponse{Facts: facts}); err != nil {
+		if err := stream.Send(&pb.StreamFactsResponse{Facts: facts}); err != nil || r.GetOnce() {
 			return err
 		}
 		cursor += uint64(len(facts))

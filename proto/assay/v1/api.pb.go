@@ -3280,7 +3280,9 @@ func (x *ListOrdersResponse) GetAsOf() *AsOf {
 type StreamFactsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The seq of the first fact wanted: one more than the last one seen.
-	Cursor        uint64 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor uint64 `protobuf:"varint,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Ends the stream after the first message that has facts.
+	Once          bool `protobuf:"varint,60100,opt,name=once,proto3" json:"once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3320,6 +3322,13 @@ func (x *StreamFactsRequest) GetCursor() uint64 {
 		return x.Cursor
 	}
 	return 0
+}
+
+func (x *StreamFactsRequest) GetOnce() bool {
+	if x != nil {
+		return x.Once
+	}
+	return false
 }
 
 type StreamFactsResponse struct {
@@ -3376,6 +3385,10 @@ type ExportRequest struct {
 	// If set, the keeper refuses unless the skipped messages have this SHA-256. It is over their
 	// binary forms, with fields in order of number, and with the network's ID in place of the first.
 	SkippedDigest []byte `protobuf:"bytes,4,opt,name=skipped_digest,json=skippedDigest,proto3" json:"skipped_digest,omitempty"`
+	// For a link whose connections end before a long message has passed: sends each of over 4,096 bytes in pieces.
+	InPieces bool `protobuf:"varint,60100,opt,name=in_pieces,json=inPieces,proto3" json:"in_pieces,omitempty"`
+	// With in_pieces: how many bytes the client has of the first message that is not skipped.
+	SkipBytes     uint32 `protobuf:"varint,60101,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3438,6 +3451,75 @@ func (x *ExportRequest) GetSkippedDigest() []byte {
 	return nil
 }
 
+func (x *ExportRequest) GetInPieces() bool {
+	if x != nil {
+		return x.InPieces
+	}
+	return false
+}
+
+func (x *ExportRequest) GetSkipBytes() uint32 {
+	if x != nil {
+		return x.SkipBytes
+	}
+	return 0
+}
+
+// The next bytes of a message's binary form, with fields in order of number.
+type ExportPiece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 4,096 bytes, or in the last piece at most that.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// In the last piece: the SHA-256 of all of the message.
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPiece) Reset() {
+	*x = ExportPiece{}
+	mi := &file_assay_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPiece) ProtoMessage() {}
+
+func (x *ExportPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPiece.ProtoReflect.Descriptor instead.
+func (*ExportPiece) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ExportPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ExportPiece) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // Some of the accounts and orders of a checkpoint that is too large for one message.
 type CheckpointPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3451,7 +3533,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3545,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3558,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -3521,6 +3603,7 @@ type ExportResponse struct {
 	//	*ExportResponse_Host
 	//	*ExportResponse_After
 	//	*ExportResponse_Part
+	//	*ExportResponse_Piece
 	Item          isExportResponse_Item `protobuf_oneof:"item"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3528,7 +3611,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3623,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3636,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -3635,6 +3718,15 @@ func (x *ExportResponse) GetPart() *CheckpointPart {
 	return nil
 }
 
+func (x *ExportResponse) GetPiece() *ExportPiece {
+	if x != nil {
+		if x, ok := x.Item.(*ExportResponse_Piece); ok {
+			return x.Piece
+		}
+	}
+	return nil
+}
+
 type isExportResponse_Item interface {
 	isExportResponse_Item()
 }
@@ -3674,6 +3766,11 @@ type ExportResponse_Part struct {
 	Part *CheckpointPart `protobuf:"bytes,8,opt,name=part,proto3,oneof"`
 }
 
+type ExportResponse_Piece struct {
+	// Only in a stream that asks for them.
+	Piece *ExportPiece `protobuf:"bytes,60100,opt,name=piece,proto3,oneof"`
+}
+
 func (*ExportResponse_Network) isExportResponse_Item() {}
 
 func (*ExportResponse_Before) isExportResponse_Item() {}
@@ -3690,6 +3787,8 @@ func (*ExportResponse_After) isExportResponse_Item() {}
 
 func (*ExportResponse_Part) isExportResponse_Item() {}
 
+func (*ExportResponse_Piece) isExportResponse_Item() {}
+
 // One keeper's status, or why there is none.
 type NetworkStatus_Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3703,7 +3802,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3814,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,21 +4109,28 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x12ListOrdersResponse\x12.\n" +
 	"\x06orders\x18\x01 \x03(\v2\x16.assay.v1.OrderSummaryR\x06orders\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\",\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"B\n" +
 	"\x12StreamFactsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\";\n" +
+	"\x06cursor\x18\x01 \x01(\x04R\x06cursor\x12\x14\n" +
+	"\x04once\x18\xc4\xd5\x03 \x01(\bR\x04once\";\n" +
 	"\x13StreamFactsResponse\x12$\n" +
-	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\x8b\x01\n" +
+	"\x05facts\x18\x01 \x03(\v2\x0e.assay.v1.FactR\x05facts\"\xcb\x01\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x10without_openings\x18\x02 \x01(\bR\x0fwithoutOpenings\x12\x12\n" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12%\n" +
-	"\x0eskipped_digest\x18\x04 \x01(\fR\rskippedDigest\"\xc4\x01\n" +
+	"\x0eskipped_digest\x18\x04 \x01(\fR\rskippedDigest\x12\x1d\n" +
+	"\tin_pieces\x18\xc4\xd5\x03 \x01(\bR\binPieces\x12\x1f\n" +
+	"\n" +
+	"skip_bytes\x18\xc5\xd5\x03 \x01(\rR\tskipBytes\"5\n" +
+	"\vExportPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xc4\x01\n" +
 	"\x0eCheckpointPart\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12+\n" +
 	"\x06orders\x18\x02 \x03(\v2\x13.assay.v1.PastOrderR\x06orders\x12*\n" +
 	"\acutoffs\x18\x03 \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x12*\n" +
-	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\"\xf9\x02\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\"\xaa\x03\n" +
 	"\x0eExportResponse\x12-\n" +
 	"\anetwork\x18\x01 \x01(\v2\x11.assay.v1.NetworkH\x00R\anetwork\x12.\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.assay.v1.CheckpointH\x00R\x06before\x12'\n" +
@@ -4033,7 +4139,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04fact\x18\x05 \x01(\v2\x0e.assay.v1.FactH\x00R\x04fact\x12*\n" +
 	"\x04host\x18\x06 \x01(\v2\x14.assay.v1.HostRecordH\x00R\x04host\x12,\n" +
 	"\x05after\x18\a \x01(\v2\x14.assay.v1.CheckpointH\x00R\x05after\x12.\n" +
-	"\x04part\x18\b \x01(\v2\x18.assay.v1.CheckpointPartH\x00R\x04partB\x06\n" +
+	"\x04part\x18\b \x01(\v2\x18.assay.v1.CheckpointPartH\x00R\x04part\x12/\n" +
+	"\x05piece\x18\xc4\xd5\x03 \x01(\v2\x15.assay.v1.ExportPieceH\x00R\x05pieceB\x06\n" +
 	"\x04item2\xf0\x05\n" +
 	"\vNodeService\x128\n" +
 	"\x05Watch\x12\x16.assay.v1.WatchRequest\x1a\x17.assay.v1.WatchResponse\x12D\n" +
@@ -4081,7 +4188,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
 	(*Standing)(nil),                // 1: assay.v1.Standing
@@ -4137,171 +4244,173 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*StreamFactsRequest)(nil),      // 51: assay.v1.StreamFactsRequest
 	(*StreamFactsResponse)(nil),     // 52: assay.v1.StreamFactsResponse
 	(*ExportRequest)(nil),           // 53: assay.v1.ExportRequest
-	(*CheckpointPart)(nil),          // 54: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),          // 55: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),    // 56: assay.v1.NetworkStatus.Report
-	(*Account)(nil),                 // 57: assay.v1.Account
-	(*Seat)(nil),                    // 58: assay.v1.Seat
-	(*Epoch)(nil),                   // 59: assay.v1.Epoch
-	(*Roster)(nil),                  // 60: assay.v1.Roster
-	(*RelayList)(nil),               // 61: assay.v1.RelayList
-	(*Claim)(nil),                   // 62: assay.v1.Claim
-	(*Opening)(nil),                 // 63: assay.v1.Opening
-	(*Ballot)(nil),                  // 64: assay.v1.Ballot
-	(*Receipt)(nil),                 // 65: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 66: assay.v1.Goodbye
-	(*Instruction)(nil),             // 67: assay.v1.Instruction
-	(*Enrolment)(nil),               // 68: assay.v1.Enrolment
-	(*Order)(nil),                   // 69: assay.v1.Order
-	(*OwnerOrder)(nil),              // 70: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 71: assay.v1.Finding
-	(*Keeper)(nil),                  // 72: assay.v1.Keeper
-	(*Backup)(nil),                  // 73: assay.v1.Backup
-	(*Succession)(nil),              // 74: assay.v1.Succession
-	(*AsOf)(nil),                    // 75: assay.v1.AsOf
-	(*Fact)(nil),                    // 76: assay.v1.Fact
-	(*HostRecord)(nil),              // 77: assay.v1.HostRecord
-	(*Line)(nil),                    // 78: assay.v1.Line
-	(*Figures)(nil),                 // 79: assay.v1.Figures
-	(*OrderSummary)(nil),            // 80: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 81: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 82: assay.v1.Cutoff
-	(*Class)(nil),                   // 83: assay.v1.Class
-	(*Network)(nil),                 // 84: assay.v1.Network
-	(*Checkpoint)(nil),              // 85: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 86: assay.v1.Entry
+	(*ExportPiece)(nil),             // 54: assay.v1.ExportPiece
+	(*CheckpointPart)(nil),          // 55: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 56: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 57: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 58: assay.v1.Account
+	(*Seat)(nil),                    // 59: assay.v1.Seat
+	(*Epoch)(nil),                   // 60: assay.v1.Epoch
+	(*Roster)(nil),                  // 61: assay.v1.Roster
+	(*RelayList)(nil),               // 62: assay.v1.RelayList
+	(*Claim)(nil),                   // 63: assay.v1.Claim
+	(*Opening)(nil),                 // 64: assay.v1.Opening
+	(*Ballot)(nil),                  // 65: assay.v1.Ballot
+	(*Receipt)(nil),                 // 66: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 67: assay.v1.Goodbye
+	(*Instruction)(nil),             // 68: assay.v1.Instruction
+	(*Enrolment)(nil),               // 69: assay.v1.Enrolment
+	(*Order)(nil),                   // 70: assay.v1.Order
+	(*OwnerOrder)(nil),              // 71: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 72: assay.v1.Finding
+	(*Keeper)(nil),                  // 73: assay.v1.Keeper
+	(*Backup)(nil),                  // 74: assay.v1.Backup
+	(*Succession)(nil),              // 75: assay.v1.Succession
+	(*AsOf)(nil),                    // 76: assay.v1.AsOf
+	(*Fact)(nil),                    // 77: assay.v1.Fact
+	(*HostRecord)(nil),              // 78: assay.v1.HostRecord
+	(*Line)(nil),                    // 79: assay.v1.Line
+	(*Figures)(nil),                 // 80: assay.v1.Figures
+	(*OrderSummary)(nil),            // 81: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 82: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 83: assay.v1.Cutoff
+	(*Class)(nil),                   // 84: assay.v1.Class
+	(*Network)(nil),                 // 85: assay.v1.Network
+	(*Checkpoint)(nil),              // 86: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 87: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	57, // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	58, // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	59, // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
-	1,  // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	60, // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	61, // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	62, // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	63, // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	64, // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	65, // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	66, // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	67, // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	68, // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	69, // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	70, // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	71, // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	59, // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	60, // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	72, // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	73, // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	59, // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	56, // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	56, // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	74, // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	75, // 24: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	59, // 25: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	75, // 26: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 27: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	57, // 28: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	75, // 29: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 30: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	57, // 31: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	75, // 32: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 33: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	76, // 34: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	76, // 35: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	76, // 36: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	75, // 37: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 38: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	35, // 39: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	75, // 40: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 41: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	77, // 42: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	75, // 43: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 44: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	77, // 45: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	75, // 46: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 47: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	77, // 48: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	75, // 49: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 50: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	78, // 51: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	75, // 52: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 53: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	79, // 54: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	75, // 55: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	75, // 56: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	80, // 57: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	75, // 58: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	76, // 59: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	57, // 60: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	81, // 61: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	82, // 62: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	83, // 63: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	84, // 64: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	85, // 65: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	86, // 66: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	59, // 67: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	76, // 68: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	77, // 69: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	85, // 70: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	54, // 71: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	22, // 72: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,  // 73: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,  // 74: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,  // 75: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,  // 76: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,  // 77: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	15, // 78: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11, // 79: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	13, // 80: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	17, // 81: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	19, // 82: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	21, // 83: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	26, // 84: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	28, // 85: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	30, // 86: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	32, // 87: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	34, // 88: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	37, // 89: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	39, // 90: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	41, // 91: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	43, // 92: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	45, // 93: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	47, // 94: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	49, // 95: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	51, // 96: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	53, // 97: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	24, // 98: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,  // 99: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,  // 100: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,  // 101: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,  // 102: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10, // 103: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	16, // 104: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12, // 105: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	14, // 106: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	18, // 107: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	20, // 108: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	22, // 109: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	27, // 110: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	29, // 111: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	31, // 112: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	33, // 113: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	36, // 114: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	38, // 115: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	40, // 116: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	42, // 117: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	44, // 118: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	46, // 119: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	48, // 120: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	50, // 121: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	52, // 122: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	55, // 123: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	25, // 124: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	99, // [99:125] is the sub-list for method output_type
-	73, // [73:99] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	58,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	59,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	60,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	1,   // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
+	61,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	62,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	63,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	64,  // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	65,  // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	66,  // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	67,  // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	68,  // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	69,  // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	70,  // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	71,  // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	72,  // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	60,  // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	61,  // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	73,  // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	74,  // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	60,  // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	57,  // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	57,  // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	75,  // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	76,  // 24: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 25: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	76,  // 26: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 27: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	58,  // 28: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	76,  // 29: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 30: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	58,  // 31: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	76,  // 32: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 33: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	77,  // 34: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	77,  // 35: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	77,  // 36: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	76,  // 37: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 38: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	35,  // 39: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	76,  // 40: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 41: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	78,  // 42: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	76,  // 43: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 44: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	78,  // 45: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	76,  // 46: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 47: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	78,  // 48: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	76,  // 49: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 50: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	79,  // 51: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	76,  // 52: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 53: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 54: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	76,  // 55: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	76,  // 56: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 57: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	76,  // 58: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	77,  // 59: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	58,  // 60: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	82,  // 61: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	83,  // 62: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	84,  // 63: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	85,  // 64: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	86,  // 65: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	87,  // 66: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	60,  // 67: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	77,  // 68: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	78,  // 69: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	86,  // 70: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	55,  // 71: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	54,  // 72: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	22,  // 73: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 74: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 75: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 76: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	7,   // 77: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	9,   // 78: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	15,  // 79: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	11,  // 80: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	13,  // 81: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	17,  // 82: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	19,  // 83: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	21,  // 84: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	26,  // 85: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	28,  // 86: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	30,  // 87: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	32,  // 88: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	34,  // 89: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	37,  // 90: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	39,  // 91: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	41,  // 92: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	43,  // 93: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	45,  // 94: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	47,  // 95: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	49,  // 96: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	51,  // 97: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	53,  // 98: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	24,  // 99: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 100: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 101: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 102: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	8,   // 103: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	10,  // 104: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	16,  // 105: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	12,  // 106: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	14,  // 107: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	18,  // 108: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	20,  // 109: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	22,  // 110: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	27,  // 111: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	29,  // 112: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	31,  // 113: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	33,  // 114: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	36,  // 115: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	38,  // 116: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	40,  // 117: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	42,  // 118: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	44,  // 119: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	46,  // 120: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	48,  // 121: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	50,  // 122: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	52,  // 123: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	56,  // 124: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	25,  // 125: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	100, // [100:126] is the sub-list for method output_type
+	74,  // [74:100] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4312,7 +4421,7 @@ func file_assay_v1_api_proto_init() {
 	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[55].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[56].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -4321,6 +4430,7 @@ func file_assay_v1_api_proto_init() {
 		(*ExportResponse_Host)(nil),
 		(*ExportResponse_After)(nil),
 		(*ExportResponse_Part)(nil),
+		(*ExportResponse_Piece)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4328,7 +4438,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

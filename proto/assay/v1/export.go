@@ -86,3 +86,6 @@ func (x *ExportResponse) checkpoint() *Checkpoint {
 	}
 	return x.GetAfter()
 }
+
+// ExportPieceSize is the bytes in each piece of a message but its last.
+const ExportPieceSize = 4096

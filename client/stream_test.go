@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// makesFacts has a mock stream facts with one outcome, one after each pause.
+func (m *mock) makesFacts(outcome pb.Outcome, pause time.Duration) {
+	start := time.Now()
+	m.serveFacts = func(ctx context.Context, r *pb.StreamFactsRequest, send func(*pb.StreamFactsResponse) error) error {
+		err := send(new(pb.StreamFactsResponse))
+		for seq := r.GetCursor(); err == nil; seq++ {
+			sleep(ctx, time.Until(start.Add(time.Duration(seq+1)*pause)))
+			if err = ctx.Err(); err == nil {
+				err = send(&pb.StreamFactsResponse{Facts: []*pb.Fact{{Seq: seq, Outcome: outcome}}})
+			}
+		}
+		return err
+	}
+}
+
+func TestAStreamTakesOneKeepersFactsOnlyIfNoOtherServes(t *testing.T) {
+	t.Parallel()
+	const truth, lie = pb.Outcome_OUTCOME_PASSED, pb.Outcome_OUTCOME_FAILED
+	hang := func(m *mock) { m.paused.Store(true) }
+	for name, test := range map[string]struct {
+		pause time.Duration
+		lost  int
+		lose  func(*mock)
+		want  pb.Outcome
+	}{
+		"altered":            {pause: time.Second, want: truth},
+		"invented":           {pause: 2 * time.Minute, want: truth},
+		"invented, two hang": {2 * time.Minute, 2, hang, truth},
+		"altered, two down":  {time.Second, 2, (*mock).stop, truth},
+		"four hang":          {time.Second, 4, hang, lie},
+		"four down":          {time.Second, 4, (*mock).stop, lie},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Hour) })
+				c, liar, sound := liarFirst(t)
+				warned := false
+				c.options.Unconfirmed = func(uint64) { warned = true }
+				liar.makesFacts(lie, time.Second)
+				for _, m := range sound {
+					m.makesFacts(truth, test.pause)
+				}
+				for _, m := range sound[:test.lost] {
+					test.lose(m)
+				}
+				for fact, err := range c.Facts(t.Context(), 0) {
+					if fact.GetOutcome() != test.want || warned != (test.want == lie) {
+						t.Fatalf("the stream has %v (%v), and warned: %v", fact, err, warned)
+					}
+					if fact.GetSeq() == 2 {
+						break
+					}
+				}
+			})
+		})
+	}
+}
