@@ -58,6 +58,7 @@ func attemptOf(ctx context.Context) *attempt { return ctx.Value(boundAttempt{}).
 // begin starts an attempt. The caller must end it once.
 func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, wait time.Duration) *attempt {
 	e.use()
+	e.countCalls(1)
 	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
 	c.cluster.catchUp(e)
@@ -73,6 +74,7 @@ func (a *attempt) end() {
 		a.stopLeaving()
 	}
 	a.cancel(nil)
+	a.endpoint.countCalls(-1)
 	a.endpoint.release()
 }
 
@@ -173,9 +175,6 @@ func (c *Client) noteAbandoned(own lane, waited time.Duration) {
 		defer cancel()
 		defer c.route.probing.Store(false)
 		c.raceProbes(ctx, own)
-		if c.cluster.closed.Load() {
-			c.Close() // which took the probes for calls
-		}
 	}()
 }
 

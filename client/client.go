@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -155,14 +156,13 @@ func (c *Client) Network() *pb.Network { return c.cluster.network }
 // has been shown, and until then the network file's, at the addresses that it dials.
 func (c *Client) Keepers() []*pb.Keeper { return c.cluster.members.Load().roster.GetKeepers() }
 
-// Close drops the idle connections of c and of all that share them. It ends the search
+// Close drops the connections of c and of all that share them, each once its calls have ended. It ends the search
 // for another keeper that goes on after a call's context has ended.
 func (c *Client) Close() {
 	c.cluster.closed.Store(true)
 	c.cluster.onClose.Fire()
-	for _, e := range c.cluster.members.Load().all() {
-		e.closeIfIdle()
+	for _, e := range slices.Concat(c.cluster.members.Load().all(), c.cluster.leaving.members().all(), c.cluster.listed.all()) {
+		e.use()
+		e.release() // which hangs up, now that the client is closed
 	}
-	c.cluster.leaving.members().closeAllBut(new(members))
-	c.cluster.listed.closeAllBut(new(members))
 }

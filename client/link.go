@@ -52,10 +52,11 @@ type link struct {
 	// heir is the link that has taken over its connection, if any.
 	heir atomic.Pointer[link]
 
-	mu          sync.Mutex
-	users       int
-	framed      *frames.Client
-	connections []*http.ClientConn
+	mu sync.Mutex
+	// calls are those of its users that are attempts.
+	users, calls int
+	framed       *frames.Client
+	connections  []*http.ClientConn
 	// dialling is the one dial under way, or nil. It goes on if its call leaves.
 	dialling *pendingDial
 }
@@ -80,9 +81,16 @@ func (l *link) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.users--
-	if l.users == 0 {
+	if l.users == 0 || l.calls == 0 && l.cluster.closed.Load() {
 		l.hangUpLocked()
 	}
+}
+
+// countCalls adds to the attempts that are under way.
+func (l *link) countCalls(more int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls += more
 }
 
 // hangUp ends the link's dial and connections, and so every call on them.

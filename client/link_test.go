@@ -321,3 +321,22 @@ func TestACrowdWhoseRelaysAllRestartWaitsForOneConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestCloseLeavesNoConnectionOpen(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		all := append(others, first)
+		for _, m := range all {
+			m.says(new(pb.GetSettingsResponse))
+		}
+		others[3].paused.Store(true)
+		must[*pb.GetSettingsResponse](t)(c.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+		first.delay.Store(int64(time.Second))
+		time.AfterFunc(time.Second/2, c.Close)
+		must[*pb.GetSettingsResponse](t)(c.At(first.id).GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+		time.Sleep(time.Second)
+		if open := total(all, liveOf); open > 0 {
+			t.Errorf("%d connections are open", open)
+		}
+	})
+}

@@ -60,7 +60,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.intake = posts.New(posts.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer,
 		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
-		OwnBackupLacks: k.feeder.Lacks,
+		OwnBackupLacks: k.feeder.Lacks, BucketReaders: reader.BucketReaders,
 	})
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}

@@ -3,6 +3,7 @@ package trust
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -11,14 +12,18 @@ import (
 
 // Miss is the first unit of a module on which an engine was outvoted. The zero value has none.
 type Miss struct {
-	unit  atomic.Pointer[puzzle.Unit]
-	noted wake.Signal
+	unit atomic.Pointer[puzzle.Unit]
+	// watchers has a wake.Nudge for each Remember. A module outlives them, so it keeps no channel of its own.
+	watchers sync.Map
 }
 
 // Note records a unit, unless there is one already.
 func (m *Miss) Note(unit puzzle.Unit) {
-	if m.unit.CompareAndSwap(nil, &unit) {
-		m.noted.Fire()
+	if !m.unit.CompareAndSwap(nil, &unit) {
+		return
+	}
+	for watcher := range m.watchers.Range {
+		watcher.(wake.Nudge).Send()
 	}
 }
 
@@ -45,10 +50,13 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 		ask = now.ask
 	}
 	runner.retry(ctx, m, ask)
-	ofEngine, ofRunner := m.Miss(), &runner.recordOn(m).miss
+	misses, missed := []*Miss{m.Miss(), &runner.recordOn(m).miss}, make(wake.Nudge, 1)
+	for _, miss := range misses {
+		miss.watchers.Store(missed, nil)
+		defer miss.watchers.Delete(missed)
+	}
 	for ended := false; ; {
-		engineMissed, runnerMissed := ofEngine.noted.Wait(), ofRunner.noted.Wait()
-		for _, miss := range []*Miss{ofEngine, ofRunner} {
+		for _, miss := range misses {
 			unit := miss.unit.Load()
 			if unit == nil || slices.Contains(stored, *unit) {
 				continue
@@ -62,8 +70,7 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 			return nil
 		}
 		select {
-		case <-engineMissed:
-		case <-runnerMissed:
+		case <-missed:
 		case <-ctx.Done():
 			ended = true
 		}

@@ -260,3 +260,22 @@ func TestAfterARestartOnlyAMendedEngineIsTrusted(t *testing.T) {
 		t.Errorf("the compiler and the runner are trusted as %v, want %v", got, want)
 	}
 }
+
+// A process keeps its modules, and may play several networks in virtual time.
+func TestAModuleOutlivesThoseWhoRememberItsMisses(t *testing.T) {
+	m := newMachine(never).at(1)
+	for misses := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			var stored shelf
+			go func() { must(0, trust.Remember(t.Context(), m, new(trust.Runner), &stored)) }()
+			synctest.Wait()
+			for range misses {
+				m.Miss().Note(puzzle.Unit{})
+			}
+			synctest.Wait()
+			if len(stored) != misses {
+				t.Errorf("%d of %d misses are stored", len(stored), misses)
+			}
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/serve/admit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,13 +42,21 @@ func TestABallotInTheBucketGetsItsFirstReceiptAndHoldsUpNoPost(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		core := &shelvedCore{instantCore: instantCore{Net: n}, logged: n.View().LoggedBallot([32]byte(first.GetBallotHash())), mended: make(chan struct{})}
-		s := New(Config{Network: n.Network, Core: core})
+		s := New(Config{Network: n.Network, Core: core, BucketReaders: admit.NewGate(1)})
+		if err := s.BucketReaders.Enter(t.Context(), admit.Source{}); err != nil {
+			t.Fatal(err)
+		}
 		for range 2 * ballotReaders {
 			if err := s.answer(t.Context(), repeat).Err; pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE {
 				t.Errorf("while the bucket hangs, the ballot gets %v", err)
 			}
 		}
 		close(core.mended)
+		synctest.Wait()
+		if s.answer(t.Context(), repeat).Err == nil {
+			t.Fatal("the ballot was read while a look-up had the only turn at the bucket")
+		}
+		s.BucketReaders.Leave()
 		synctest.Wait()
 		if again := s.answer(t.Context(), repeat); again.Err != nil || !proto.Equal(again.Receipt, first) {
 			t.Errorf("the ballot gets %v, %v; want %v", again.Receipt, again.Err, first)

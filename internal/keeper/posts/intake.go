@@ -56,6 +56,9 @@ type Core interface {
 
 // Config is what an Intake needs.
 type Config struct {
+	// BucketReaders bounds the reads of the bucket that run at once, with those of look-ups.
+	BucketReaders *admit.Gate
+
 	ID      uint64
 	Network *pb.Network
 	// Signer signs receipts.

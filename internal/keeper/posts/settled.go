@@ -59,7 +59,14 @@ func (s *Intake) loggedBallot(ctx context.Context, epoch uint64, hash [32]byte) 
 		return logged, nil
 	}
 	if s.Core.InBucket(epoch) {
-		return s.distant.take(hash, read)
+		source := serve.SourceOf(ctx)
+		return s.distant.take(hash, func() (court.LoggedBallot, error) {
+			if err := s.BucketReaders.Enter(context.WithoutCancel(ctx), source); err != nil {
+				return nil, err
+			}
+			defer s.BucketReaders.Leave()
+			return read()
+		})
 	}
 	if err := s.readers.Enter(ctx, serve.SourceOf(ctx)); err != nil {
 		return nil, err

@@ -56,11 +56,20 @@ func (o *observer) readStatement(ctx context.Context, host []byte) error {
 	var first *history.StatementRead
 	for _, k := range o.Client.Keepers() {
 		read, err := o.readStatementAt(ctx, o.Client.At(k.GetId()), k.GetId(), host)
-		if first = cmp.Or(first, read); err == nil && !proto.Equal(first, read) {
+		first = cmp.Or(first, read)
+		if err == nil && o.contradict(first.GetLines(), read.GetLines()) {
 			failure = nil
 		}
 	}
 	return failure
+}
+
+// contradict reports whether two statements differ in the scenario's epochs. Those have settled, so no later line explains it.
+func (o *observer) contradict(a, b []*pb.Line) bool {
+	settled := func(lines []*pb.Line) []*pb.Line {
+		return slices.DeleteFunc(slices.Clone(lines), func(l *pb.Line) bool { return l.GetEpoch() > o.Scenario.Epochs })
+	}
+	return !slices.EqualFunc(settled(a), settled(b), func(a, b *pb.Line) bool { return proto.Equal(a, b) })
 }
 
 func (o *observer) readStatementAt(ctx context.Context, c *client.Client, keeper uint64, host []byte) (*history.StatementRead, error) {
