@@ -90,6 +90,7 @@ func (c *Client) isAlone() bool { return c.namesKeeper() || len(c.witnesses()) =
 // afterOne is reach after the same call to any one keeper. That finds servers which the network file lacks, and has a post logged only once.
 func (a agreement[T]) afterOne(ctx context.Context, c *Client) (first, agreed opinion[T]) {
 	if !c.fileOnly {
+		c.leaveSilent(ctx)
 		first.answer, first.err = a.ask(ctx, c)
 		if c.isAlone() || !first.counts() {
 			return first, first

@@ -28,8 +28,10 @@ const (
 type confirmation struct {
 	first sync.Once
 	// done is closed when calls need no longer wait.
-	done   chan struct{}
-	nextAt atomic.Pointer[time.Time]
+	done chan struct{}
+	// answered has the keepers that had answered by then.
+	answered atomic.Pointer[[]*endpoint]
+	nextAt   atomic.Pointer[time.Time]
 	// forHost is set once a host has watched the record.
 	forHost atomic.Bool
 }
@@ -44,7 +46,7 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 		checks.done = make(chan struct{})
 		checks.nextAt.Store(new(time.Now().Add(retry.Jitter(reconfirmEvery))))
 		c.keepConnections()
-		go askAll(now.direct, checks.done)
+		go checks.askAll(now.direct)
 	})
 	if due := checks.nextAt.Load(); time.Now().After(*due) && checks.nextAt.CompareAndSwap(due, new(time.Now().Add(retry.Jitter(reconfirmEvery)))) {
 		home := c.route.current()
@@ -64,6 +66,28 @@ func (c *Client) confirmRoster(ctx context.Context) error {
 	}
 }
 
+// leaveSilent spares a new client's look-ups and orders the wait for keepers that were late to confirm the roster.
+// Hosts stay where they are, since in a crowd any keeper may be that late.
+func (c *Client) leaveSilent(ctx context.Context) {
+	keepers, checks := c.cluster.members.Load().direct, &c.cluster.confirmation
+	isNew := checks.nextAt.Load() == nil
+	if !isNew || checks.forHost.Load() || c.confirmRoster(ctx) != nil {
+		return
+	}
+	answered := checks.answered.Load()
+	if answered == nil || len(*answered) < protocol.Majority(len(keepers)) {
+		return
+	}
+	for _, e := range keepers {
+		if !slices.Contains(*answered, e) {
+			e.avoid()
+		}
+	}
+	if home := c.route.current(); home.avoided() {
+		c.route.leave(home)
+	}
+}
+
 // keepConnections has the connection to the client's home outlast askAll. For a while, so do those that a host would dial again at once.
 func (c *Client) keepConnections() {
 	others := c.route.others(c.route.current())
@@ -78,23 +102,30 @@ func (c *Client) keepConnections() {
 }
 
 // askAll closes done without the keepers that are slow. What they say later still counts.
-func askAll(keepers []*endpoint, done chan<- struct{}) {
-	defer close(done)
-	answers := make(chan bool, len(keepers))
+func (checks *confirmation) askAll(keepers []*endpoint) {
+	defer close(checks.done)
+	var answered []*endpoint
+	defer checks.answered.Store(&answered)
+	// A failure is nil.
+	answers := make(chan *endpoint, len(keepers))
 	for _, e := range keepers {
-		go func() { answers <- e.askForRoster() }()
+		go func() {
+			if !e.askForRoster() {
+				e = nil
+			}
+			answers <- e
+		}()
 	}
 	limit := time.NewTimer(confirmLimit)
 	defer limit.Stop()
-	missing := protocol.Majority(len(keepers))
 	for range keepers {
 		select {
-		case answered := <-answers:
-			if !answered {
+		case e := <-answers:
+			if e == nil {
 				continue
 			}
-			missing--
-			if missing == 0 {
+			answered = append(answered, e)
+			if len(answered) == protocol.Majority(len(keepers)) {
 				limit.Reset(hedge.LeastDelay)
 			}
 		case <-limit.C:

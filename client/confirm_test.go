@@ -126,3 +126,29 @@ func TestAHostAsksASecondKeeperWithNoSecondDial(t *testing.T) {
 		}
 	})
 }
+
+// timeOfLookUps returns the virtual time of the slowest of some look-ups, made once a client's first two keepers hang.
+func timeOfLookUps(t *testing.T, earlier int) (slowest time.Duration) {
+	c, first, others := liarFirst(t)
+	for _, m := range append(others, first) {
+		m.says(new(pb.GetEpochResponse))
+	}
+	for i := range earlier + 3 {
+		first.paused.Store(i >= earlier)
+		others[0].paused.Store(i >= earlier)
+		start := time.Now()
+		must[*pb.GetEpochResponse](t)(c.GetEpoch(t.Context(), new(pb.GetEpochRequest)))
+		slowest = max(slowest, time.Since(start))
+	}
+	return slowest
+}
+
+func TestTwoKeepersThatHangCostALookUpLessThanASecond(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		for _, earlier := range []int{0, 3} {
+			if took := timeOfLookUps(t, earlier); took >= time.Second {
+				t.Errorf("after %d look-ups, one took %v", earlier, took)
+			}
+		}
+	})
+}

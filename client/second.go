@@ -15,6 +15,7 @@ const secondWait = 500 * time.Millisecond
 // seconded makes a look-up, and repeats it at one more keeper. If that differs or is late, all keepers are asked until two agree.
 // One's word stands only if no other answers, so that settled epochs can be read while only one is up.
 func seconded[T proto.Message](ctx context.Context, c *Client, ask func(context.Context, *Client) (T, error)) (T, error) {
+	c.leaveSilent(ctx)
 	a := appeal[T]{ask: ask, shownAfter: loneWait}
 	first := a.rule(asOf(ctx, latestEntry), c)
 	if first.err != nil {
