@@ -16,6 +16,11 @@ The testers, who are models, listed what they suspected and had no time to show.
 | A quick rolling restart moved the seal, as an outage. | Each keeper forgot up to 15 s of service that it had not reported. | On a signal it first logs a heartbeat, for at most 1 s. The election after a leader's stop is still a real gap. | `TestARollingRestartIsNoOutage` |
 | One keeper logged a claim for an invented challenge, or a ballot that fits no seal. Both verifiers stopped there, named nobody, and checked nothing after it. | They took a command that counts for nothing for a broken history. | They name the batch's keeper and go on, and anything worse is reported first. The exit code stays 1: a majority that drops a claim and keeps the votes can make the same export. A false ruling still stops the audit, and names its keeper. | `TestAStrayCommandNamesItsKeeperAndHidesNothing`, `strays.test.ts` |
 | With two keepers, or two of three, a leader whose clock gained 500 ppm stopped the record after 66 minutes. | Between two clocks, each keeper's record time ran at its own rate. | A follower that is over 250 ms from its leader's time moves 1 ms a second towards it, within the range of the clocks. So a faulty leader can shift the time by 0.1% while it is needed for a majority. Keepers with no leader still part. | `TestABareMajorityRunsOnThoughOneClockDrifts` |
+| By reading, two keepers need never agree on `assay earnings` while hosts with `--restake` raise their claims. | A list showed later claims. | Both list [as of one entry](bug-96g-answers-as-of-one-entry.md). | `TestAnExactViewShowsNoLaterEntry` |
+| `Client.Close` left connections open. | It passed over any with a call or a probe under way, and nothing closed those later. | Each closes once it has no call. | `TestCloseLeavesNoConnectionOpen` |
+| Two ballots could be read from the bucket beside its eight readers. | They took no turn there. | They do. | `TestABallotInTheBucketGetsItsFirstReceiptAndHoldsUpNoPost` |
+| A second network in virtual time crashed its process, if it had the same module. | The process keeps modules, and each kept a channel of the first network's. | Each waiter has its own. | `TestAModuleOutlivesThoseWhoRememberItsMisses` |
+| The test network's observer forgave any failure to read a statement, if a line was booked while it asked each keeper. | It took any difference for a contradiction. | Only one in a settled epoch counts. | none |
 | Any page of `ListOrders` decoded all of an epoch's orders. | It looked through all for those of an upgrade. | Those come first, so it reads one, and then the page. | `TestAPageOfOrdersDecodesNoOthers` |
 | A lost file that was put back by hand reached the bucket only after a restart. | Only a fetched file was stored again. | Each repaired epoch is. | `TestAFileThatIsPutBackByHandReachesTheBucketWithNoRestart` |
 | A refill that waited for its bucket showed only "catching up". | Only its log said why. | It is the bucket's trouble in the status. | `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` |
@@ -63,7 +68,6 @@ By reading, too.
 | lead | state |
 | --- | --- |
 | A faulty leader makes two changes of voters, and hides their commit from a majority of the old voters, who reach none of the new. | Shown, by `TestKnownIssueALeaderThatHidesTwoChangesForks`. No fix was tried. If a keeper that holds two uncommitted changes did not stand, two junk changes would stop all elections. If it refused the second, it could not catch up. |
-| Two keepers never agree on `assay earnings` while many hosts with `--restake` raise their claims. | Not played. By reading it can fail: a claim that stakes earnings changes the list, and each keeper lists as of its own moment. The command then pays nobody, and works after the seal. |
 
 ## Leads that nobody has tried
 
@@ -71,6 +75,6 @@ Other journal files have those that led to a numbered bug.
 
 - **Keepers.** Slow recoveries after power cuts in a change of keepers; floods of spares at the seal; debits beside idle module classes on starved cores.
 - **Backups and stores.** A lease, a setting or a revocation with the backup down; a refill that traces all history again; the exit code of `export --from-backup`; slow debits with five feeders; TLS, files over 1 GB and network file systems.
-- **Clients.** `Client.Close` leaves connections open; `facts.js` after a quiet connection; large debits beside a frozen keeper; a late feed under two faults; `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
+- **Clients.** `facts.js` after a quiet connection; large debits beside a frozen keeper; a late feed under two faults; `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
 - **Hosts.** A suspension during the last poll; pace lost under two faults at once; no alert for a host that makes no claim; stakes in old units after a change of puzzle; `AssayWorkFell` for leased newcomers; a twin with the same `--max-score`.
 - **Keys and payouts.** A leftover `operator.key.next`; a payout file made with no grant; repeats of `keys recovery`; a row with the amount 0; one bounce credited under two IDs.

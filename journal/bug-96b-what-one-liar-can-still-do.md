@@ -24,4 +24,4 @@ A model that did not write these arguments checked them by reading. It built non
 - **Feigned slowness: a gap.** Followers cannot tell the liar from a slow leader, but a change of leader is safe in both cases and needs no accusation. It suggested the fix: pass the lead on after a few seconds, with no blame, and double that limit whenever the next leader is as slow. It costs a slow network a few elections. Some delay, and some early knowledge of a challenge, must stay.
 - **Leaked outputs: holds.** A keeper could also compute them itself.
 
-**A later reading,** by another model. The arguments about the log and leaked outputs hold, and six keepers with quorums of four would indeed bear both faults. The suggested relief is built: the old test of feigned slowness, unchanged, now ends after 12 s. The argument about look-ups does not cover the Go client's `StreamFacts`, which could ask a second keeper or check proofs. That is left to try.
+**A later reading,** by another model. The arguments about the log and leaked outputs hold, and six keepers with quorums of four would indeed bear both faults. The suggested relief is built: the old test of feigned slowness, unchanged, now ends after 12 s. The argument about look-ups does not cover the Go client's `StreamFacts`, which could ask a second keeper or check proofs. [It now asks one](bug-96h-facts-on-one-word.md).

@@ -16,6 +16,6 @@
 
 **Cost.** Twice the look-ups and two round trips, and more while an answer is changing. It was not timed.
 
-**What stays.** A caller that names a keeper, or asks over plain HTTP, has that one's word (`TestKnownIssueOneKeeperFalsifiesAPlainLookUp`). No other keeper takes part in that exchange, so none can mend it. `StreamFacts` also has one's word. The feed has the same facts under a majority's signature.
+**What stays.** A caller that names a keeper, or asks over plain HTTP, has that one's word (`TestKnownIssueOneKeeperFalsifiesAPlainLookUp`). No other keeper takes part in that exchange, so none can mend it.
 
 **Tests.** `TestOneFaultyKeeperFalsifiesNoVerdictForTheClient` and, for a client that is not wary, `TestOneFaultyKeeperFalsifiesNoFieldOfALookUp`. Both fail without the fix.

@@ -22,6 +22,6 @@ A date may be lower than all others', and never higher. A page that ends early i
 
 **Cost.** Funds that differ at all keepers take one or two more rounds. With two keepers up, the tester's case made 4,181 look-ups in 15 s in place of 7,417, and the slowest took 0.6 s in place of 0.02 s. None had a false sum.
 
-**What stays.** While an answer changes, a faulty keeper can make up one within those bounds (`TestKnownIssueOneKeeperMisstatesWhatIsChanging`). The others' answers would be the same if it were true. Lists for payouts, and `Identify`, still pass at once if two keepers give the same payees and amounts: their other fields are one keeper's.
+**Replaced.** While an answer changed, a faulty keeper could make up one within those bounds. Keepers now [answer as of one entry](bug-96g-answers-as-of-one-entry.md).
 
 **Tests.** `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestALookUpInABusyRecordNeedsNoPatience`, `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` and `TestPagesThatEndEarlyAgreeAsFarAsTheyGo` fail without the fix.

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -46,7 +47,12 @@ func TestAnExactViewShowsNoLaterEntry(t *testing.T) {
 		var checks []func()
 		for i, entry := range c.entries {
 			v, then := l.View(), lookUps(l.View(), c.Hosts)
+			listed := slices.Collect(v.AllAccounts(ledger.Range{}))
 			checks = append(checks, func() {
+				now, isSame := l.View(), func(a, b *pb.Account) bool { return proto.Equal(a, b) }
+				if now.Number() == v.Number() && !slices.EqualFunc(slices.Collect(now.ListedAt(v.Index()).AllAccounts(ledger.Range{})), listed, isSame) {
+					t.Errorf("seed %d: a later page of entry %d's list differs", seed, v.Index())
+				}
 				if !slices.EqualFunc(lookUps(v.Exact(), c.Hosts), then, proto.Equal) {
 					t.Errorf("seed %d: the View of entry %d has changed", seed, v.Index())
 				}

@@ -14,7 +14,10 @@ const undoneVotes = 1 << 18
 func (c *Court) Changes() *undo.Log { return c.changes }
 
 // noteVotes lets readers leave out a ballot that is about to be counted.
-func (c *Court) noteVotes(b *Ballot) {
+func (s *Sitting) noteVotes(b *Ballot) {
+	if s.votingClosed(b.round.Number) {
+		return
+	}
 	type word struct {
 		cell   *atomic.Uint64
 		before uint64
@@ -24,12 +27,12 @@ func (c *Court) noteVotes(b *Ballot) {
 		if b.fates[i] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		if cast := c.castOn(v.claim(), b.round.Number); cast != nil {
+		if cast := s.castOn(v.claim(), b.round.Number); cast != nil {
 			cell := &cast[v.position()/64]
 			words = append(words, word{cell, cell.Load()})
 		}
 	}
-	c.changes.NoteAll(len(b.read), func(yield func(any, any) bool) {
+	s.changes.NoteAll(len(b.read), func(yield func(any, any) bool) {
 		for _, w := range words {
 			if !yield(w.cell, w.before) {
 				return

@@ -1,0 +1,25 @@
+# One keeper could misstate what was changing
+
+**Found by** the model that wrote [the earlier fix](bug-96e-an-answer-that-never-was.md), which left it as a known issue.
+
+**How it showed.** Two accounts always held 1,000 together. Two sound keepers were one transfer apart, a faulty one gave balances between theirs, and the client took a sum of 1,080. By reading, `assay earnings` could also fail while hosts with `--restake` raised their claims.
+
+**Cause.** Each keeper read at its own moment, so sound answers differed, and the client guessed which differences were fair.
+
+**Fix.** A look-up has the field `as_of`. Two keepers each read the latest entry, and say which that was. If their answers differ, the earlier one is asked again as of the other's entry, and must give the same. No keeper is taken back, so a true but stale answer fails too. The guessing is deleted.
+
+A keeper keeps the ledger's views after the open epoch's last 2,048 entries. Accounts and votes are changed in place, so the ledger notes the old values of the last 65,536 changes to accounts and 262,144 votes. A list's later pages need only the former. Once those are gone, it leaves out only later orders, as before.
+
+| option | why not |
+| --- | --- |
+| Ask the second keeper at once as of the first's entry. | The first could name an old one. |
+| Name an entry to come, and read as it is applied. | Readers would hold up the log, and a list has many pages. |
+| Keep each version for the whole epoch. | It takes about 350 bytes for every claim and raise. |
+
+**Cost.** One more round trip while an answer changes. By reckoning, a keeper holds up to 35 MB more. COST
+
+On real processes, with steady credits, ten kinds of look-up had no failure or warning: with keepers 40 to 440 ms away, with two paused, and with two down. With four keepers of version 5, and then a relay of it too, none failed, and 5 of about 4,600 warned.
+
+**What stays.** Keepers of version 5 know no `as_of`. While fewer than two that answer do, an answer that changes between all reads is shown on one keeper's word, with a warning, and a wary client fails. Beside such a keeper, and in `Watch`, a faulty one can give an earlier date or a lower count. Under rules 6, pretending to be of version 5 gains it nothing. Lists for payouts, and `Identify`, still compare only payees and amounts.
+
+**Tests.** `TestOneFaultyKeeperMisstatesNothingThatIsChanging`, `TestKeepersAnswerAlikeAsOfOneEntry`, `TestAnExactViewShowsNoLaterEntry`, `TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning`.
