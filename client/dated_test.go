@@ -250,7 +250,7 @@ func TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			t.Cleanup(func() { time.Sleep(time.Hour) })
 			c, first, others := liarFirst(t)
-			all := append(others, first)
+			all := slices.Concat(others, []*mock{first})
 			for _, m := range all[upgraded:] {
 				m.old = true
 			}

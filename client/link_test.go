@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -325,7 +326,7 @@ func TestACrowdWhoseRelaysAllRestartWaitsForOneConnection(t *testing.T) {
 func TestCloseLeavesNoConnectionOpen(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, first, others := liarFirst(t)
-		all := append(others, first)
+		all := slices.Concat(others, []*mock{first})
 		for _, m := range all {
 			m.says(new(pb.GetSettingsResponse))
 		}

@@ -21,8 +21,8 @@ func isStartOf[T any](page, other T) bool {
 		return proto.Equal(short, &pb.StreamFactsResponse{Facts: asMany(any(other).(*pb.StreamFactsResponse).GetFacts(), short.GetFacts())})
 	case *pb.ListOrdersResponse:
 		long := any(other).(*pb.ListOrdersResponse)
-		end, _ := placeOf(short.GetNextPageToken())
-		if further, _ := placeOf(long.GetNextPageToken()); end < further && end%placesAnEpoch == 0 {
+		end := placeOf(short.GetNextPageToken())
+		if further := placeOf(long.GetNextPageToken()); end < further && end%placesAnEpoch == 0 {
 			isLater := func(o *pb.OrderSummary) bool { return o.GetEpoch() >= end/placesAnEpoch }
 			return proto.Equal(short, &pb.ListOrdersResponse{
 				Orders: slices.DeleteFunc(slices.Clone(long.GetOrders()), isLater), NextPageToken: short.GetNextPageToken(),
@@ -37,22 +37,22 @@ func asMany[T any](list, as []T) []T { return list[:min(len(list), len(as))] }
 
 const placesAnEpoch = 1 << 32
 
-// placeOf numbers the tokens that end pages of orders and of statements, by epoch and index. The end of a list comes last.
-func placeOf(token string) (place uint64, valid bool) {
+// placeOf numbers the tokens that end pages of orders, by epoch and index. A malformed one comes first, and the end of a list last.
+func placeOf(token string) uint64 {
 	const form = "%d.%d"
 	if token == "" {
-		return math.MaxUint64, true
+		return math.MaxUint64
 	}
 	var epoch, index uint32
 	if _, err := fmt.Sscanf(token, form, &epoch, &index); err != nil || token != fmt.Sprintf(form, epoch, index) {
-		return 0, false
+		return 0
 	}
-	return uint64(epoch)*placesAnEpoch + uint64(index), true
+	return uint64(epoch)*placesAnEpoch + uint64(index)
 }
 
 // advances reports whether a page of orders ends after the place at which it was to begin.
 func advances(r *pb.ListOrdersRequest, page *pb.ListOrdersResponse) bool {
-	from, _ := placeOf(r.GetPageToken())
-	end, _ := placeOf(page.GetNextPageToken())
+	from := placeOf(r.GetPageToken())
+	end := placeOf(page.GetNextPageToken())
 	return end > max(r.GetFirstEpoch(), 1)*placesAnEpoch && (r.GetPageToken() == "" || end > from)
 }
