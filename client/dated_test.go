@@ -210,6 +210,28 @@ func twoBalances(entry uint64) proto.Message {
 	return &pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: 100 * entry}, {Balance: 1e6 - 100*entry}}}
 }
 
+func TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		for i, m := range sound[:2] { // the second is one transfer ahead
+			m.reads(func(asOf *pb.AsOf) proto.Message {
+				entry := cmp.Or(asOf.GetIndex(), uint64(1+i))
+				answer := twoBalances(entry)
+				if asOf != nil {
+					pb.SetAsOf(answer.(pb.Dated), &pb.AsOf{Index: entry})
+				}
+				return answer
+			})
+		}
+		sound[2].stop()
+		sound[3].stop()
+		liar.says(&pb.GetAccountsResponse{Accounts: []*pb.Account{{Balance: 190}, {Balance: 1e6 - 110}}})
+		if got, err := c.Wary().GetAccounts(t.Context(), new(pb.GetAccountsRequest)); !proto.Equal(got, twoBalances(2)) {
+			t.Errorf("the client has %v (%v)", got, err)
+		}
+	})
+}
+
 func TestOneFaultyKeeperMisstatesNothingThatIsChanging(t *testing.T) {
 	t.Parallel()
 	type answer = *pb.GetAccountsResponse
