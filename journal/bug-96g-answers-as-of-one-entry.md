@@ -18,7 +18,7 @@ A keeper keeps the ledger's views after the open epoch's last 2,048 entries. Acc
 
 **Cost.** One more round trip while an answer changes. By reckoning, a keeper holds up to 35 MB more. In one run of `BenchmarkEpoch` on four cores of a busy machine, applying the votes of 100,000 hosts took 1.1 to 1.4 s, in place of 0.8 to 1.2 s.
 
-On real processes, with steady credits, ten kinds of look-up had no failure or warning: with keepers 40 to 440 ms away, with two paused, and with two down. With four keepers of version 5, and then a relay of it too, none failed, and 5 of about 4,400 warned.
+On real processes, with steady credits, ten kinds of look-up had no failure or warning: with keepers 40 to 440 ms away, with two paused, and with two down. With four keepers of version 5, and then a relay of it too, none failed, and 5 of about 4,600 warned.
 
 **What stays.** Keepers of version 5 know no `as_of`. While fewer than two that answer do, an answer that changes between all reads is shown on one keeper's word, with a warning, and a wary client fails. Beside such a keeper, and in `Watch`, a faulty one can give an earlier date or a lower count. Under rules 6, pretending to be of version 5 gains it nothing. Lists for payouts, and `Identify`, still compare only payees and amounts.
 

@@ -108,6 +108,7 @@ func withForgedVerdicts(t *testing.T) *keepertest.Cluster {
 	playArchived(t, c, 3, 1, 2, 3)
 	c.Stop(1)
 	get(0, mendtest.Verdicts.Apply(archiveOf(c.Disk(1)), 1))
+	get(0, mendtest.Facts.Apply(archiveOf(c.Disk(1)), 1))
 	c.Start(1)
 	return c
 }
