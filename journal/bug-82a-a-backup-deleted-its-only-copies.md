@@ -34,4 +34,10 @@ Three faults of one keeper stay. Two fixes were [built](../experiments/faulty-fe
 
 **It can invent a backup while the list is open** (`TestKnownIssueAKeeperInventsABackup`). That looks just like the only feeder of a real one, so only the operator's word tells them apart, which is `assay backups close`. With `closing.patch` the list closed itself after the first backup. The invention failed, but 2 of 14 tests waited in vain for a real backup to be listed. A liar that is first would also keep the real one out while payments go on. That trades a loud stop, in which nothing is lost, for confirmed orders that no backup has.
 
-**A second reading,** by a model that built none of this. The first argument holds for a folder that all may write. A backup for each feeder, which only it may write, is left to try as the shipped default. The second holds for what keepers can know, but the paying command could read the backup itself before it writes a receipt. The third shows only that a list must not close by itself. Since the operator's word tells the two apart, a list that only an order extends would fix it, for one more step at the founding. Its danger has shrunk, now that a keeper with a backup confirms nothing while the list is empty.
+A second reader, a model that built none of this, named one more fix for each. None holds.
+
+**A backup for each keeper, which only it may write.** That needs no code, and was played on five real keepers. With one of them killed, a debit exited with 3 after 14 s. With one shared backup it exited with 0 within a second. So any restart would stop all payments, and a faulty keeper could stop them at will. To wait for only some of the five backups would mend that, but then none is sure to be whole. A refounding would need most of them, as it needs most disks today, and that is the loss which a backup is for.
+
+**The paying command reads the backup itself.** A lone faulty feeder then writes the entry, lets it be read, and deletes it. The payment and the backup end just as they do today. So this fault cannot be removed while the first stays.
+
+**Only an order lists a backup.** Until the operator has spoken, a keeper that names a backup is a liar or a sound lone feeder, and sends the same messages either way. If the others pay meanwhile, the sound one's backup lacks confirmed orders, which was [a bug](bug-80c-a-forgotten-backup-left-none.md). If they wait, the liar stops payments until an order comes, as it does today. If they always wait, every network has that stop. After the operator's word, which is `assay backups close`, nobody can invent one. This was not built.
