@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // fillStreams is how many files are copied at once, to hide round trips.
@@ -41,11 +42,11 @@ func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoin
 	return m.copyMissing(ctx, from, max(served+1, m.Core.FirstOpenings(last)), last)
 }
 
-// isLost reports whether a fetch has failed because no keeper at all has the file.
+// isLost reports whether a fetch has failed because no live keeper has the file, and those are most of the others.
+// The rest may never answer, as a replaced one does not. The repairs go on asking, and get the file if one returns with it.
 func (m *Mender) isLost(from *donors, err error) bool {
 	all, _ := m.Others()
-	asked := from.list()
-	return errors.Is(err, errNowhere) && !slices.ContainsFunc(all, func(id uint64) bool { return !slices.Contains(asked, id) })
+	return errors.Is(err, errNowhere) && len(from.list()) >= protocol.Majority(len(all))
 }
 
 // traceAll traces from the snapshot. It leaves each older epoch that is lost to the repairs, and goes on from the end of the one before, as two keepers gave it.

@@ -45,6 +45,8 @@ type archives struct {
 	sound   *memdisk.Disk
 	end     *pb.Checkpoint
 	keepers [3]*shelver
+	// silent are further keepers, from which nobody hears.
+	silent []uint64
 	// filesSent counts the old epochs' files that keepers have asked each other for.
 	filesSent atomic.Int64
 }
@@ -119,7 +121,7 @@ func (a *archives) newKeeper(id uint64, d *memdisk.Disk, server *buckettest.Serv
 	others := func() []uint64 { return []uint64{id%3 + 1, (id+1)%3 + 1} }
 	mender := mend.New(mend.Config{
 		Network: a.network, Archive: stored, Core: s, Shelf: files, KeepEpochs: settled - old, OnArchive: new(wake.Signal), Logger: logger,
-		Others:   func() (all, live []uint64) { return others(), others() },
+		Others:   func() (all, live []uint64) { return append(others(), a.silent...), others() },
 		Peers:    func() *http.Client { return &http.Client{Transport: a} },
 		Claim:    func() error { return nil },
 		UpToDate: func() bool { return true },
@@ -139,8 +141,12 @@ func (a *archives) RoundTrip(r *http.Request) (*http.Response, error) {
 	if f, isFile := archive.ParseName(strings.TrimPrefix(r.URL.Path, archive.Route)); isFile && f.Epoch <= old {
 		a.filesSent.Add(1)
 	}
+	id := get(pki.ParseKeeperName(r.URL.Hostname()))
+	if id > uint64(len(a.keepers)) {
+		return nil, http.ErrServerClosed
+	}
 	mux, answer := http.NewServeMux(), httptest.NewRecorder()
-	a.keepers[get(pki.ParseKeeperName(r.URL.Hostname()))-1].Mender.Register(mux)
+	a.keepers[id-1].Mender.Register(mux)
 	mux.ServeHTTP(answer, r)
 	if err := r.Context().Err(); err != nil {
 		return nil, err

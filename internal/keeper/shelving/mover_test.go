@@ -216,7 +216,13 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 				t.Error("a file is given up though a store that is down may have it")
 			}
 			a.keepers[2].server.Fail("")
+			a.silent = []uint64{4, 5}
+			if k.Mender.Fill(t.Context(), 2, a.end) == nil {
+				t.Error("a file is given up though half of the others were not asked")
+			}
+			a.silent = []uint64{4} // as the keeper is that this one replaces
 			get(0, k.Mender.Fill(t.Context(), 2, a.end))
+			a.silent = nil
 			for _, f := range get(archive.List(a.sound)) {
 				if data, _ := disk.ReadFile(k.Shelf, f.Name()); bytes.Equal(data, a.file(f)) == slices.Contains(lost, f) {
 					t.Errorf("with %v lost, %s has %d bytes", lost, f.Name(), len(data))
