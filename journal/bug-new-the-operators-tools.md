@@ -9,3 +9,7 @@ Model testers found these on real processes. Each test fails without its fix.
 | `draft send` took a debit's funds with two keepers of five down. | It skipped the check that `debit` makes. | Both make it. | `TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing` |
 | A credit or lease that the command had to retry was called made "already before". | The keepers' answer to the retry was printed. | "Before" now means before the command began. Two runs at once can both say "now", and the later adds that it counted once. `--json` still counts it under `repeated`, as the API does. | `TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne` |
 | `AssayKeysChanged` missed a new quota. | The checksum left it out. | It has it. | `TestANewQuotaChangesTheKeysChecksum` |
+| A pause that counted exited with 2, if its epoch settled before the answer. | The command asked for the next pause. | It first looks whether its own counted. A later run cannot know that, and is refused. | `TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused` |
+| A lease's repeat by name exited with 2 once an account had closed. | Only open accounts were looked up. | A repeat takes the name's last holder. It is still refused if the name has passed to another key. | `TestALeaseIsRepeatedByTheNameOfAClosedAccount` |
+| A drafted revocation of a mistyped key exited with 0. | The draft ended the command before its checks. | They run, and it exits with 1. | `TestADraftedRevocationDoubtsAKeyThatNeverHadAGrant` |
+| `keepers replace` never ended once an old epoch was lost everywhere. | The successor wanted every keeper's word on the loss, and did not hear the leaving one. | All live keepers suffice, if they are most of the others. A file that only the leaving keeper has must then come from its disk or a backup. | `TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost` |

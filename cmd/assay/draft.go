@@ -21,9 +21,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// errDrafted ends a command whose order is in a draft.
-var errDrafted = errors.New("the order is drafted")
-
 func init() { root.AddCommand(draftCommand()) }
 
 func draftCommand() *cobra.Command {
@@ -181,7 +178,7 @@ func (f *operating) courier(cmd *cobra.Command) signing.Courier {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Nothing is ordered yet. Have %[1]s signed with `assay draft sign`, and run `assay draft send %[1]s`.\n", f.draftFile)
-		return errDrafted
+		return signing.ErrDrafted
 	}
 }
 

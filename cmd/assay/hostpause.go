@@ -31,7 +31,7 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 			return err
 		}
 		defer m.client.Close()
-		told, err := m.pause(cmd.Context(), *epochs)
+		told, err := m.pause(cmd.Context(), *epochs, 0)
 		if err != nil {
 			return safeToRepeat(err)
 		}
@@ -42,13 +42,17 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 }
 
 // pause says which pause is then in force. It posts a repeat too, whose answer waits for the backup.
-func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
+// tried is the last epoch of the pause that this run has posted in an earlier epoch, if any.
+func (m *machine) pause(ctx context.Context, epochs, tried uint64) (string, error) {
 	const format = "The host is %spaused up to epoch %d. Its next pause can begin in epoch %d."
 	now, err := m.watch(ctx, 0)
 	if err != nil {
 		return "", err
 	}
 	open, absence := now.GetEpoch().GetNumber(), now.GetStanding().GetAccount().GetAbsence()
+	if 0 < tried && tried < open && protocol.NextPause(tried+1-epochs, tried) == absence.GetNextPause() {
+		return fmt.Sprintf(format, "", tried, absence.GetNextPause()), nil // it counted, and is over
+	}
 	// A repeat may come in a later epoch than the pause that it asked for.
 	until, already := open+epochs-1, ""
 	if was := absence.GetPausedUntil(); was >= open && protocol.NextPause(was+1-epochs, was) == absence.GetNextPause() {
@@ -56,7 +60,7 @@ func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
 	}
 	_, err = m.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: m.signer.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: until})})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
-		return m.pause(ctx, epochs)
+		return m.pause(ctx, epochs, until)
 	}
 	return fmt.Sprintf(format, already, until, protocol.NextPause(until+1-epochs, until)), err
 }

@@ -68,16 +68,15 @@ func revokeCommand(f *operating) *cobra.Command {
 			if errors.Is(err, operator.ErrNotByGrant) {
 				return exitError{exitBadAnswer, err}
 			}
-			if err != nil {
-				return err
-			}
-			for _, key := range keys {
-				printGrant(cmd, key.Public, nil)
+			if err == nil {
+				for _, key := range keys {
+					printGrant(cmd, key.Public, nil)
+				}
 			}
 			if len(unknown) > 0 {
 				return exitError{exitBadAnswer, fmt.Errorf("key %x has no grant, and never had; `assay keys list` shows those that have", unknown[0].Public)}
 			}
-			return nil
+			return err
 		}),
 	}
 }

@@ -127,7 +127,7 @@ func (f *operating) connect(cmd *cobra.Command, keyText string, direct bool, act
 	defer c.Close()
 	o := operator.Operator{Client: c, Signer: setup.OperatorSigner(nil, c.Network(), c.Successions()), Courier: f.courier(cmd)}
 	err = act(o.With(key))
-	if errors.Is(err, errDrafted) {
+	if errors.Is(err, signing.ErrDrafted) {
 		return nil
 	}
 	return safeToRepeat(err)

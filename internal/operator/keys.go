@@ -39,13 +39,13 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 var ErrNotByGrant = errors.New("it is the operator's key or a recovery key, which only `assay keys replace` or `assay keys recovery` ends")
 
 // Revoke takes all rights from keys, and voids any grant to them that is on its way.
-// It returns those that never had a grant, and so may be mistyped.
+// It returns those that never had a grant, and so may be mistyped. It does so also with signing.ErrDrafted.
 func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []signing.Key, _ error) {
 	now, err := o.settings(ctx)
 	if err == nil {
 		err = o.Grant(ctx, new(pb.Grant), keys...)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, signing.ErrDrafted) {
 		return nil, err
 	}
 	for _, key := range keys {
@@ -56,12 +56,15 @@ func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []si
 	}
 	unknown = withoutRights(keys, now.GetGrants(), now.GetPaymentsKey())
 	if len(unknown) == 0 {
-		return nil, nil
+		return nil, err
 	}
-	_, err = o.hasOrdered(ctx, func(past *pb.Order) bool {
+	_, unread := o.hasOrdered(ctx, func(past *pb.Order) bool {
 		unknown = withoutRights(unknown, past.GetGrants(), past.GetPaymentsKey())
 		return len(unknown) == 0
 	})
+	if unread != nil {
+		return nil, unread
+	}
 	return unknown, err
 }
 

@@ -21,6 +21,9 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 	order := &pb.Order{Id: id}
 	for some := range slices.Chunk(hosts, protocol.MaxAccounts) {
 		accounts, err := o.identify(ctx, some)
+		if now.GetOrder() != nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+			accounts, err = o.lastHolders(ctx, some)
+		}
 		if err != nil {
 			return false, err
 		}
@@ -30,4 +33,16 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 	}
 	_, err = o.giveUnderID(ctx, now, order)
 	return now.GetOrder() != nil, err
+}
+
+// lastHolders is identify for accounts that may have closed. It suits only a repeat, which the keepers refuse if a key is wrong.
+func (o Operator) lastHolders(ctx context.Context, hosts []string) (accounts []*pb.Account, _ error) {
+	for _, host := range hosts {
+		statement, err := o.Client.ListStatement(ctx, &pb.ListStatementRequest{Host: host, PageSize: 1})
+		if err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, &pb.Account{Key: statement.GetHost()})
+	}
+	return accounts, nil
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -23,6 +24,9 @@ var fileFormat = protojson.MarshalOptions{Multiline: true, UseProtoNames: true}
 
 // A Courier takes a draft to keys that are kept elsewhere, and adds their signatures to it.
 type Courier func(context.Context, *pb.Draft) error
+
+// ErrDrafted is a Courier's error if it leaves the order in a draft, for another command to send.
+var ErrDrafted = errors.New("the order is drafted")
 
 // SignPapers fills in all signatures of the papers. With no courier, the given keys must be enough.
 func SignPapers(ctx context.Context, network []byte, with []Key, courier Courier, papers ...*pb.Paper) error {
