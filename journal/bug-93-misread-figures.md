@@ -29,8 +29,6 @@ The hosts', amounts', fleet's and bank's files were each saved again in about 60
 
 **Cause.** Only amounts and balances were doubted in every such row. Weights were spared, since `b,T4,850,72` is ordinary, and no reader can tell the two apart.
 
-**Fix.** One rule holds for every column of figures. To ask for a total only if other rows lack their last cell would have left a file of one row misread.
+**A fix that failed.** 5de32981 gave every column of figures the rule that amounts have. It then refused all five ordinary lists of `TestARowThatHasAnAmountInBothReadingsNeedsATotal`, such as `a,fra1,850,9000`, which programs write and 42241152 reads. A fleet's file has no total to give. So it is undone.
 
-**Test.** `TestARowThatHasAnAmountInBothReadingsNeedsATotal` fails without it, for three prices of 14.
-
-**Cost.** An ordinary list with commas needs `--total` if a cell ends in a digit, the next has three digits, and a whole number follows the weight. That test has five such lists. A fleet's file needs quotes or semicolons there.
+**What is left** is a file that is valid CSV, with as many cells in every row, and whose writer meant another (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`). The ordinary file has the same bytes, so a reader must refuse both or neither.

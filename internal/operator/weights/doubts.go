@@ -44,7 +44,7 @@ func fromLastDigits(text string) string {
 
 // checkUnsplit doubts the first figure at or after digits that may be one number, which its comma has split. text is the row as it is in the file.
 // The digits must be bare, unless the row is overlong: it has more cells than another, which no program would have saved.
-// Nor need they be if the row would still have a figure with them joined, since either reading would then count.
+// Nor need they be if the row would still have an amount with them joined, since either reading would then move funds.
 func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool) error {
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
 		rest := "," + strings.Join(cells[i+1:], ",")
@@ -52,7 +52,7 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 		if match == nil {
 			match = grouped.FindStringSubmatch(afterSign(cells[i]) + rest)
 		}
-		if match == nil && (overlong || s.hasFigureIfJoined(cells, i)) {
+		if match == nil && (overlong || s.hasAmountIfJoined(cells, i)) {
 			match = grouped.FindStringSubmatch(fromLastDigits(cells[i]) + rest)
 		}
 		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
@@ -83,19 +83,17 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 // dateOrDecimal matches a cell whose last digits cannot start a number.
 var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
 
-// hasFigureIfJoined reports whether a whole number moves into a column of figures if one of a row's cells, which is not its key, is joined with the next.
-func (s *sheet) hasFigureIfJoined(cells []string, i int) bool {
-	if key, hasKey := s.positions["key"]; hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
+// hasAmountIfJoined reports whether a row has a whole amount or balance if one of its cells, which is not its key, is joined with the next.
+func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
+	amount, hasAmount := s.positions["amount"]
+	if slices.Contains(s.figures, "balance") {
+		amount, hasAmount = s.positions["balance"]
+	}
+	if key, hasKey := s.positions["key"]; !hasAmount || amount+1 >= len(cells) || hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
 		return false
 	}
-	return slices.ContainsFunc(s.figures, func(column string) bool {
-		at, found := s.positions[column]
-		if !found || at < i || at+1 >= len(cells) {
-			return false
-		}
-		_, err := parseWhole(cells[at+1])
-		return err == nil
-	})
+	_, err := parseWhole(cells[amount+1])
+	return err == nil
 }
 
 // firstFigure returns the first column of figures from one position up to another, or "".
