@@ -13,3 +13,5 @@ An ID for each withdrawal was not built: it needs new rules, and a new argument 
 **Cost.** The host's folder, or that of the owner's key, must be writable. A command that is killed between removing the file and its exit has printed its success, and its repeat is a new request. Debits with no address cost a look-up for each account.
 
 **A second find.** A model tester repeated an owner's kept withdrawal after a refounding, and the bank paid it twice. The order hashes otherwise in the new network, and its `CONFLICT` was taken for proof that it never counted. The owner's last order is now compared under the kept network's ID (`TestAnOwnersKeptOrderIsKnownByItsOwnNetwork`).
+
+**A third find.** A model tester used one owner's key in two markets. A withdrawal in the second deleted the order that was kept for the first, and the repeat there was paid again. One file served all networks, accounts and amounts. Each request now has its own file in each network, and only that network's answer removes it (`TestNoOtherRequestDisplacesAKeptWithdrawal`). The cost: nothing tells a second market from a refounded one, so the same words there can exit with 3 until they have been repeated in the first. So do the words of a request that was never repeated, until its file is deleted.

@@ -56,7 +56,7 @@ If the outcome is unknown, repeat the command with the same folder. That asks fo
 			return err
 		}
 		defer m.client.Close()
-		request, earlier := pending{filepath.Join(f.dir, "withdrawal"+pendingSuffix), args}, new(pb.Instruction)
+		request, earlier := pending{filepath.Join(f.dir, "withdrawal"), args, m.signer.Network}, new(pb.Instruction)
 		return request.once(cmd, earlier,
 			func(network []byte) error { return m.instructAgain(cmd, network, earlier) },
 			func() error { return m.withdraw(cmd, args[0], request) })
@@ -74,7 +74,7 @@ func (m *machine) withdraw(cmd *cobra.Command, text string, request pending) err
 	if err != nil {
 		return err
 	}
-	keep := func(signed *pb.Instruction) error { return request.keep(m.signer.Network, signed) }
+	keep := func(signed *pb.Instruction) error { return request.keep(signed) }
 	if err := m.client.KeepAndInstruct(cmd.Context(), m.signer, &pb.Instruction{Withdrawal: &amount}, keep); err != nil {
 		return safeToRepeat(err)
 	}

@@ -147,7 +147,7 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 			}
 			who = cmp.Or(f.owner, hex.EncodeToString(signer.Public()))
 		}
-		give := func(keep func([]byte, proto.Message) error) error {
+		give := func(keep func(proto.Message) error) error {
 			drafter, err := owner.NewDrafter(cmd.Context(), c, who)
 			if err != nil {
 				return err
@@ -166,15 +166,22 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 			if err := f.sign(order, signer); err != nil {
 				return err
 			}
-			if err := keep(signer.Network, order); err != nil {
+			if err := keep(order); err != nil {
 				return err
 			}
 			return sendOwnerOrder(cmd, c, order)
 		}
 		if beside == nil || *draftFor != "" {
-			return give(func([]byte, proto.Message) error { return nil })
+			return give(func(proto.Message) error { return nil })
 		}
-		request, earlier := pending{beside(args) + pendingSuffix, withOwnFlags(cmd, args)}, new(pb.OwnerOrder)
+		account := signer.Public()
+		if f.owner != "" {
+			if account, err = owner.KeyOf(cmd.Context(), c, f.owner); err != nil {
+				return err
+			}
+		}
+		words := append([]string{hex.EncodeToString(account)}, withOwnFlags(cmd, args)...)
+		request, earlier := pending{beside(args), words, signer.Network}, new(pb.OwnerOrder)
 		return request.once(cmd, earlier,
 			func(network []byte) error { return resendOwnerOrder(cmd, c, network, earlier) },
 			func() error { return give(request.keep) })

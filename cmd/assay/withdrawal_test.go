@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/owner"
 )
 
 // expectLostAnswer runs a command whose order is carried out, and whose output is lost.
@@ -105,4 +106,41 @@ func TestAWithdrawalIsNotPaidByHandAndAgain(t *testing.T) {
 		}
 		payAllThatIsDue(t, c, "by hand", 400)
 	})
+}
+
+func TestNoOtherRequestDisplacesAKeptWithdrawal(t *testing.T) {
+	t.Parallel()
+	for _, amount := range []string{"777", "400"} {
+		eachCustomer(t, func(t *testing.T, c *keepertest.Cluster, u customer) {
+			second := keepertest.New(t, keepertest.Options{})
+			key := strings.TrimSpace(expectOn(t, c, u.command(), 0, "", u.with("init")...))
+			expectOn(t, second, creditCommand(), 0, "", "--id", "deposit", "--name", "golf", key, "100000")
+			for _, market := range []*keepertest.Cluster{c, second} {
+				expectOn(t, market, payoutsCommand(), 0, "", "delay", "1s")
+			}
+			expectLostAnswer(t, c, u.command(), u.with("withdraw", "400")...)
+			expectOn(t, c, debitCommand(), 0, "", "--id", "paid", "golf", "400", "--force")
+			for i := range 3 {
+				expectOn(t, second, u.command(), 0, "", u.with("withdraw", amount)...)
+				expectWithdrawal(t, second, amount)
+				expectOn(t, second, debitCommand(), 0, "", "--id", fmt.Sprint(i), "golf", amount, "--force")
+			}
+			expectOn(t, c, u.command(), 0, "", u.with("withdraw", "400")...)
+			expectWithdrawal(t, c, "0")
+
+			expectLostAnswer(t, c, u.command(), u.with("withdraw", "300")...)
+			expectOn(t, c, u.command(), 0, "", u.with("withdraw", "5")...)
+			c.Play()
+			expectOn(t, c, u.command(), exitUnavailable, "may have been carried out", u.with("withdraw", "300")...)
+			expectWithdrawal(t, c, "5")
+		})
+	}
+}
+
+func expectWithdrawal(t *testing.T, c *keepertest.Cluster, want string) {
+	t.Helper()
+	account, err := owner.Account(t.Context(), c.Client, "golf")
+	if asked := account.GetPayee().GetWithdrawal(); err != nil || fmt.Sprint(asked) != want {
+		t.Errorf("golf asks for %d, want %s (%v)", asked, want, err)
+	}
 }
