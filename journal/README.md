@@ -675,5 +675,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 109 | [A sound backup in a bucket could not be verified](bug-109k-verify-failed-on-a-sound-bucket.md) |
 | 108 | [Tests had been loosened](bug-108-loosened-tests.md) |
 | 110 | [Pages disagreed, and promises had become weaker](bug-110-docs-that-disagreed.md) |
+| new | [A draft skipped the checks of its command](bug-new-drafts-skipped-checks.md) |
 | 111 | [The leads of version 5's testers](bug-111-leads.md) |
 | all | [The testers of version 6, and what the fixes cost](testers-of-version-6.md) |

@@ -9,7 +9,9 @@ Model testers found these on real processes. Each test fails without its fix.
 | `draft send` took a debit's funds with two keepers of five down. | It skipped the check that `debit` makes. | Both make it. | `TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing` |
 | A credit or lease that the command had to retry was called made "already before". | The keepers' answer to the retry was printed. | "Before" now means before the command began. Two runs at once can both say "now", and the later adds that it counted once. `--json` still counts it under `repeated`, as the API does. | `TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne` |
 | `AssayKeysChanged` missed a new quota. | The checksum left it out. | It has it. | `TestANewQuotaChangesTheKeysChecksum` |
-| A pause that counted exited with 2, if its epoch settled before the answer. | The command asked for the next pause. | It first looks whether its own counted. A later run cannot know that, and is refused. | `TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused` |
-| A lease's repeat by name exited with 2 once an account had closed. | Only open accounts were looked up. | A repeat takes the name's last holder. It is still refused if the name has passed to another key. | `TestALeaseIsRepeatedByTheNameOfAClosedAccount` |
-| A drafted revocation of a mistyped key exited with 0. | The draft ended the command before its checks. | They run, and it exits with 1. | `TestADraftedRevocationDoubtsAKeyThatNeverHadAGrant` |
+| A pause that counted exited with 2, if its epoch settled before the answer. | The command asked for the next pause. | It first looks whether its own counted, and exits with 3 after three epochs. A later run cannot know that, and is refused. | `TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused` |
+| A lease's repeat by name exited with 2 once an account had closed. | Only open accounts were looked up. | A repeat that no longer matches reads the names in its epoch's export. After a refounding it takes keys. | `TestALeaseIsRepeatedByTheNameOfAClosedAccount`, `TestALeaseIsRepeatedByANameThatHasClosedOrPassedOn` |
+| A drafted revocation of a mistyped key exited with 0. | The draft ended the command before its checks. | They run, and it exits with 1. [So does `draft send`](bug-new-drafts-skipped-checks.md). | `TestADraftedRevocationDoubtsAKeyThatNeverHadAGrant` |
+| `params` foresaw a lock-out for a host that stakes its earnings, under a quarter of the cost. | Its capital went by its weight in the old units. | The weight is scaled as the score is. | `TestSmallerUnitsLockOutNoHostThatStakesItsEarnings` |
+| One row of 0 had a debit key's whole file refused, for lack of the right "name". | To the rules, such a row names an account. | For a key that may not name, the order lacks those rows, and a repeat matches either form. An order of nothing but zeros is still refused. | `TestAKeyThatMayOnlyDebitPassesOverRowsOfNothing` |
 | `keepers replace` never ended once an old epoch was lost everywhere. | The successor wanted every keeper's word on the loss, and did not hear the leaving one. | All live keepers suffice, if they are most of the others. A file that only the leaving keeper has must then come from its disk or a backup. | `TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost` |

@@ -134,8 +134,8 @@ func classRetireCommand(f *operating) *cobra.Command {
 		if hosts := protocol.Validators(now.GetEpoch(), o.Class); hosts > 0 && !retired && !*force {
 			return fmt.Errorf("the %d hosts of class %s would lose their weight; add --force if you mean it", hosts, o.Class)
 		}
-		// A repeat is sent too, since only its answer shows that the backup has the first. Rules 5 refuse it.
-		if err := o.RetireClass(cmd.Context()); err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		// A repeat is sent too, since only its answer shows that the backup has the first.
+		if err := o.RetireClass(cmd.Context()); err != nil {
 			return err
 		}
 		if retired && protocol.ClassParams(now.GetEpoch(), o.Class) == nil {

@@ -35,9 +35,8 @@ Any other, such as a change of keepers or relays, waits until the signed file is
   assay draft send fee.json`,
 	}
 	network := networkFlag(cmd)
-	cmd.AddCommand(signDraftCommand(network),
-		&cobra.Command{Use: "show FILE", Short: "Say what a draft does, and who has yet to sign it", Args: cobra.ExactArgs(1), RunE: network.showDraft},
-		&cobra.Command{Use: "send FILE...", Short: "Send a signed order, from one file or from each signer's copy", Args: cobra.MinimumNArgs(1), RunE: network.sendDraft})
+	cmd.AddCommand(signDraftCommand(network), sendDraftCommand(network),
+		&cobra.Command{Use: "show FILE", Short: "Say what a draft does, and who has yet to sign it", Args: cobra.ExactArgs(1), RunE: network.showDraft})
 	return cmd
 }
 
@@ -121,7 +120,15 @@ func agrees(cmd *cobra.Command) bool {
 	}
 }
 
-func (n *networkFile) sendDraft(cmd *cobra.Command, args []string) error {
+func sendDraftCommand(network *networkFile) *cobra.Command {
+	cmd := &cobra.Command{Use: "send FILE...", Short: "Send a signed order, from one file or from each signer's copy", Args: cobra.MinimumNArgs(1)}
+	var debitKeepers uint8
+	debitKeepersFlag(cmd, &debitKeepers)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return network.sendDraft(cmd, args, debitKeepers) }
+	return cmd
+}
+
+func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers uint8) error {
 	d, words, err := n.readDraft(args[0])
 	if err != nil {
 		return err
@@ -145,15 +152,13 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	signer := protocol.SigningKey(network.GetOperatorKey(), order.GetSigner())
-	c, err := n.connectWith(client.Options{Direct: protocol.HasBeenOperators(signer, network.GetOperatorKey(), network.GetSuccessions())})
+	direct := order.GetRecovery().GetTakeOver() || protocol.HasBeenOperators(signer, network.GetOperatorKey(), network.GetSuccessions())
+	c, err := n.connectWith(client.Options{Direct: direct, DebitKeepers: int(debitKeepers)})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if err := operator.CheckConfirmable(cmd.Context(), c, order); err != nil {
-		return safeToRepeat(err)
-	}
-	answer, err := c.PostOrder(cmd.Context(), &pb.PostOrderRequest{Order: order})
+	answer, err := operator.Operator{Client: c}.SendSigned(cmd.Context(), order)
 	if err != nil {
 		return safeToRepeat(err)
 	}

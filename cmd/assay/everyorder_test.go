@@ -146,6 +146,7 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	return map[string]func() *cobra.Command{
 		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
 		"release": releaseCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
+		"upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand,
 	}[args[0]](), args[1:]
 }
 
@@ -268,11 +269,13 @@ func (s *shop) stall(kind orderKind) (arrive func()) {
 	return arrive
 }
 
-// draftOf returns the signed draft of an operator's command, which it ends once that has written its draft.
-func (s *shop) draftOf(line string) string {
+func (s *shop) draftOf(line string) string { return s.draftBy(s.c.Layout.OperatorKey(), line) }
+
+// draftBy returns the signed draft of an operator's command, which it ends once that has written its draft.
+func (s *shop) draftBy(keyFile, line string) string {
 	path := filepath.Join(s.t.TempDir(), "draft.json")
 	cmd, args := s.parse(line)
-	cmd.SetArgs(append(args, "--network", s.c.Layout.Network(), "--operator-key", hex.EncodeToString(s.c.Operator.Public()), "--draft", path))
+	cmd.SetArgs(append(args, "--network", s.c.Layout.Network(), "--operator-key", s.do("keys new "+keyFile), "--draft", path))
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(io.Discard)
 	ctx, cancel := context.WithCancel(s.t.Context())
@@ -284,7 +287,7 @@ func (s *shop) draftOf(line string) string {
 	})
 	cancel()
 	drafting.Wait()
-	s.do("draft sign " + path + " --yes --key " + s.c.Layout.OperatorKey())
+	s.do("draft sign " + path + " --yes --key " + keyFile)
 	return path
 }
 

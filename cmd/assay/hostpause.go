@@ -31,7 +31,7 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 			return err
 		}
 		defer m.client.Close()
-		told, err := m.pause(cmd.Context(), *epochs, 0)
+		told, err := m.pause(cmd.Context(), *epochs)
 		if err != nil {
 			return safeToRepeat(err)
 		}
@@ -41,26 +41,35 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 	return cmd
 }
 
+// pauseTries is in how many epochs a pause is posted, if each settles before the answer.
+const pauseTries = 3
+
 // pause says which pause is then in force. It posts a repeat too, whose answer waits for the backup.
-// tried is the last epoch of the pause that this run has posted in an earlier epoch, if any.
-func (m *machine) pause(ctx context.Context, epochs, tried uint64) (string, error) {
-	const format = "The host is %spaused up to epoch %d. Its next pause can begin in epoch %d."
-	now, err := m.watch(ctx, 0)
-	if err != nil {
-		return "", err
+func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
+	nextAfter := func(until uint64) uint64 { return protocol.NextPause(until+1-epochs, until) }
+	describe := func(state string, until uint64) string {
+		return fmt.Sprintf("The host %s up to epoch %d. Its next pause can begin in epoch %d.", state, until, nextAfter(until))
 	}
-	open, absence := now.GetEpoch().GetNumber(), now.GetStanding().GetAccount().GetAbsence()
-	if 0 < tried && tried < open && protocol.NextPause(tried+1-epochs, tried) == absence.GetNextPause() {
-		return fmt.Sprintf(format, "", tried, absence.GetNextPause()), nil // it counted, and is over
+	var until uint64
+	for range pauseTries {
+		now, err := m.watch(ctx, 0)
+		if err != nil {
+			return "", err
+		}
+		open, absence := now.GetEpoch().GetNumber(), now.GetStanding().GetAccount().GetAbsence()
+		if until != 0 && until < open && nextAfter(until) == absence.GetNextPause() {
+			return describe("was paused", until), nil
+		}
+		state := "is paused"
+		until = open + epochs - 1
+		// A repeat may come in a later epoch than the pause that it asked for.
+		if was := absence.GetPausedUntil(); was >= open && nextAfter(was) == absence.GetNextPause() {
+			until, state = was, "is already paused"
+		}
+		_, err = m.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: m.signer.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: until})})
+		if pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
+			return describe(state, until), err
+		}
 	}
-	// A repeat may come in a later epoch than the pause that it asked for.
-	until, already := open+epochs-1, ""
-	if was := absence.GetPausedUntil(); was >= open && protocol.NextPause(was+1-epochs, was) == absence.GetNextPause() {
-		until, already = was, "already "
-	}
-	_, err = m.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: m.signer.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: until})})
-	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
-		return m.pause(ctx, epochs, until)
-	}
-	return fmt.Sprintf(format, already, until, protocol.NextPause(until+1-epochs, until)), err
+	return "", pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%d epochs have settled with no answer to the pause; see whether `assay status` shows a backup that lags", pauseTries)
 }

@@ -64,19 +64,7 @@ func revokeCommand(f *operating) *cobra.Command {
 				}
 				keys = append(keys, key)
 			}
-			unknown, err := o.Revoke(cmd.Context(), keys...)
-			if errors.Is(err, operator.ErrNotByGrant) {
-				return exitError{exitBadAnswer, err}
-			}
-			if err == nil {
-				for _, key := range keys {
-					printGrant(cmd, key.Public, nil)
-				}
-			}
-			if len(unknown) > 0 {
-				return exitError{exitBadAnswer, fmt.Errorf("key %x has no grant, and never had; `assay keys list` shows those that have", unknown[0].Public)}
-			}
-			return err
+			return grantTo(cmd, o, new(pb.Grant), keys)
 		}),
 	}
 }

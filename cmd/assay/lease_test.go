@@ -59,3 +59,28 @@ func TestAHostPausesOnceAndNeedsBothHooks(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaseIsRepeatedByANameThatHasClosedOrPassedOn(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	open := func(id, name string) {
+		expectOn(t, c, creditCommand(), 0, "", "--id", id, "--name", name, fmt.Sprintf("%x", c.NewHost(id).Public()), "5")
+	}
+	lease := func(code int, text string, hosts ...string) {
+		t.Helper()
+		expectOn(t, c, leaseCommand(), code, text, append(hosts, "--id", "job", "--epochs", "48")...)
+	}
+	open("first", "old")
+	c.Play()
+	open("second", "new")
+	lease(0, "3 leased", "old", "new", "host-0")
+	for _, name := range []string{"old", "new"} {
+		expectOn(t, c, debitCommand(), 0, "", "--id", name, name, "5")
+	}
+	c.Play()
+	lease(0, "already before", "old", "new", "host-0")
+	open("third", "old")
+	lease(0, "already before", "old", "new", "host-0")
+	lease(exitBadInput, "a different order", "old", "typo", "host-0")
+	lease(exitBadInput, "a different order", "old", "host-1", "host-0")
+}

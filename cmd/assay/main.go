@@ -66,8 +66,10 @@ func exitCode(err error) int {
 	if client.Retryable(err) {
 		return exitUnavailable
 	}
-	if errors.Is(err, operator.ErrPartlyDone) || errors.Is(err, operator.ErrNotFinal) {
-		return exitBadAnswer
+	for _, neitherDoneNorRefused := range []error{operator.ErrPartlyDone, operator.ErrNotFinal, operator.ErrNotByGrant, operator.ErrNeverGranted} {
+		if errors.Is(err, neitherDoneNorRefused) {
+			return exitBadAnswer
+		}
 	}
 	return exitBadInput
 }

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
@@ -178,6 +180,46 @@ func TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
 	c.Leader()
 	expectOn(t, c, draftCommand(), exitUnavailable, "debited nothing", "send", draft)
 	expectBalance(t, c, "host-0", before)
+	expectOn(t, c, draftCommand(), 0, "It is carried out", "send", draft, "--keepers", "3")
+}
+
+func TestADebitTakesNothingIfKeepersFailWhileItIsSigned(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	before, o := balanceOf(t, c, "host-0"), c.AsOperator().With(signing.Key{Public: c.Operator.Public()})
+	hasty, err := client.New(c.Network, client.Options{Patience: 5 * time.Second, Direct: true})
+	noError(t, err)
+	defer hasty.Close()
+	o.Client, o.Courier = hasty, func(_ context.Context, d *pb.Draft) error {
+		signing.Sign(d, c.Operator.Key)
+		c.Stop(4)
+		c.Stop(5)
+		c.Leader()
+		return nil
+	}
+	if _, err := o.Transfer(t.Context(), "a", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Debit); !client.Retryable(err) {
+		t.Errorf("the debit gives %v", err)
+	}
+	expectBalance(t, c, "host-0", before)
+}
+
+func TestAKeyThatMayOnlyDebitPassesOverRowsOfNothing(t *testing.T) {
+	t.Parallel()
+	c, receipt := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "paid")
+	keyFile, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "payments", key)
+	before, file := balanceOf(t, c, "host-1"), fileHolding(t, "name,amount\nhost-0,0\nhost-1,5\nhost-2,900000000000000\n")
+	payer, master := "--payments-key="+keyFile, "--operator-key="+c.Layout.OperatorKey()
+	for id, signers := range map[string][]string{"a": {payer, payer, master}, "b": {master, payer}} {
+		for _, signer := range signers {
+			expectOn(t, c, debitCommand(), 0, "", signer, "--id", id, "--csv", file, "--receipt", receipt+id)
+			said := expectOn(t, c, debitCommand(), exitBadAnswer, "1 of 3 rows are left out", signer, "--id", id, "--csv", file, "--json")
+			if !strings.Contains(strings.Join(strings.Fields(said), ""), `"short":[3]`) {
+				t.Errorf("the debit says %s", said)
+			}
+		}
+	}
+	expectBalance(t, c, "host-1", before-10)
 }
 
 // The courier delivers each order once it is signed, as a try whose answer is lost does.

@@ -44,7 +44,7 @@ func TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused(t *testing.T) {
 	var pausing sync.WaitGroup
 	defer pausing.Wait()
 	pausing.Go(func() {
-		if told, err := m.pause(t.Context(), 1, 0); err != nil || !strings.Contains(told, "up to epoch 1.") {
+		if told, err := m.pause(t.Context(), 1); err != nil || !strings.Contains(told, "up to epoch 1.") {
 			t.Errorf("it says %q (%v)", told, err)
 		}
 	})

@@ -57,7 +57,7 @@ lets it go on, though a leader that signs two histories could then have it paid 
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
 		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
 		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
-		cmd.Flags().Uint8Var(&f.debitKeepers, "keepers", 0, "wait for this `number` of keepers to have the debit (default: four of five, two of three)")
+		debitKeepersFlag(cmd, &f.debitKeepers)
 		cmd.MarkFlagsMutuallyExclusive("deposit", "earnings")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "payments-key")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")
@@ -92,6 +92,10 @@ lets it go on, though a leader that signs two histories could then have it paid 
 		return cmp.Or(err, reportShort(cmd, *id, rows, count, *receipt))
 	})
 	return cmd
+}
+
+func debitKeepersFlag(cmd *cobra.Command, count *uint8) {
+	cmd.Flags().Uint8Var(count, "keepers", 0, "wait for this `number` of keepers to have a debit (default: four of five, two of three)")
 }
 
 func describeCount(count operator.Transferred, verb string) string {

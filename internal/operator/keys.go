@@ -38,34 +38,35 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 // ErrNotByGrant means that a key has a power which no revocation ends.
 var ErrNotByGrant = errors.New("it is the operator's key or a recovery key, which only `assay keys replace` or `assay keys recovery` ends")
 
-// Revoke takes all rights from keys, and voids any grant to them that is on its way.
-// It returns those that never had a grant, and so may be mistyped. It does so also with signing.ErrDrafted.
-func (o Operator) Revoke(ctx context.Context, keys ...signing.Key) (unknown []signing.Key, _ error) {
-	now, err := o.settings(ctx)
-	if err == nil {
-		err = o.Grant(ctx, new(pb.Grant), keys...)
-	}
-	if err != nil && !errors.Is(err, signing.ErrDrafted) {
-		return nil, err
-	}
-	for _, key := range keys {
-		r := now.GetRecovery()
-		if o.With(key).IsOperatorBy(now.GetRoster().GetSuccessions()) || bytes.Equal(key.Public, r.GetKey().GetKey()) || bytes.Equal(key.Public, r.GetNext().GetKey()) {
-			return nil, fmt.Errorf("the keys have no grant now, but %x keeps its power: %w", key.Public, ErrNotByGrant)
+// ErrNeverGranted means that a revoked key may be mistyped.
+var ErrNeverGranted = errors.New("has no grant, and never had; `assay keys list` shows those that have")
+
+// checkRevoked fails if an order revokes a key, and that ends no power.
+func (o Operator) checkRevoked(ctx context.Context, before *pb.GetSettingsResponse, order *pb.Order) error {
+	var keys []signing.Key
+	for _, g := range order.GetGrants() {
+		if len(g.GetRights()) == 0 && order.PaymentsKey == nil {
+			keys = append(keys, signing.Key{Public: g.GetKey()})
 		}
 	}
-	unknown = withoutRights(keys, now.GetGrants(), now.GetPaymentsKey())
-	if len(unknown) == 0 {
-		return nil, err
+	for _, key := range keys {
+		r := before.GetRecovery()
+		if o.With(key).IsOperatorBy(before.GetRoster().GetSuccessions()) || bytes.Equal(key.Public, r.GetKey().GetKey()) || bytes.Equal(key.Public, r.GetNext().GetKey()) {
+			return fmt.Errorf("the keys have no grant now, but %x keeps its power: %w", key.Public, ErrNotByGrant)
+		}
 	}
-	_, unread := o.hasOrdered(ctx, func(past *pb.Order) bool {
+	unknown := withoutRights(keys, before.GetGrants(), before.GetPaymentsKey())
+	if len(unknown) == 0 {
+		return nil
+	}
+	allKnown, err := o.hasOrdered(ctx, func(past *pb.Order) bool {
 		unknown = withoutRights(unknown, past.GetGrants(), past.GetPaymentsKey())
 		return len(unknown) == 0
 	})
-	if unread != nil {
-		return nil, unread
+	if allKnown || err != nil {
+		return err
 	}
-	return unknown, err
+	return fmt.Errorf("key %x %w", unknown[0].Public, ErrNeverGranted)
 }
 
 func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) []signing.Key {
@@ -74,7 +75,7 @@ func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) [
 	})
 }
 
-// Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it.
+// Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it, and void any on its way.
 // It puts the default quota in terms that have none.
 func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Key) error {
 	now, err := o.settings(ctx)

@@ -18,31 +18,81 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 	if err != nil {
 		return false, err
 	}
+	order, err := o.leaseOrder(ctx, id, hosts, epochs)
+	if past := now.GetOrder(); past != nil && (pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND || err == nil && !hasContentOf(order, past)) {
+		order, err = o.repeatLease(ctx, past, hosts, epochs)
+	}
+	if err != nil {
+		return false, err
+	}
+	_, err = o.give(ctx, now, order)
+	return now.GetOrder() != nil, err
+}
+
+func (o Operator) leaseOrder(ctx context.Context, id string, hosts []string, epochs uint64) (*pb.Order, error) {
 	order := &pb.Order{Id: id}
 	for some := range slices.Chunk(hosts, protocol.MaxAccounts) {
 		accounts, err := o.identify(ctx, some)
-		if now.GetOrder() != nil && pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
-			accounts, err = o.lastHolders(ctx, some)
-		}
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		for _, a := range accounts {
 			order.Leases = append(order.Leases, &pb.Lease{Host: a.GetKey(), Epochs: epochs})
 		}
 	}
-	_, err = o.giveUnderID(ctx, now, order)
-	return now.GetOrder() != nil, err
+	return order, nil
 }
 
-// lastHolders is identify for accounts that may have closed. It suits only a repeat, which the keepers refuse if a key is wrong.
-func (o Operator) lastHolders(ctx context.Context, hosts []string) (accounts []*pb.Account, _ error) {
+// repeatLease returns the lease that was carried out, if the hosts stood for its keys then. Their accounts may have closed since.
+func (o Operator) repeatLease(ctx context.Context, past *pb.PastOrder, hosts []string, epochs uint64) (*pb.Order, error) {
+	keys, err := o.keysByNameIn(ctx, past.GetEpoch())
+	if err != nil {
+		return nil, errNeedsEpoch(past, err)
+	}
+	order := &pb.Order{Id: past.GetId()}
 	for _, host := range hosts {
-		statement, err := o.Client.ListStatement(ctx, &pb.ListStatementRequest{Host: host, PageSize: 1})
+		key, named := keys[host]
+		if !named {
+			key = keys[protocol.CanonicalHost(host)]
+		}
+		if given, isKey := protocol.ParseKey(protocol.CanonicalHost(host)); isKey && key == nil {
+			key = given[:]
+		}
+		order.Leases = append(order.Leases, &pb.Lease{Host: key, Epochs: epochs})
+	}
+	switch {
+	case hasContentOf(order, past):
+		return order, nil
+	case past.GetEpoch() == 0:
+		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "an order with the ID %q WAS carried out before this network was founded. "+
+			"If this repeats it, give each host by the key that it had", past.GetId())
+	}
+	return nil, errOtherOrder(past)
+}
+
+// keysByNameIn returns the names that accounts had in a settled epoch, and none for any other.
+func (o Operator) keysByNameIn(ctx context.Context, epoch uint64) (map[string][]byte, error) {
+	now, err := o.settings(ctx)
+	if err != nil || epoch == 0 || epoch >= now.GetEpoch().GetNumber() {
+		return nil, err
+	}
+	keys := map[string][]byte{}
+	for item, err := range o.Client.ExportWithoutOpenings(ctx, epoch) {
 		if err != nil {
 			return nil, err
 		}
-		accounts = append(accounts, &pb.Account{Key: statement.GetHost()})
+		for _, a := range slices.Concat(item.GetBefore().GetAccounts(), item.GetAfter().GetAccounts()) {
+			keys[a.GetName()] = a.GetKey()
+		}
+		// An account that opened and closed in the epoch is in neither checkpoint.
+		for _, command := range item.GetEntry().GetBatch().GetCommands() {
+			for _, t := range command.GetOrder().GetTransfers() {
+				if keys[t.GetName()] == nil {
+					keys[t.GetName()] = t.GetHost()
+				}
+			}
+		}
 	}
-	return accounts, nil
+	delete(keys, "")
+	return keys, nil
 }

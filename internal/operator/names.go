@@ -169,13 +169,21 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 	if named && past.GetEpoch() < now.GetEpoch().GetNumber() {
 		first, err := o.carriedOut(ctx, past)
 		if err != nil {
-			return fmt.Errorf("the order %q was carried out in epoch %d, which is needed to tell whom its names stood for: %w", past.GetId(), past.GetEpoch(), err)
+			return errNeedsEpoch(past, err)
 		}
 		if slices.EqualFunc(given, first.GetTransfers(), standsFor) && takeIfCarriedOut(order, first.GetTransfers(), past) {
 			return nil
 		}
 	}
-	return cmp.Or(unknown, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", past.GetId(), past.GetEpoch()))
+	return cmp.Or(unknown, errOtherOrder(past))
+}
+
+func errNeedsEpoch(past *pb.PastOrder, err error) error {
+	return fmt.Errorf("the order %q was carried out in epoch %d, which is needed to tell whom its names stood for: %w", past.GetId(), past.GetEpoch(), err)
+}
+
+func errOtherOrder(past *pb.PastOrder) error {
+	return pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", past.GetId(), past.GetEpoch())
 }
 
 // takeIfCarriedOut gives an order the transfers if it then has a past order's content. Before rules 4 no order had a list's hash.

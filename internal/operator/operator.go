@@ -4,8 +4,10 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 
 	"kestrelgrid.example/assay/client"
@@ -62,10 +64,14 @@ func (o Operator) settings(ctx context.Context) (*pb.GetSettingsResponse, error)
 
 // give signs an order and has it carried out. It is void if another order has set the same thing since now was read.
 func (o Operator) give(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order, others ...signing.Key) (*pb.PostOrderResponse, error) {
-	if err := o.Sign(ctx, others, o.paperOf(now, order)); err != nil {
+	err := o.Sign(ctx, others, o.paperOf(now, order))
+	if errors.Is(err, signing.ErrDrafted) {
+		return nil, cmp.Or(o.checkEffect(ctx, now, order), err)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return o.post(ctx, order)
+	return o.send(ctx, now, order)
 }
 
 // keep is for a command that finds what it wants in force. It voids any earlier order that would change that. Rules 5 cannot.
@@ -91,10 +97,6 @@ func (o Operator) paperOf(now *pb.GetSettingsResponse, order *pb.Order) *pb.Pape
 		paper.Replaced = now.GetNextParams()
 	}
 	return paper
-}
-
-func (o Operator) post(ctx context.Context, order *pb.Order) (*pb.PostOrderResponse, error) {
-	return o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 }
 
 // hasOrdered reports whether any order on the record fits. That is one keeper's word, and only tells a repeat from a typo.

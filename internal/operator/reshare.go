@@ -32,7 +32,7 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 	if err != nil {
 		return nil, err
 	}
-	if _, err := o.post(ctx, proposal.order); err != nil {
+	if _, err := o.send(ctx, now, proposal.order); err != nil {
 		return nil, err
 	}
 	change, failure := o.reshare(ctx, now, proposal)
@@ -49,7 +49,7 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 			return nil, err
 		}
 	}
-	_, err = o.post(ctx, change.order)
+	_, err = o.send(ctx, now, change.order)
 	return change.order.GetRoster(), err
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -171,7 +173,10 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 	// Short of funds, a host claims less. It counts as locked out once that is under half of its work.
 	// It makes no claim that earns less than the fee.
 	least := min(max(score/2, p.GetMinScore(), protocol.FirstScore(func(s uint64) bool { return f.earned(s, p) >= p.GetFee() })), score)
-	stake, funds := protocol.Stake(p, least), protocol.Capital(p, a)
+	// The earnings that it stakes go by its weight, which is converted to the new units.
+	converted := proto.CloneOf(a)
+	converted.Weight = speed{a.GetWeight(), f.weightUnits}.scaledTo(p)
+	stake, funds := protocol.Stake(p, least), protocol.Capital(p, converted)
 	switch {
 	case p.GetTrial():
 		return "would earn nothing in a trial, and lose its weight"
@@ -181,7 +186,7 @@ func (f forecast) cause(a *pb.Account, p *pb.Params) string {
 		return fmt.Sprintf("would pay a fee of %d to earn about %d", p.GetFee(), f.reward(a, p))
 	case funds < stake:
 		return fmt.Sprintf("would need %d for fee and bond, and has about %d", protocol.Stake(p, score), funds)
-	case protocol.Capital(p, bonded(a, protocol.Bond(p, least))) < stake:
+	case protocol.Capital(p, bonded(converted, protocol.Bond(p, least))) < stake:
 		return fmt.Sprintf("would need %d for a fee and two bonds, and has about %d", protocol.Stake(p, score)+protocol.Bond(p, score), funds+a.GetBond())
 	}
 	return ""
@@ -203,18 +208,23 @@ func (f forecast) loses(a *pb.Account, p *pb.Params) bool {
 	return f.score(a, p) >= p.GetMinScore() && p.GetFee() > f.reward(a, p)
 }
 
-// score scales a host's last score by the work phase's length and the cost. Nothing
-// is known of its speed at another puzzle, so there it is taken to reach the minimum.
+// score returns what a host is expected to score under p.
 func (f forecast) score(a *pb.Account, p *pb.Params) uint64 {
 	last, scored := f.byKey[string(a.GetKey())]
 	if !scored {
 		// An imported or fading weight may be lower than any real score.
 		last = speed{max(a.GetWeight(), f.weightUnits.GetMinScore()), f.weightUnits}
 	}
-	if p.GetPuzzle() != last.under.GetPuzzle() {
-		return min(max(last.score, p.GetMinScore()), puzzle.MaxScore)
+	return last.scaledTo(p)
+}
+
+// scaledTo scales a score by the work phase's length and the cost. Nothing
+// is known of a host's speed at another puzzle, so there it is taken to reach the minimum.
+func (s speed) scaledTo(p *pb.Params) uint64 {
+	if p.GetPuzzle() != s.under.GetPuzzle() {
+		return min(max(s.score, p.GetMinScore()), puzzle.MaxScore)
 	}
-	longer := float64(p.GetWorkMs()) / float64(last.under.GetWorkMs())
-	cheaper := float64(last.under.GetCost()) / float64(p.GetCost())
-	return uint64(min(float64(last.score)*longer*cheaper, puzzle.MaxScore))
+	longer := float64(p.GetWorkMs()) / float64(s.under.GetWorkMs())
+	cheaper := float64(s.under.GetCost()) / float64(p.GetCost())
+	return uint64(min(float64(s.score)*longer*cheaper, puzzle.MaxScore))
 }

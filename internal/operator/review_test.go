@@ -122,3 +122,12 @@ func TestAPoolThatMultipliesPayLooksLikeATypo(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallerUnitsLockOutNoHostThatStakesItsEarnings(t *testing.T) {
+	sound := protocol.DefaultParams()
+	earner := &pb.Account{Weight: 1_600_000, Balance: 1 << 40, Earnings: 1 << 40}
+	proposed := changed(func(p *pb.Params) { p.Cost, p.BondPerUnit = p.GetCost()/4, p.GetBondPerUnit()/4 })
+	if r := review(settings(sound, sound, sound), []*pb.Account{earner}, measured{}, proposed); len(r.Lockouts) > 0 {
+		t.Errorf("the host %s", r.Lockouts[0].Cause)
+	}
+}

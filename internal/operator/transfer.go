@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -53,6 +52,8 @@ type part struct {
 	now *pb.GetSettingsResponse
 	// mayWait is set if its rows are left out when they are over the key's limit.
 	mayWait bool
+	// numbers has the place of each of the order's rows in the file. They count from 1.
+	numbers []int
 }
 
 // Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and the same ones
@@ -64,22 +65,6 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 		return Transferred{}, err
 	}
 	return o.giveParts(ctx, parts)
-}
-
-// ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
-var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
-
-// giveUnderID is give for an order whose ID the user has chosen.
-func (o Operator) giveUnderID(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
-	answer, refusal := o.give(ctx, now, order)
-	if pb.ReasonOf(refusal) != pb.Reason_REASON_WRONG_KEY {
-		return answer, refusal
-	}
-	after, err := o.settings(ctx)
-	if rights := protocol.RightsFor(order); err != nil || o.checkRights(now, rights...) != nil || o.checkRights(after, rights...) != nil {
-		return nil, fmt.Errorf("%w\n%w", refusal, ErrNotFinal)
-	}
-	return nil, refusal
 }
 
 func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amount, direction Direction) (parts []part, _ error) {
@@ -98,12 +83,12 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 		// Keepers of version 4 check machines' names only if they are asked to.
 		order.NamesMachines = direction == Credit
-		now, err := o.lookUp(ctx, order, seriesID{given: id, before: before}, direction)
-		if err != nil {
+		p := part{order: order, mayWait: direction == DebitDue, numbers: rowNumbers(before, len(some))}
+		if err := o.lookUpPart(ctx, &p, seriesID{given: id, before: before}, direction); err != nil {
 			return nil, err
 		}
-		parts = append(parts, part{order, now, direction == DebitDue})
-		if now.GetOrder() != nil {
+		parts = append(parts, p)
+		if p.now.GetOrder() != nil {
 			continue
 		}
 		overtaken, err := o.findHosts(ctx, order, before == 0)
@@ -111,7 +96,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 			return o.makeParts(ctx, id, rows, direction)
 		}
 		if err == nil {
-			err = o.refuseSlips(ctx, order, now.GetEpoch())
+			err = o.refuseSlips(ctx, order, p.now.GetEpoch())
 		}
 		if isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
@@ -129,6 +114,33 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 	}
 	return parts, nil
+}
+
+func rowNumbers(before, count int) (numbers []int) {
+	for i := range count {
+		numbers = append(numbers, before+i+1)
+	}
+	return numbers
+}
+
+// lookUpPart is lookUp for a part. To the rules a debit of 0 names an account, so it drops those for a key that may not,
+// and in a repeat of such a key's order.
+func (o Operator) lookUpPart(ctx context.Context, p *part, id seriesID, direction Direction) (err error) {
+	var debits []*pb.Transfer
+	var numbers []int
+	for i, t := range p.order.GetTransfers() {
+		if t.GetDebit() > 0 {
+			debits, numbers = append(debits, t), append(numbers, p.numbers[i])
+		}
+	}
+	p.now, err = o.lookUp(ctx, p.order, id, direction)
+	mayNotName := err == nil && p.now.GetOrder() == nil && o.checkRights(p.now, pb.Right_RIGHT_NAME) != nil
+	differs := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT || pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+	if len(debits) > 0 && len(debits) < len(p.numbers) && (mayNotName || differs) {
+		p.order.Transfers, p.numbers = debits, numbers
+		p.now, err = o.lookUp(ctx, p.order, id, direction)
+	}
+	return err
 }
 
 // countDone returns how many of the first parts are carried out.
@@ -155,7 +167,7 @@ func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ e
 	if err != nil {
 		return false, err
 	}
-	_, err = o.giveUnderID(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
+	_, err = o.give(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
 	if !slices.Contains([]pb.Reason{pb.Reason_REASON_UNFUNDED, pb.Reason_REASON_LIMIT, pb.Reason_REASON_CONFLICT}, pb.ReasonOf(err)) {
 		return false, err
 	}
@@ -163,24 +175,22 @@ func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ e
 	return now.GetOrder() != nil, err
 }
 
+// impossibleAmount fits no balance.
+const impossibleAmount = math.MaxUint64
+
 // impossibleOrder returns one that no balance allows, of a kind that a grant does. Only a usable key can be credited.
 func impossibleOrder(id string, grant *pb.Grant, usableKey []byte) *pb.Order {
 	if grant == nil || slices.Contains(grant.GetRights(), pb.Right_RIGHT_DEBIT) {
-		return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: make([]byte, len(protocol.Key{})), Debit: math.MaxUint64}}}
+		return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: make([]byte, len(protocol.Key{})), Debit: impossibleAmount}}}
 	}
 	earnings := !slices.Contains(grant.GetRights(), pb.Right_RIGHT_DEPOSIT)
-	return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: usableKey, Credit: math.MaxUint64}}, Earnings: earnings}
+	return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: usableKey, Credit: impossibleAmount}}, Earnings: earnings}
 }
 
 func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
 	count := Transferred{Short: []int{}}
-	if done := countDone(parts); done < len(parts) {
-		if err := CheckConfirmable(ctx, o.Client, parts[done].order); err != nil {
-			return count, err
-		}
-	}
 	for i, p := range parts {
-		answer, err := o.giveUnderID(ctx, p.now, p.order)
+		answer, err := o.give(ctx, p.now, p.order)
 		if pb.ReasonOf(err) == pb.Reason_REASON_LIMIT && p.mayWait && p.order.GetSkipShort() {
 			answer, err = o.leaveForLater(ctx, p.order)
 		}
@@ -191,20 +201,12 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 			return count, err
 		}
 		before := count.Repeated
-		count.add(p.order.GetTransfers(), answer)
+		count.add(p.order.GetTransfers(), p.numbers, answer)
 		if p.now.GetOrder() == nil {
 			count.Meanwhile += count.Repeated - before
 		}
 	}
 	return count, nil
-}
-
-// CheckConfirmable must pass before an order is sent. It fails for a debit that would take the funds and not be confirmed.
-func CheckConfirmable(ctx context.Context, c *client.Client, order *pb.Order) error {
-	if err := c.CheckDebitKeepers(ctx, order); err != nil {
-		return fmt.Errorf("this run has debited nothing, as too few keepers could confirm it; start the others, or give `assay debit` a lower --keepers: %w", err)
-	}
-	return nil
 }
 
 // ErrPartlyDone means that a file's first parts are carried out, and a later one may not be.
@@ -227,7 +229,7 @@ func (o Operator) leaveForLater(ctx context.Context, refused *pb.Order) (*pb.Pos
 	}
 	answer, err := o.give(ctx, now, order)
 	if pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT {
-		return o.post(ctx, refused) // another run may have come first, and this tells which rows it took
+		return o.send(ctx, now, refused) // another run may have come first, and this tells which rows it took
 	}
 	return answer, err
 }
@@ -250,7 +252,7 @@ func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []weights.Amou
 		row.Earnings = order.GetEarnings()
 		rows = append(rows, row)
 	}
-	count.add(order.GetTransfers(), answer)
+	count.add(order.GetTransfers(), rowNumbers(0, len(rows)), answer)
 	return rows, count
 }
 
@@ -259,10 +261,10 @@ func amountOf(t *pb.Transfer) weights.Amount {
 }
 
 // add counts the rows of the next order.
-func (t *Transferred) add(part []*pb.Transfer, answer *pb.PostOrderResponse) {
+func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse) {
 	for i, row := range part {
 		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
-			t.Short = append(t.Short, len(t.Carried)+len(t.Short)+1)
+			t.Short = append(t.Short, numbers[i])
 			continue
 		}
 		t.Carried = append(t.Carried, amountOf(row))

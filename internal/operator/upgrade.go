@@ -179,9 +179,25 @@ func (o Operator) CancelUpgrade(ctx context.Context) (uint32, error) {
 	}
 	rules := protocol.RulesOf(now.GetEpoch())
 	_, err = o.give(ctx, now.GetSettingsResponse, &pb.Order{Upgrade: &pb.Upgrade{Version: rules, Epoch: now.GetEpoch().GetNumber() + 1}})
-	if err == nil && rules >= protocol.Version && now.GetEpoch().GetUpgradeEpoch() == 0 {
-		// A script that takes this for success would go on to put back a release that cannot run.
-		err = fmt.Errorf("rules %d are in force and no later ones are ordered, so there is nothing to cancel: no release that lacks them can run", rules)
-	}
 	return rules, err
+}
+
+// checkCancelled fails for a cancellation that had nothing to cancel. A script would go on to put back a release that cannot run.
+func (o Operator) checkCancelled(ctx context.Context, before *pb.GetSettingsResponse, order *pb.Order) error {
+	signedIn := before.GetEpoch()
+	if protocol.RulesOf(signedIn) < protocol.Version || signedIn.GetUpgradeEpoch() != 0 {
+		return nil
+	}
+	if signedIn.GetNumber() != order.GetEpoch() {
+		then, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: order.GetEpoch()})
+		if err != nil {
+			return err
+		}
+		signedIn = then.GetEpoch()
+	}
+	if activates := order.GetUpgrade().GetVersion() > protocol.RulesOf(signedIn); activates {
+		return nil
+	}
+	return fmt.Errorf("rules %d are in force and no later ones are ordered, so there is nothing to cancel: no release that lacks them can run",
+		protocol.RulesOf(before.GetEpoch()))
 }

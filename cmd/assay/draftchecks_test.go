@@ -1,0 +1,27 @@
+package main
+
+import (
+	"sync"
+	"testing"
+)
+
+func TestASentDraftEndsAsItsCommandDoes(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	s.words["TYPO"] = s.do("keys recovery SECRET; keys new STRANGER")
+	for _, slip := range []struct {
+		command, key, text string
+		code               int
+	}{
+		{"keys revoke TYPO", s.c.Layout.OperatorKey(), "never had", exitBadAnswer},
+		{"keys revoke PUBLIC", s.c.Layout.OperatorKey(), "keeps its power", exitBadAnswer},
+		{"upgrade cancel", s.c.Layout.OperatorKey(), "nothing to cancel", exitBadInput},
+		{"credit --id x golf 5", "STRANGER", "may still count", exitBadAnswer},
+		{"lease --id y golf --epochs 5", "STRANGER", "may still count", exitBadAnswer},
+	} {
+		for _, line := range []string{"draft send " + s.draftBy(slip.key, slip.command), slip.command + " --operator-key " + slip.key} {
+			cmd, args := s.parse(line)
+			expectOn(t, s.c, cmd, slip.code, slip.text, args...)
+		}
+	}
+}

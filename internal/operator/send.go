@@ -1,0 +1,71 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/operator/signing"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// A command that writes a draft ends before its order is signed. So every check that follows the signing belongs in send,
+// which orders pass whether their key is at hand or not.
+
+// ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
+var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
+
+// SendSigned has an order from a draft carried out. It needs no key.
+func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (_ *pb.PostOrderResponse, err error) {
+	o = o.With(signing.Key{Public: protocol.SigningKey(o.Client.Network().GetOperatorKey(), order.GetSigner())})
+	if order.GetRecovery().GetTakeOver() {
+		o.Client = o.Client.OfTheFile()
+	}
+	var now *pb.GetSettingsResponse
+	if order.HoldEpoch != nil {
+		now, err = o.Client.GetSettingsForHold(ctx)
+	} else {
+		now, err = o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.send(ctx, now, order)
+}
+
+// send posts a signed order, and judges the answer. now is the record from before.
+func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
+	if now.GetOrder() == nil && protocol.Moved(order, nil) != impossibleAmount {
+		if err := o.Client.CheckDebitKeepers(ctx, order); err != nil {
+			return nil, fmt.Errorf("this try has debited nothing, as too few keepers could confirm it; start the others, or give a lower --keepers: %w", err)
+		}
+	}
+	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
+	switch reason := pb.ReasonOf(err); {
+	case reason == pb.Reason_REASON_WRONG_KEY && len(order.GetTransfers())+len(order.GetLeases()) > 0:
+		return nil, o.markIfNotFinal(ctx, now, order, err)
+	case reason == pb.Reason_REASON_NOT_FOUND && order.GetRetireClass(): // so rules 5 answer a repeat
+		return &pb.PostOrderResponse{Repeated: true}, nil
+	case err != nil:
+		return nil, err
+	}
+	return answer, o.checkEffect(ctx, now, order)
+}
+
+// checkEffect fails for an order that the keepers take, though it does not do what its giver must expect.
+func (o Operator) checkEffect(ctx context.Context, before *pb.GetSettingsResponse, order *pb.Order) error {
+	if order.GetUpgrade() != nil {
+		return o.checkCancelled(ctx, before, order)
+	}
+	return o.checkRevoked(ctx, before, order)
+}
+
+// markIfNotFinal is for the refusal of an order whose ID the user has chosen.
+func (o Operator) markIfNotFinal(ctx context.Context, before *pb.GetSettingsResponse, order *pb.Order, refusal error) error {
+	after, err := o.settings(ctx)
+	if rights := protocol.RightsFor(order); err != nil || o.checkRights(before, rights...) != nil || o.checkRights(after, rights...) != nil {
+		return fmt.Errorf("%w\n%w", refusal, ErrNotFinal)
+	}
+	return refusal
+}
