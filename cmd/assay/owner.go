@@ -174,11 +174,9 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 		if beside == nil || *draftFor != "" {
 			return give(func(proto.Message) error { return nil })
 		}
-		account := signer.Public()
-		if f.owner != "" {
-			if account, err = owner.KeyOf(cmd.Context(), c, f.owner); err != nil {
-				return err
-			}
+		account, err := f.firstKey(cmd.Context(), c, signer)
+		if err != nil {
+			return err
 		}
 		words := append([]string{hex.EncodeToString(account)}, withOwnFlags(cmd, args)...)
 		request, earlier := pending{beside(args), words, signer.Network}, new(pb.OwnerOrder)
@@ -187,6 +185,14 @@ func (f *ownerFlags) giveOrderOnce(cmd *cobra.Command, draft draft, beside func(
 			func() error { return give(request.keep) })
 	}
 	return cmd
+}
+
+// firstKey returns that of the owner whom a key signs for.
+func (f *ownerFlags) firstKey(ctx context.Context, c *client.Client, signer protocol.Signer) ([]byte, error) {
+	if f.owner == "" {
+		return signer.Public(), nil
+	}
+	return owner.KeyOf(ctx, c, f.owner)
 }
 
 // alreadyDone is a draft's answer if the record has what its command asks for.
