@@ -11,3 +11,13 @@
 **Cost.** Where the free space is unknown, as outside Linux, or a quota that the volume does not report is lower, a refill can still fill the disk. So can a run of epochs that are far larger than all before, if they pass the reserve.
 
 **Tests.** `TestARefillWithRoomEndsThoughItsBucketIsDown`. `TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp` keeps its limits, and its disk now reports the room that it had only assumed.
+
+## A store that hangs
+
+**Found by** a model tester. Two keepers of five had missed more than `--keep-epochs`, and a third restarted. With all five up, the record was down for 28 to 96 s.
+
+**Cause.** The refill still tried each move once, and asked its own prefix first for epochs that could not be there. Each election began it anew.
+
+**Fix.** It moves nothing until its backlog has taken half of the room. A keeper that has served epochs asks its prefix last. `TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp` fails without the fix.
+
+**Cost, and what is left.** A refill uses more of the disk, until the mover has caught up. One with little room or an empty disk still waits for a hung store at each try.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -33,6 +34,8 @@ type backlog struct {
 	retryAt time.Time
 	// largest is the size of the largest epoch that was copied.
 	largest uint64
+	// cramped is set once the room is no longer ample.
+	cramped atomic.Bool
 
 	claiming singleflight.Group
 	// claimed belongs to the one call in claiming.
@@ -69,6 +72,7 @@ func (b *backlog) reserve(volume, epoch uint64) uint64 {
 }
 
 // moveFilled keeps a refill from needing room for the whole archive. It waits for the bucket only while the disk is short.
+// With ample room it does not even call it, since a store that hangs would hold up a keeper that the quorum may need.
 // The mover takes the epochs that are left at the end.
 func (m *Mender) moveFilled(ctx context.Context, from *donors, filled uint64) error {
 	if m.Shelf == nil {
@@ -80,7 +84,7 @@ func (m *Mender) moveFilled(ctx context.Context, from *donors, filled uint64) er
 	} else if !short {
 		return nil
 	}
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !m.hasAmpleRoom(from.toMove) {
 		number, waiting := from.toMove.take()
 		switch {
 		case number > 0:
@@ -92,6 +96,22 @@ func (m *Mender) moveFilled(ctx context.Context, from *donors, filled uint64) er
 		}
 	}
 	return ctx.Err()
+}
+
+// hasAmpleRoom reports whether the backlog has never taken half of the room that it may. It is false for a volume that does not tell.
+func (m *Mender) hasAmpleRoom(b *backlog) bool {
+	space, err := m.Shelf.Space()
+	if err != nil || space.Free <= b.reserve(space.Size, 0)+b.size() {
+		b.cramped.Store(true)
+	}
+	return !b.cramped.Load()
+}
+
+// size returns the most that the epochs can take.
+func (b *backlog) size() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return uint64(len(b.epochs)) * b.largest
 }
 
 // isShort is false for a volume that does not tell its size.

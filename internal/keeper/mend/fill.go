@@ -31,6 +31,9 @@ func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoin
 	others := slices.DeleteFunc(live, func(id uint64) bool { return id == sender })
 	from := &donors{ids: slices.Concat([]uint64{sender}, others), snapshot: snapshot, firstKept: m.FirstKept(snapshot), toMove: newBacklog()}
 	served, last := m.Core.LastArchived().GetEpoch()-1, snapshot.GetEpoch()-1
+	if served > 0 {
+		from.demote(ownBucket) // nobody has put the epochs there that this keeper missed
+	}
 	if err := m.copyMissing(ctx, from, served+1, last); err != nil {
 		return err
 	}

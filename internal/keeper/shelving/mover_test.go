@@ -277,6 +277,22 @@ type measured struct {
 
 func (m measured) Space() (disk.Space, error) { return m.space(), nil }
 
+func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
+	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		for _, f := range archive.KeptFilesOf(1) {
+			get(0, disk.WriteFile(k.disk, f.Name(), a.file(f)))
+		}
+		k.end = get(a.keepers[1].store.End(1))
+		k.Shelf.FS = measured{k.disk, func() disk.Space { return disk.Space{Size: 1 << 40, Free: 5 << 30} }}
+		k.server.Fail(buckettest.Hung)
+		start := time.Now()
+		if err := k.Mender.Fill(t.Context(), 2, a.end); err != nil || time.Since(start) > 0 {
+			t.Errorf("after %v of virtual time it gives %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestARefillWithRoomEndsThoughItsBucketIsDown(t *testing.T) {
 	withHistory(t, 90, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
