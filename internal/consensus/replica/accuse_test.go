@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -65,4 +66,27 @@ func TestAKeeperFollowsAgainOnceItsComplaintIsAlone(t *testing.T) {
 	c.start(5)
 	c.divert = nil
 	c.commit(4)
+}
+
+func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
+	t.Parallel()
+	c := running(t, 5)
+	c.partition([]uint64{4, 5})
+	for _, skewMs := range []int64{3_600_000, 0} {
+		for _, id := range c.ids[:3] {
+			c.keepers[id].skewMs = skewMs
+		}
+		c.run(5 * time.Second)
+		c.commit(1)
+	}
+	c.sides = nil
+	c.stop(2, 3)
+	c.keepProposing(20*time.Second, 1, 4, 5)
+	c.expectNoAccusation()
+	if waiting := c.keepers[4].Status().Waiting; !strings.Contains(waiting, "stamps are ahead") {
+		t.Errorf("keeper 4 waits for: %s", waiting)
+	}
+	c.start(2)
+	c.commit(4)
+	c.expectNoAccusation()
 }

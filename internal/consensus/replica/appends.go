@@ -29,6 +29,11 @@ func (n *Node) stepAppend(a Message, filled int) {
 	if a.signed != f.head && !n.verify(topicHead, f.leadership, a.signed) {
 		return
 	}
+	timely := n.countTimely(marks)
+	if timely == 0 && len(marks) > 0 {
+		return // an answer would have the leader repeat it at once
+	}
+	filled = min(filled, timely)
 	m.Entries = m.GetEntries()[:filled]
 	if !n.takeEntries(a, marks[:filled]) {
 		return

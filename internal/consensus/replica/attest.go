@@ -11,8 +11,13 @@ import (
 // A roster does not show that its newcomer ever got a vote. So each keeper signs who votes whenever that changes, and
 // the others store that, since the signer may be down when it is needed. A leader shows these attestations to a keeper
 // that has missed the change, which believes any that is not the leader's own. See journal/bug-90b-a-missed-removal.md.
+//
+// An attestation also shows how far the log is committed, so a keeper that catches up can tell a backlog from a leader's junk.
 
-// attestation is a keeper's signed word of who votes, from a committed entry onwards.
+// attestBytes is how much of the log a keeper applies before it attests again.
+const attestBytes = 1 << 20
+
+// attestation is a keeper's signed word that it has applied an entry, and of who voted then.
 type attestation struct {
 	signed
 	voters []uint64 // sorted
@@ -36,12 +41,24 @@ func (n *Node) lacksAttestation(of *link) bool {
 
 // attest signs this node's voters for some keepers.
 func (n *Node) attest(to ...*link) {
-	voters := n.sortedVoters()
+	voters, index := n.sortedVoters(), max(n.attestedIndex, n.members[len(n.members)-1].index)
 	for _, l := range to {
 		if l.attesting.asked && len(voters) > 0 {
-			own := n.sign(topicVoters, leadership{}, n.members[len(n.members)-1].index, votersHash(voters))
+			own := n.sign(topicVoters, leadership{}, index, votersHash(voters))
 			n.send(l.id, Message{kind: kindAttestation, attestation: &attestation{own, voters}})
 		}
+	}
+}
+
+// attestApplied tells all keepers how far this one has applied the log.
+func (n *Node) attestApplied() {
+	n.attestedIndex, n.unattestedBytes = n.applied, 0
+	n.attest(n.links...)
+}
+
+func (n *Node) tickAttesting() {
+	if n.unattestedBytes >= attestBytes {
+		n.attestApplied()
 	}
 }
 
@@ -84,7 +101,16 @@ func (n *Node) isMajorityOf(roster []uint64, leader uint64, has func(id uint64) 
 			return a.keeper != leader && (n.isVoter(a.keeper) || slices.Contains(roster, a.keeper)) && slices.Contains(a.voters, id)
 		})
 	}
-	return most(roster, func(id uint64) bool { return has(id) && (n.isVoter(id) || isAttested(id)) })
+	counted := slices.DeleteFunc(slices.Clone(roster), func(id uint64) bool { return !has(id) || !n.isVoter(id) && !isAttested(id) })
+	// The rest may have missed a promotion, and be a majority of the voters before it. It takes two of them to lead and to second.
+	mayLag := slices.DeleteFunc(slices.Clone(n.voters()), func(id uint64) bool { return has(id) || n.hasAttestedAll(id, counted) })
+	return 2*len(counted) > len(roster) && len(mayLag) < 2
+}
+
+func (n *Node) hasAttestedAll(keeper uint64, voters []uint64) bool {
+	return slices.ContainsFunc(n.attestations, func(a *attestation) bool {
+		return a.keeper == keeper && len(union(a.voters, voters)) == len(a.voters)
+	})
 }
 
 // isAttestedQuorum reports whether some keepers are most of the voters after a change that this one has missed.

@@ -89,17 +89,19 @@ func (n *Node) acceptStamps(previous int64, entries []*pb.Entry) bool {
 		latest = stamp
 	}
 	if latest > previous && !n.isBelievable(latest) { // guard: stamp-ahead
-		return n.refuse("its stamps are ahead of the keepers' clocks")
+		return n.refuseUnconfirmed("its stamps are ahead of the keepers' clocks")
 	}
 	if latest > previous {
-		n.refusingTick, f.conduct.refusal = 0, grievance{}
+		n.refusingTick, f.conduct.refusal, f.conduct.doubt = 0, grievance{}, ""
 	}
 	return true
 }
 
-// reportedCommitted reports whether a keeper other than the leader says that it has committed an index.
+// reportedCommitted reports whether a keeper other than the leader has said that it has committed an index, in a beat or an attestation.
 func (n *Node) reportedCommitted(index uint64) bool {
-	return slices.ContainsFunc(n.links, func(l *link) bool { return l.id != n.following.leader && l.report.commit.index >= index })
+	leader := n.following.leader
+	return slices.ContainsFunc(n.links, func(l *link) bool { return l.id != leader && l.report.commit.index >= index }) ||
+		slices.ContainsFunc(n.attestations, func(a *attestation) bool { return a.keeper != leader && a.index >= index })
 }
 
 // isBelievable reports whether record time can have reached a stamp.
@@ -114,8 +116,7 @@ func (n *Node) isBelievable(stamp int64) bool {
 	}
 	// A keeper that has restarted may have forgotten the fast clocks by which the leader's last entries were stamped.
 	// It takes those entries in the end, if the record cannot go on without that leader.
-	isLeader := func(l *link) bool { return l.id == n.following.leader }
-	if n.self.standing == current || n.refusingTick == 0 || n.ticks-n.refusingTick < trustLogTicks || n.quorumLiveBut(isLeader) {
+	if n.self.standing == current || n.refusingTick == 0 || n.ticks-n.refusingTick < trustLogTicks || !n.needsLeader() {
 		return false
 	}
 	n.cfg.Logger.Warn("taking stamps that are ahead of the clocks, as the record cannot go on without them", "seconds", (stamp-limit)/1000)

@@ -24,6 +24,8 @@ type mark struct {
 	term  uint64
 	stamp int64 // that of the last proposal up to here, or zero if that is not known
 	hash  digest
+	// lastChange is the index of the last change of voters up to here, and changeBefore that of the one before. They are zero in a snapshot.
+	lastChange, changeBefore uint64
 }
 
 func (m mark) isChained() bool { return m.hash != digest{} }
@@ -35,6 +37,9 @@ func (m mark) next(e *pb.Entry, payload digest) mark {
 	if isStamped(e) {
 		m.stamp = stampOfEntry(e)
 		prefix = frame(formatProposal, uint64(m.stamp), nil)
+	}
+	if changesVoters(e) {
+		m.lastChange, m.changeBefore = e.GetIndex(), m.lastChange
 	}
 	if _, begins := rejoinOf(e); begins || m.isChained() {
 		place := canon.New("log-entry").Bytes(m.hash[:]).Uint(e.GetIndex()).Uint(e.GetTerm())

@@ -22,7 +22,9 @@ const (
 type conduct struct {
 	// refusal is of its entries, and lag is of its stamps on this keeper's proposals.
 	refusal, lag grievance
-	offers       offers
+	// doubt is why it refuses entries that only absent keepers could bear out, or empty. That is no fault of the leader's.
+	doubt  string
+	offers offers
 	// droppedTicks counts those in which the leader was not in the roster.
 	droppedTicks int64
 	deposed      bool
@@ -46,11 +48,26 @@ func (g *grievance) hasLasted() bool { return g.lastTick-g.firstTick >= complain
 // refuse notes why the leader's entries are not taken, and returns false.
 func (n *Node) refuse(reason string) bool {
 	n.following.conduct.refusal.note(reason, n.ticks)
+	return false
+}
+
+// refuseUnconfirmed is refuse for entries that a second keeper's word would let pass.
+// While the leader is needed for a quorum, all who could give it may be down.
+func (n *Node) refuseUnconfirmed(reason string) bool {
 	if n.refusingTick == 0 {
 		n.refusingTick = n.ticks
 	}
-	return false
+	c := &n.following.conduct
+	if n.needsLeader() {
+		c.doubt = reason
+		return false
+	}
+	c.doubt = ""
+	return n.refuse(reason)
 }
+
+// awaitsSecondWord reports whether the record stands still because this node cannot check the leader's entries.
+func (n *Node) awaitsSecondWord() bool { return n.following.conduct.doubt != "" && n.needsLeader() }
 
 // complaint says why this node wants the leader that it follows deposed, if it does.
 func (n *Node) complaint() string {

@@ -96,6 +96,9 @@ func (n *Node) tickElection() {
 		e.suspect = n.leader
 		n.forgetLeader()
 	}
+	if n.leader == raft.None {
+		n.commitEarlierChange()
+	}
 	if !n.mayCampaign() {
 		if n.leader == raft.None {
 			e.idle = min(e.idle, electionTicks-hurryTicks)
@@ -116,10 +119,15 @@ func (n *Node) mayCampaign() bool { // guard: may-campaign
 	// that is a whole epoch.
 	replaying := n.self.standing < current && n.applied < n.hard.GetCommit()
 	return n.leader == raft.None && n.self.standing > wiped && !replaying && n.isVoter(n.cfg.ID) &&
-		!n.storesVote(n.self) && n.quorumLiveBut(n.storesVote)
+		!n.mayBeTwoChangesBehind() && !n.storesVote(n.self) && n.quorumLiveBut(n.storesVote)
 }
 
 func (n *Node) quorumLive() bool { return n.quorumLiveBut(func(*link) bool { return false }) }
+
+// needsLeader reports whether the live keepers are no quorum without the one that this node follows.
+func (n *Node) needsLeader() bool {
+	return !n.quorumLiveBut(func(l *link) bool { return l.id == n.following.leader })
+}
 
 func (n *Node) quorumLiveBut(leftOut func(*link) bool) bool {
 	return n.quorate(func(l *link) standing {

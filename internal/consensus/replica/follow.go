@@ -36,11 +36,18 @@ func (n *Node) isQuorum(leader uint64, has func(id uint64) bool) bool {
 	if n.self.standing == wiped && n.possibleSources() <= 1 {
 		return true
 	}
-	if most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) ||
-		n.self.standing < current && most(n.cfg.Members, has) {
+	if most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) || n.isConfiguredQuorum(leader, has) {
 		return true
 	}
 	return n.isAttestedQuorum(leader, has) || n.isLaterQuorum(leader, has) // guard: missed-change
+}
+
+// isConfiguredQuorum counts by the keepers that are named outside the data folder. An empty disk is part of no quorum.
+func (n *Node) isConfiguredQuorum(leader uint64, has func(id uint64) bool) bool {
+	if n.self.standing == wiped {
+		return most(n.cfg.Members, func(id uint64) bool { return id != n.cfg.ID && has(id) })
+	}
+	return n.self.standing < current && n.isMajorityOf(n.cfg.Members, leader, has)
 }
 
 // isLaterQuorum counts by changes of keepers that this one has missed. The operator's signature does not show that the last of

@@ -94,10 +94,11 @@ func (n *Node) applyMembers(b Batch) {
 	// Earlier releases carried out every change.
 	if at.isChained() && !n.leadsTowards(*b.wanted, kind, id) { // guard: roster-names-members
 		n.cfg.Logger.Warn("skipped a change of keepers that the roster does not call for", "change", kind, "of", id)
+		n.attestApplied()
 		return
 	}
 	n.addMembership(b.lastIndex(), n.raft.ApplyConfChange(memberChange(kind, id)))
-	n.attest(n.links...)
+	n.attestApplied()
 	// This commit index must be durable. Without it, a restart would wait for keepers that have been switched off.
 	n.queueWrite(Write{promise: true})
 	n.cfg.Logger.Info("the keepers changed", "members", n.voters(), "joining", n.learners())
@@ -186,8 +187,7 @@ func (n *Node) steer(wanted Members) {
 	}
 }
 
-// lastChangeIsKnown reports whether most voters have committed the last change. A follower commits only on proof, so holding
-// the next change would not tell it. Keepers that were two changes behind could then make a majority of their own.
+// lastChangeIsKnown reports whether most voters have committed the last change. The rest take the next only on the word of one of them.
 func (n *Node) lastChangeIsKnown() bool {
 	last := n.members[len(n.members)-1].index
 	return most(n.voters(), func(id uint64) bool { return id == n.cfg.ID || n.link(id).report.commit.index >= last })

@@ -98,6 +98,9 @@ type Node struct {
 	storedChange uint64
 	// attestations has the latest of each other keeper, in the order in which they came.
 	attestations []*attestation
+	// attestedIndex is the last entry that this node has attested, and unattestedBytes have been applied since.
+	attestedIndex   uint64
+	unattestedBytes int
 	// roster has the voters that the Machine wants, as far as it has applied.
 	roster  []uint64
 	applied uint64
@@ -254,6 +257,7 @@ func (n *Node) Tick() {
 		n.haltIfForked()
 		n.fadeSlack()
 		n.tickCopies()
+		n.tickAttesting()
 		n.tickReads()
 	})
 }
@@ -356,6 +360,7 @@ func (n *Node) Applied(b Batch) {
 	n.input(func() {
 		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
 		n.refilled += usefulRefill * int64(*b.useful)
+		n.unattestedBytes += len(b.entry.GetData())
 		n.applyMembers(b)
 		for _, m := range b.local {
 			n.step(m)

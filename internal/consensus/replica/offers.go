@@ -56,6 +56,8 @@ type offered struct {
 	firstTick, triedTick, sentTick, lastTick int64
 	// index is where it is logged, or zero.
 	index uint64
+	// spreadingTick is when it was last logged here, and not yet on most keepers.
+	spreadingTick int64
 }
 
 // offer sends a follower's proposals on their way.
@@ -154,10 +156,13 @@ func (n *Node) tickOffers() {
 			delete(all.byHash, hash)
 		default:
 			oldestWaiting = min(oldestWaiting, o.firstTick)
+			if o.index != 0 && !n.mostHold(o.index) {
+				o.spreadingTick = n.ticks
+			}
 		}
 	}
 	// No leader can feign that a follower's links to most keepers are bad.
-	isLate := !n.reach.cutOff && n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks()
+	isLate := !n.reach.cutOff && !n.awaitsSecondWord() && n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks()
 	all.countLate(isLate)
 	all.passedOver = false
 	for _, o := range all.byHash {
@@ -166,6 +171,15 @@ func (n *Node) tickOffers() {
 	if all.passedOver {
 		all.accusesUntilTick = n.ticks + accuseTicks
 	}
+}
+
+// mostHold reports whether an entry has reached most voters, going by their beats. One that lacks a copy may hold less than its head.
+func (n *Node) mostHold(index uint64) bool {
+	f := &n.following
+	return most(n.voters(), func(id uint64) bool {
+		l := n.link(id)
+		return l == n.self || id == f.leader || l.report.follows == f.leadership && l.report.head.index >= index && l.wantsWhole == 0
+	})
 }
 
 // countLate notes one tick. A leader makes up for lateness only by being prompt for as long, not by a commit now and then.
@@ -189,7 +203,7 @@ func (all *offers) isExcused(o *offered, returnedTick int64) bool {
 
 // unexcusedSince returns the tick from which the leader has had no excuse for a proposal.
 func (all *offers) unexcusedSince(o *offered) int64 {
-	since := max(o.firstTick, all.excusedTick)
+	since := max(o.firstTick, o.spreadingTick, all.excusedTick)
 	if o.large {
 		return max(since, all.largeExcusedTick)
 	}
@@ -201,5 +215,5 @@ func (n *Node) hasExcuse(leader *link) bool {
 	slowLink := !n.sound(leader) || n.ticks-leader.path.returnedTick > soundTicks
 	slowDisks := n.writeTicks() > 0 || n.quorumWriteTicks() > 0
 	isAhead := func(l *link) bool { return l != leader && n.live(l) && l.report.commit.index > n.chain.last() }
-	return slowLink || slowDisks || slices.ContainsFunc(n.links, isAhead)
+	return slowLink || slowDisks || n.awaitsSecondWord() || slices.ContainsFunc(n.links, isAhead)
 }

@@ -104,3 +104,20 @@ func TestABacklogUsesUpNoRation(t *testing.T) {
 		c.expectNoAccusation()
 	}
 }
+
+// Its entries are no part of the record, and it alone has ever held them.
+func TestOneFaultyLeaderThatIsNeededForgesNoBacklog(t *testing.T) {
+	c := naming(t, 3)
+	c.partition([]uint64{1})
+	c.stop(3)
+	for i := range 15 {
+		c.propose(1, large(fmt.Sprint("junk ", i)))
+	}
+	c.run(3 * time.Second)
+	c.nearlyUseUpRations(2)
+	c.sides = nil
+	c.run(5 * time.Second)
+	if size := c.junkBytesOn(2); size > 4*leftBytes {
+		t.Errorf("keeper 2 took %d bytes", size)
+	}
+}

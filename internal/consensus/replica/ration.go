@@ -49,16 +49,14 @@ func (n *Node) holdRationed(from *link, b *backlog, name copyName, proposals ...
 func (n *Node) acceptBytes(entries []*pb.Entry, acks []signed) bool {
 	entries = entries[sort.Search(len(entries), func(i int) bool { return !n.isBacklog(entries[i], acks) }):]
 	keepers := int64(max(len(n.voters()), 1))
-	return n.charge(&n.link(n.following.leader).reputation.appended, costOf(entries)/keepers) || n.refuse("it has used up its ration of the log")
+	return n.charge(&n.link(n.following.leader).reputation.appended, costOf(entries)/keepers) || n.refuseUnconfirmed("it has used up its ration of the log")
 }
 
 // isBacklog reports whether this follower only catches up by taking an entry. Another has then charged for it.
-// If the leader is needed for a majority, all who could say so of an earlier term may be down.
 func (n *Node) isBacklog(e *pb.Entry, acks []signed) bool {
 	f := &n.following
 	holdsIt := func(ack signed) bool {
 		return ack.index >= e.GetIndex() && ack.keeper != f.leader && n.verify(topicAck, f.leadership, ack)
 	}
-	isLeader := func(l *link) bool { return l.id == f.leader }
-	return n.reportedCommitted(e.GetIndex()) || e.GetTerm() < f.term && !n.quorumLiveBut(isLeader) || slices.ContainsFunc(acks, holdsIt)
+	return n.reportedCommitted(e.GetIndex()) || slices.ContainsFunc(acks, holdsIt)
 }

@@ -111,6 +111,8 @@ func (n *Node) findTrouble() string {
 		return lagLeaderLink
 	case n.leader == n.following.leader && n.complaint() != "":
 		return fmt.Sprintf("this keeper finds fault with the leader, keeper %d: %s", n.leader, n.complaint())
+	case n.awaitsSecondWord():
+		return fmt.Sprintf("this keeper waits for an absent one to bear out the leader, keeper %d: %s", n.following.leader, n.following.conduct.doubt)
 	case n.reach.noProofs:
 		return lagNoProofs
 	}

@@ -118,8 +118,10 @@ func (n *Node) route(from *link, message Message) {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		n.takeFromLeader(message)
 	case pb.MsgTimeoutNow:
-		n.election.handover = message.signed
-		n.step(m)
+		if !n.mayBeTwoChangesBehind() {
+			n.election.handover = message.signed
+			n.step(m)
+		}
 	case pb.MsgReadIndexResp:
 		n.step(m)
 	}

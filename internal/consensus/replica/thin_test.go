@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
+)
+
+// thinLinks carry 800 kbit/s from each keeper. As under TCP, the lanes share that unevenly, and differently every few seconds.
+type thinLinks struct {
+	uplinks
+	weights map[[2]uint64]int
+}
+
+func (c *cluster) thinLinks() *thinLinks {
+	links := &thinLinks{uplinks{c, 100, map[[2]uint64][]sending{}}, map[[2]uint64]int{}}
+	c.delayMs, c.divert = 200, links.take
+	return links
+}
+
+// sendForATick tells each receiver of a message that is still arriving, as the transport does.
+func (l *thinLinks) sendForATick(from uint64) {
+	total := 0
+	for _, to := range l.ids {
+		lane := [2]uint64{from, to}
+		if l.weights[lane] == 0 || l.rand.Int64N(5*ticksASecond) == 0 {
+			l.weights[lane] = 1 << l.rand.IntN(4)
+		}
+		total += min(len(l.queues[lane]), 1) * l.weights[lane]
+	}
+	for _, to := range l.ids {
+		lane := [2]uint64{from, to}
+		queue, budget := l.queues[lane], l.bytesAMs*int(TickInterval.Milliseconds())*l.weights[lane]/max(total, 1)
+		for ; len(queue) > 0 && queue[0].left <= budget; queue = queue[1:] {
+			budget -= queue[0].left
+			l.flying = append(l.flying, flight{queue[0].Message, l.nowMs + l.delayMs})
+		}
+		l.queues[lane] = queue
+		if len(queue) > 0 {
+			queue[0].left -= budget
+			l.keepers[to].Arriving(from)
+		}
+	}
+}
+
+// playThinLinks has keepers propose small items for a minute, and every 20 s up to three large ones. It fails if any accuses its leader.
+func playThinLinks(t *testing.T, seed uint64) (elections uint64) {
+	const life, orderTicks = 15 * ticksASecond, 20 * ticksASecond
+	type proposal struct {
+		via  uint64
+		item string
+		tick int64
+	}
+	c := newCluster(t, 5, seed)
+	c.settle()
+	links, firstTerm := c.thinLinks(), c.keepers[1].hard.GetTerm()
+	var open []proposal
+	for tick := range 60 * ticksASecond {
+		via := c.ids[c.rand.IntN(len(c.ids))]
+		if tick%orderTicks <= int64(seed%3) {
+			open = append(open, proposal{via, large(fmt.Sprint(tick)), tick})
+		} else if tick%probeTicks == 0 {
+			open = append(open, proposal{via, fmt.Sprint(tick), tick})
+		}
+		for _, p := range open {
+			if k, age := c.keepers[p.via], tick-p.tick; age < life && age%ticksASecond == 0 && !k.journal.has(p.item) {
+				_ = k.Propose([]byte(p.item)) // it fails while there is no leader
+			}
+		}
+		for _, id := range c.ids {
+			links.sendForATick(id)
+			if k := c.keepers[id]; k.accusesLeader() {
+				t.Fatalf("with seed %d, keeper %d complains at tick %d: %s", seed, id, tick, k.complaint())
+			}
+		}
+		c.run(TickInterval)
+	}
+	return c.keepers[1].hard.GetTerm() - firstTerm
+}
+
+func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(9) {
+		playThinLinks(t, seed)
+	}
+}
+
+func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
+	t.Parallel()
+	elections := playThinLinks(t, 2)
+	knownbug.Want(t, elections == 0, "%d elections in a minute, with no fault", elections)
+}
