@@ -102,8 +102,8 @@ func (c Ceremony) Group(deals [][]byte) (Group, error) {
 }
 
 // Finish returns the group that a list of deals makes and keeper id's share
-// of it, or [ErrTooFewDeals].
-func (c Ceremony) Finish(id uint64, identity Identity, deals [][]byte) (Group, Share, error) {
+// of it, or [ErrTooFewDeals]. A piece that is bad is taken from its [Ceremony.Escrow].
+func (c Ceremony) Finish(id uint64, identity Identity, deals [][]byte, escrows ...[]byte) (Group, Share, error) {
 	t, err := c.terms()
 	if err != nil {
 		return Group{}, Share{}, err
@@ -119,7 +119,10 @@ func (c Ceremony) Finish(id uint64, identity Identity, deals [][]byte) (Group, S
 	for _, d := range counted {
 		piece, err := t.openPiece(d, id, identity)
 		if err != nil {
-			return Group{}, Share{}, fmt.Errorf("deal from keeper %d: %w", d.dealer, err)
+			var ok bool
+			if piece, ok = (place{t, d, id}).openEscrow(identity, escrows); !ok {
+				return Group{}, Share{}, fmt.Errorf("deal from keeper %d: %w", d.dealer, err)
+			}
 		}
 		weight := t.weight(d, counted)
 		share.secret.Add(&share.secret, piece.Mul(&piece, &weight))

@@ -1,11 +1,9 @@
 package beacon
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
@@ -59,16 +57,8 @@ func (c Ceremony) Refutes(id uint64, complaint, answer []byte) bool {
 	if err != nil {
 		return false
 	}
-	info, dealt := t.pieceInfo(d.dealer, id), d.pieces[slices.Index(t.ids, id)]
-	// GCM adds a key stream, so encrypting a ciphertext once more gives its plaintext.
-	twice, err := encryptBySeed(t.keepers[id], info, answer, dealt[exchangeKeySize:][:fr.Bytes])
-	if err != nil {
-		return false
-	}
-	plain := twice[exchangeKeySize:][:fr.Bytes]
-	again, err := encryptBySeed(t.keepers[id], info, answer, plain)
-	_, bad := d.checkPiece(id, plain)
-	return err == nil && bytes.Equal(again, dealt) && bad == nil
+	_, err = place{t, d, id}.openBySeed(answer)
+	return err == nil
 }
 
 func (c Ceremony) readComplaint(id uint64, complaint []byte) (terms, deal, error) {

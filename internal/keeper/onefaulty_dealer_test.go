@@ -11,7 +11,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/canon"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -57,12 +56,13 @@ func TestOneFaultyDealerThatCannotBeSparedIsNamed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare(t *testing.T) {
+// The liar's escrow is for the piece that it has spoilt, or it gives none.
+func TestOneFaultyDealerLeavesAnAbsentKeeperAShareOrIsNamed(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	c.Stop(3)
 	c.Leader()
-	handover := get(c.Layout.Keys(2).Handover(get(removeBesideABadDealer(t, c))))
-	_, err := get(c.Layout.Keys(3).Identity()).Open(handover)
-	knownbug.Want(t, err == nil, "keeper 3 will get no share: %v", err)
+	if _, err := removeBesideABadDealer(t, c); err == nil || !strings.Contains(err.Error(), "keeper 1 does not show that its deal is sound") {
+		t.Errorf("the change gives: %v", err)
+	}
 }

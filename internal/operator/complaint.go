@@ -2,28 +2,42 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// errBadDeal marks the rejection of a handover that would leave a sound keeper no share.
-var errBadDeal = errors.New("does not show that its deal is sound")
+// unprovenDeal rules out a handover that may leave a sound keeper no share.
+type unprovenDeal struct {
+	dealer uint64
+	// failure is why the dealer gave no answer, or nil if its answer was wrong.
+	failure error
+}
 
-// hearComplaint asks a keeper why it rejects a handover, and has the dealer answer. It returns errBadDeal if the complaint stands, or else nil.
+func (e unprovenDeal) Error() string {
+	if e.failure != nil && pb.ReasonOf(e.failure) != pb.Reason_REASON_MALFORMED {
+		return fmt.Sprintf("keeper %d could not be asked about its deal: %v", e.dealer, e.failure)
+	}
+	return fmt.Sprintf("keeper %d does not show that its deal is sound", e.dealer)
+}
+
+// hearComplaint asks a keeper why it rejects a handover, and has the dealer answer. It returns an unprovenDeal if the complaint stands.
 func (o Operator) hearComplaint(ctx context.Context, id uint64, h *pb.Handover, signed, proposal *signedRoster) error {
 	ceremony := keys.Ceremony(h.GetRoster(), h.GetOldCommits())
-	// A call that fails gives no complaint, or no answer.
-	reason, _ := o.Client.At(id).Prepare(ctx, &pb.PrepareRequest{Handover: h, Signature: signed.signature, WantsComplaint: true})
-	if dealer, err := ceremony.Accused(id, reason.GetComplaint()); err == nil {
-		request := proposal.reshareRequest()
-		request.Complainant, request.Complaint = id, reason.GetComplaint()
-		defence, _ := o.Client.At(dealer).Reshare(ctx, request)
-		if !ceremony.Refutes(id, reason.GetComplaint(), defence.GetAnswer()) {
-			return fmt.Errorf("keeper %d %w", dealer, errBadDeal)
-		}
+	reason, err := o.Client.At(id).Prepare(ctx, &pb.PrepareRequest{Handover: h, Signature: signed.signature, WantsComplaint: true})
+	if err != nil {
+		return fmt.Errorf("it gave no complaint: %w", err)
+	}
+	dealer, err := ceremony.Accused(id, reason.GetComplaint())
+	if err != nil {
+		return err
+	}
+	request := proposal.reshareRequest()
+	request.Complainant, request.Complaint = id, reason.GetComplaint()
+	defence, err := o.Client.At(dealer).Reshare(ctx, request)
+	if err != nil || !ceremony.Refutes(id, reason.GetComplaint(), defence.GetAnswer()) {
+		return unprovenDeal{dealer, err}
 	}
 	return nil
 }

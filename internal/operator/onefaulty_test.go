@@ -49,7 +49,7 @@ func TestOneFaultyDealerBlocksNoChangeOfKeepers(t *testing.T) {
 				if ifLeftOut != nil && slices.Equal(victims, ids[dealer:dealer+1]) {
 					continue // it harms only itself
 				}
-				handover, err := chooseHandover(current, next, deals, func(k *pb.Keeper, h *pb.Handover) error {
+				handover, err := chooseHandover(current, next, deals, nil, func(k *pb.Keeper, h *pb.Handover) error {
 					switch {
 					case usesBad(h) && slices.Contains(victims, k.GetId()):
 						return errBadPiece

@@ -103,9 +103,15 @@ func (o Operator) reshare(ctx context.Context, now *pb.GetSettingsResponse, prop
 		return nil, err
 	}
 	sign := oncePerHandover(func(h *pb.Handover) (*signedRoster, error) { return o.signRoster(ctx, now, h.GetRoster()) })
+	var escrow escrower
+	if protocol.RulesOf(now.GetEpoch()) >= escrowRules {
+		escrow = func(h *pb.Handover, absent []*pb.Keeper) (*pb.Handover, error) {
+			return o.withEscrows(ctx, h, absent, proposal)
+		}
+	}
 	var handover *pb.Handover
 	err = throughAnElection(ctx, func() (err error) {
-		handover, err = chooseHandover(now.GetRoster(), proposal.order.GetRoster(), deals, func(k *pb.Keeper, h *pb.Handover) error {
+		handover, err = chooseHandover(now.GetRoster(), proposal.order.GetRoster(), deals, escrow, func(k *pb.Keeper, h *pb.Handover) error {
 			signed, err := sign(h)
 			if err != nil {
 				return err
@@ -168,10 +174,13 @@ func stayingKeepers(current, next *pb.Roster) []*pb.Keeper {
 	return protocol.KeepersNotIn(current.GetKeepers(), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
 }
 
+// escrower adds to a handover the escrows for some keepers. It is nil while a dealer may run a release that gives none.
+type escrower func(h *pb.Handover, absent []*pb.Keeper) (*pb.Handover, error)
+
 // chooseHandover returns the handover that the most keepers confirm, if those can sign without the others.
 // Only its receiver can check a piece of a deal. So while any rejects its pieces, each dealer in turn is left out.
 // None is chosen against which a complaint stands. Earlier releases make no complaints, so the last choice leaves out all who have complained, and wins a tie.
-func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
+func chooseHandover(current, next *pb.Roster, deals [][]byte, escrow escrower, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
 	staying := stayingKeepers(current, next)
 	var best *pb.Handover
 	var mostConfirmed int
@@ -183,13 +192,8 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 		_, has := complained.Load(dealer)
 		return has
 	}
-	for chosen := range choicesOfDeals(deals, len(current.GetCommits()), byComplainer) {
-		handover, err := keys.NewHandover(next, current.GetCommits(), chosen)
-		if err != nil {
-			return nil, err
-		}
-		var bad atomic.Bool
-		confirmed, failures := setup.AskEach(staying, func(k *pb.Keeper) (uint64, error) {
+	offer := func(handover *pb.Handover, to []*pb.Keeper) (confirmed []*pb.Keeper, failures error) {
+		return setup.AskEach(to, func(k *pb.Keeper) (*pb.Keeper, error) {
 			err := prepare(k, handover)
 			if err != nil {
 				complained.Store(k.GetId(), true)
@@ -197,13 +201,27 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 			if pb.ReasonOf(err) == pb.Reason_REASON_MALFORMED {
 				rejected.Store(true)
 			}
-			if errors.Is(err, errBadDeal) {
-				bad.Store(true)
-			}
-			return k.GetId(), err
+			return k, err
 		})
-		if bad.Load() {
+	}
+	// A lone keeper is no majority of two.
+	need := min(protocol.Majority(len(next.GetKeepers())), len(staying))
+	for chosen := range choicesOfDeals(deals, len(current.GetCommits()), byComplainer) {
+		handover, err := keys.NewHandover(next, current.GetCommits(), chosen)
+		if err != nil {
+			return nil, err
+		}
+		confirmed, failures := offer(handover, staying)
+		absent := protocol.KeepersNotIn(next.GetKeepers(), confirmed)
+		if escrow != nil && len(absent) > 0 && len(confirmed) >= need && !errors.As(failures, new(unprovenDeal)) {
+			if handover, err = escrow(handover, absent); err == nil {
+				confirmed, err = offer(handover, confirmed)
+			}
+			failures = errors.Join(failures, err)
+		}
+		if errors.As(failures, new(unprovenDeal)) {
 			confirmed = nil
+			rejected.Store(true)
 		}
 		if len(confirmed) >= mostConfirmed {
 			best, mostConfirmed, bestFailures = handover, len(confirmed), failures
@@ -212,8 +230,7 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, prepare func(*pb.K
 			break
 		}
 	}
-	// A lone keeper is no majority of two.
-	if need := min(protocol.Majority(len(next.GetKeepers())), len(staying)); mostConfirmed < need {
+	if mostConfirmed < need {
 		return nil, tooFew("stay and confirm their new shares", mostConfirmed, need, bestFailures)
 	}
 	return best, nil

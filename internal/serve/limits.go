@@ -75,7 +75,7 @@ var (
 	claims   = &Limits{Name: "claims", MaxBody: 2 * kib, DecodedPerByte: 4}
 	orders   = &Limits{Name: "orders", MaxBody: 2 * mib, DecodedPerByte: 64}
 	polls    = &Limits{Name: "polls", MaxBody: 64 * kib, DecodedPerByte: 8}
-	deals    = &Limits{Name: "operator's calls", MaxBody: 256 * kib, DecodedPerByte: 64}
+	deals    = &Limits{Name: "operator's calls", MaxBody: mib, DecodedPerByte: 64}
 	lookups  = &Limits{Name: "look-ups", MaxBody: 4 * kib, DecodedPerByte: 16}
 	scrapes  = &Limits{Name: "scrapes", MaxBody: 4 * kib, ExtraBytes: mib, ExtraWork: 2 * time.Millisecond}
 

@@ -6,6 +6,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper/health"
@@ -32,6 +35,8 @@ type Service struct {
 	VouchForDisk func(ctx context.Context, snapshot []byte) error
 	// PostOrder returns nil once an order has been carried out, now or earlier.
 	PostOrder func(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error)
+
+	storing sync.Mutex
 }
 
 func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -96,6 +101,13 @@ func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.Reshar
 		}
 		return &pb.ReshareResponse{Answer: answer}, nil
 	}
+	if len(r.GetDeal()) > 0 {
+		escrow, err := ceremony.Escrow(share, r.GetDeal(), r.GetAbsent())
+		if err != nil {
+			return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+		}
+		return &pb.ReshareResponse{Escrow: escrow}, nil
+	}
 	deal, err := ceremony.Reshare(share, rand.Reader)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
@@ -121,11 +133,34 @@ func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepar
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
-	if err := s.Keys.SaveHandover(r.GetHandover()); err != nil {
-		return nil, serve.CannotStore(err)
+	if err := s.store(r.GetHandover()); err != nil {
+		return nil, err
 	}
 	prepared := share.Sign(protocol.PreparedHash(protocol.NetworkID(s.Network), next))
 	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share), Prepared: prepared}, nil
+}
+
+// store adds a handover's escrows to those that are stored. The operator's signature does not cover them, so none is taken on trust or dropped.
+func (s *Service) store(h *pb.Handover) error {
+	s.storing.Lock()
+	defer s.storing.Unlock()
+	stored, unreadable := s.Keys.Handover(h.GetRoster())
+	if unreadable != nil {
+		stored = proto.CloneOf(h)
+		stored.Escrows = nil
+	}
+	all, err := keys.Ceremony(stored.GetRoster(), stored.GetOldCommits()).AddEscrows(stored.GetDeals(), stored.GetEscrows(), h.GetEscrows()...)
+	if err != nil {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
+	if unreadable == nil && len(all) == len(stored.GetEscrows()) {
+		return nil
+	}
+	stored.Escrows = all
+	if err := s.Keys.ReplaceHandover(stored); err != nil {
+		return serve.CannotStore(err)
+	}
+	return nil
 }
 
 // ConfirmTakeover answers anybody. Its word is of use only to the recovery key, and nothing can make it untrue.

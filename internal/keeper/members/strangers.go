@@ -20,6 +20,7 @@ func (g *Group) showHandover(ctx context.Context, to uint64, roster *pb.Roster) 
 		return err
 	}
 	handover.Roster = roster // the stored one is not signed
+	handover.Escrows = nil   // they would not fit an introduction
 	message, err := proto.Marshal(handover)
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func (i *Identity) Open(h *pb.Handover) (beacon.Share, error) {
 		return beacon.Share{}, fmt.Errorf("the handover has format version %d, and this program reads version %d",
 			h.GetVersion(), handoverVersion)
 	}
-	group, share, err := Ceremony(h.GetRoster(), h.GetOldCommits()).Finish(i.ID(), CeremonyIdentity(i.Signing), h.GetDeals())
+	group, share, err := Ceremony(h.GetRoster(), h.GetOldCommits()).Finish(i.ID(), CeremonyIdentity(i.Signing), h.GetDeals(), h.GetEscrows()...)
 	if err == nil && !bytes.Equal(group.Hash(), beacon.Group{Commits: h.GetRoster().GetCommits()}.Hash()) {
 		return beacon.Share{}, errors.New("the deals do not add up to the roster's commits")
 	}

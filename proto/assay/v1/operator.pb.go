@@ -30,8 +30,10 @@ type Handover struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Roster  *Roster                `protobuf:"bytes,2,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Those of the roster before. Empty for the first.
-	OldCommits    [][]byte `protobuf:"bytes,3,rep,name=old_commits,json=oldCommits,proto3" json:"old_commits,omitempty"`
-	Deals         [][]byte `protobuf:"bytes,4,rep,name=deals,proto3" json:"deals,omitempty"`
+	OldCommits [][]byte `protobuf:"bytes,3,rep,name=old_commits,json=oldCommits,proto3" json:"old_commits,omitempty"`
+	Deals      [][]byte `protobuf:"bytes,4,rep,name=deals,proto3" json:"deals,omitempty"`
+	// Each dealer's, for each keeper that has not confirmed its share.
+	Escrows       [][]byte `protobuf:"bytes,60000,rep,name=escrows,proto3" json:"escrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *Handover) GetOldCommits() [][]byte {
 func (x *Handover) GetDeals() [][]byte {
 	if x != nil {
 		return x.Deals
+	}
+	return nil
+}
+
+func (x *Handover) GetEscrows() [][]byte {
+	if x != nil {
+		return x.Escrows
 	}
 	return nil
 }
@@ -518,8 +527,11 @@ type ReshareRequest struct {
 	// The order that puts that roster on the record. The keeper deals only once it has been carried out.
 	Proposal *Order `protobuf:"bytes,70,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	// With a keeper's complaint of its deal, it answers that and deals nothing.
-	Complainant   uint64 `protobuf:"varint,60000,opt,name=complainant,proto3" json:"complainant,omitempty"`
-	Complaint     []byte `protobuf:"bytes,60001,opt,name=complaint,proto3" json:"complaint,omitempty"`
+	Complainant uint64 `protobuf:"varint,60000,opt,name=complainant,proto3" json:"complainant,omitempty"`
+	Complaint   []byte `protobuf:"bytes,60001,opt,name=complaint,proto3" json:"complaint,omitempty"`
+	// With a deal of its own, it gives the escrow of an absent keeper's piece, and deals nothing.
+	Absent        uint64 `protobuf:"varint,60002,opt,name=absent,proto3" json:"absent,omitempty"`
+	Deal          []byte `protobuf:"bytes,60003,opt,name=deal,proto3" json:"deal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,11 +601,26 @@ func (x *ReshareRequest) GetComplaint() []byte {
 	return nil
 }
 
+func (x *ReshareRequest) GetAbsent() uint64 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
+func (x *ReshareRequest) GetDeal() []byte {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
 type ReshareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Deal  []byte                 `protobuf:"bytes,1,opt,name=deal,proto3" json:"deal,omitempty"`
 	// To the complaint.
 	Answer        []byte `protobuf:"bytes,60000,opt,name=answer,proto3" json:"answer,omitempty"`
+	Escrow        []byte `protobuf:"bytes,60001,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +665,13 @@ func (x *ReshareResponse) GetDeal() []byte {
 func (x *ReshareResponse) GetAnswer() []byte {
 	if x != nil {
 		return x.Answer
+	}
+	return nil
+}
+
+func (x *ReshareResponse) GetEscrow() []byte {
+	if x != nil {
+		return x.Escrow
 	}
 	return nil
 }
@@ -1752,13 +1786,14 @@ var File_assay_v1_operator_proto protoreflect.FileDescriptor
 
 const file_assay_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x17assay/v1/operator.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\"\x85\x01\n" +
+	"\x17assay/v1/operator.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\"\xa1\x01\n" +
 	"\bHandover\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
-	"\x05deals\x18\x04 \x03(\fR\x05deals\"V\n" +
+	"\x05deals\x18\x04 \x03(\fR\x05deals\x12\x1a\n" +
+	"\aescrows\x18\xe0\xd4\x03 \x03(\fR\aescrows\"V\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc2\x05\n" +
@@ -1796,16 +1831,19 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x12%\n" +
 	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc9\x01\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xf9\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
 	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\x12\"\n" +
 	"\vcomplainant\x18\xe0\xd4\x03 \x01(\x04R\vcomplainant\x12\x1e\n" +
-	"\tcomplaint\x18\xe1\xd4\x03 \x01(\fR\tcomplaint\"?\n" +
+	"\tcomplaint\x18\xe1\xd4\x03 \x01(\fR\tcomplaint\x12\x18\n" +
+	"\x06absent\x18\xe2\xd4\x03 \x01(\x04R\x06absent\x12\x14\n" +
+	"\x04deal\x18\xe3\xd4\x03 \x01(\fR\x04deal\"Y\n" +
 	"\x0fReshareResponse\x12\x12\n" +
 	"\x04deal\x18\x01 \x01(\fR\x04deal\x12\x18\n" +
-	"\x06answer\x18\xe0\xd4\x03 \x01(\fR\x06answer\"\x89\x01\n" +
+	"\x06answer\x18\xe0\xd4\x03 \x01(\fR\x06answer\x12\x18\n" +
+	"\x06escrow\x18\xe1\xd4\x03 \x01(\fR\x06escrow\"\x89\x01\n" +
 	"\x0ePrepareRequest\x12.\n" +
 	"\bhandover\x18\x01 \x01(\v2\x12.assay.v1.HandoverR\bhandover\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
