@@ -459,6 +459,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 96f | [Two hung keepers left a look-up to one keeper's word](bug-96f-hung-keepers-left-one-word.md) |
 | 96g | [One keeper could misstate what was changing](bug-96g-answers-as-of-one-entry.md) |
 | 96h | [One keeper could falsify a stream of facts](bug-96h-facts-on-one-word.md) |
+| 96r | [A leader that hid changes of keepers forked the record](bug-96r-two-hidden-changes.md) |
 | 98x | [An order needed a way to two keepers](bug-98x-an-order-needed-two-ways.md) |
 | 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
 | 100b | [A lone keeper was named when a second joined](bug-100b-a-lone-keeper-was-named.md) |

@@ -28,7 +28,7 @@ The testers, who are models, listed what they suspected and had no time to show.
 | A copy of a backup with no settled epoch and no `entries/` founded a network at entry 0. | No trace of streaming counted as proof of none. | [It takes a log to show that.](bug-83c-a-stale-copy-founded-a-network.md) | `TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor` |
 | A keeper that could not read its attestations said nothing. | The error was dropped. | It warns. It still starts, since the others attest again. | `TestARunnerThatCannotReadItsAttestationsStartsAndSaysSo` |
 | A donor's sound copy was called too large for `--memory`, if the wait for a larger room was cut short. | The first room's error was returned. | The wait's is. | `TestACopyThatNeverGotItsTurnIsNotCalledTooLarge` |
-| Two followers that held two changes of voters, with no proof of either's commit, elected a leader under the oldest voters and forked the log. The test hides the commit from them, which a sound leader does only while they catch up. | In Raft, holding a change shows that the one before is committed. Here a commit needs proof. | A leader makes the next change only once most voters report the last as committed, which takes about a beat. A faulty leader need not wait: see below. | `TestKeepersThatAreTwoChangesBehindMakeNoFork` |
+| Two followers that held two changes of voters, with no proof of either's commit, elected a leader under the oldest voters and forked the log. The test hides the commit from them, which a sound leader does only while they catch up. | In Raft, holding a change shows that the one before is committed. Here a commit needs proof. | A leader makes the next change only once most voters report the last as committed, which takes about a beat. That was [not enough](bug-96r-two-hidden-changes.md). | `TestKeepersThatAreTwoChangesBehindMakeNoFork` |
 | At 256 kbit/s, `assay follow` got one page of 20,000 items in 180 s, and fetched 5.8 MB. | Several full pages shared the link, and each was given up before it had arrived. | A source is asked for 1,024 items, and then for what it brings in 4 s. The same run ends in 90 s, with 2.9 MB for a feed of 1.5. A large epoch takes one more round trip. | `TestAThinLinkCarriesTheFeedWithLittleWaste` |
 | A key could spend a day's quota in one epoch. Keepers held 565 bytes for each lease and 671 for each credit, so about 6 GB. | Only rows a day were bounded. Cutoffs are the smaller part: each row also keeps a copy of its account. | Rules 6 bound a key's rows in an epoch. A hold adds 10,000 an hour, so no key is barred for good. | `TestAKeyCannotFillOneEpochWithItsWholeQuota` |
 | Until its first tick, a keeper's status said that it had applied its whole log. By reading, an introduction just then could mark a lone keeper's folder as outgrown. | The commit index began at 0. | It begins at the stored one. | `TestARunnerThatHasNotRunSaysThatItsLogIsUnapplied` |
@@ -67,7 +67,6 @@ By reading, too.
 
 | lead | state |
 | --- | --- |
-| A faulty leader makes two changes of voters, and hides their commit from a majority of the old voters, who reach none of the new. | Shown, by `TestKnownIssueALeaderThatHidesTwoChangesForks`. No fix was tried. If a keeper that holds two uncommitted changes did not stand, two junk changes would stop all elections. If it refused the second, it could not catch up. |
 
 ## Leads that nobody has tried
 

@@ -21,6 +21,8 @@ Proofs have a quota for each sender, which follows the open epoch's claims. An a
 
 **What stays.** A liar can still add its ration to the record: 0.7 GB a day and twice the useful log. By pleas it gets 2.5 times that among five keepers. As leader it gets five times that from each follower that is first to hold an entry. No ration can be zero, since sound keepers repeat posts too.
 
-A leader that is needed for a majority can pass entries off as those of an earlier term, which are free (`TestKnownIssueANeededLeaderForgesABacklog`). The keepers that could speak for such entries are down, and a follower that refused a true backlog would stop the record.
+A second keeper's word names an index and no size. So a liar can give a keeper that is behind large junk in the place of the entries that it missed. That was not played.
+
+**A forged backlog.** At first, entries of an earlier term were free if their leader was needed for a majority, since all who could speak for them might be down. A liar could pass junk off as those. Now they speak beforehand: each keeper renews [its attestation](bug-90b-a-missed-removal.md) after each MiB that it applies, at most once a tick, and the leader stores and shows it. Only what that covers is free. It costs a signature, a message to each keeper and a small file's write at each. Keepers of 42241152 give none: if only they could speak for a backlog of over 64 MiB a keeper, the record waits for one to return. `TestOneFaultyLeaderThatIsNeededForgesNoBacklog` was the known issue, and `TestABacklogUsesUpNoRation` fails without the renewals.
 
 **Tests.** `TestOneFaultyFollowerFillsNoDisk`, `TestOneFaultyLeaderFillsNoDiskAndIsDeposed`, `TestOneFaultyKeepersRulingsStopAtItsRation` and `TestOneFaultyKeepersProofsFillNoDisk` each failed with the rations taken out. For sound keepers: `TestUsefulEntriesUseUpNoRation`, `TestABacklogUsesUpNoRation`, `TestOnlyPostsAndRulingsThatChangeTheRecordAreUseful`, `TestOneKeeperMayStoreEveryClaimsProofTwiceInEachEpoch`.

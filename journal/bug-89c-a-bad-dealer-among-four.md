@@ -12,6 +12,18 @@
 
 **Cost.** Two more calls for each rejection, and a second library's HPKE for deals, since Go's own takes no seed. A keeper of 42241152 makes no complaint, so it is guarded only as before. It gives no answer either, so a false complaint leaves its deal out. A liar can thus block a change during an upgrade, but not its own removal.
 
-**What stays.** A keeper that is down cannot complain (`TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare`). Its log then names the dealer, whose removal gives it a share. Closing that takes deals that anybody can check, which is a new format and was not tried.
+**An absent keeper** cannot complain, and was still left with no share. Under rules 6 the command now gets an *escrow* from each dealer for each keeper that has not confirmed, a newcomer included. That is the piece under a cut-and-choose proof, which works with the keys that keepers have. A dealer that gives none is left out or named. The others store the escrows with the handover, and check each, since a liar can repeat the operator's call with other contents.
+
+| option | why not |
+| --- | --- |
+| The dealer reveals the absent keeper's piece. | The command would learn that keeper's share, and could call any keeper absent. |
+| The others rebuild the share later. | That takes a majority of shares, so among three it needs the liar. |
+| Escrows for all keepers. | The work grows with the square of their number, at every change. |
+
+An escrow has 14 KB, and takes 256 encryptions to make and 128 to check. `Prepare` is called twice, and its limit rose to 1 MiB for 15 keepers. Under rules 5 a liar could pass for a release that gives none, so none is asked for. [A handover that strangers show](bug-90f-two-missed-replacements.md) has no room for them, so a keeper with a bad piece that also knows none of the living stays out. Nobody else has reviewed the construction.
+
+**A dealer that was not reached** was said not to show that its deal is sound, since the call's error was dropped. The message now gives that error (`TestADealerThatCannotBeReachedIsNotBlamedForItsDeal`).
 
 **Tests.** `TestOneFaultyDealerAmongFourLeavesEveryKeeperAShare` and `TestOneFaultyDealerThatCannotBeSparedIsNamed` run real keepers, and fail without the fix. `TestOnlyASoundDealerRefutesAComplaint` has the false accuser.
+
+The second of those now has the absent keeper too, which was the known issue. `TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows` and `TestOnlyAnEscrowThatGivesThePieceIsAccepted` have the escrows.

@@ -18,7 +18,15 @@
 
 **Why three keepers must bear that.** The leader and the far follower can commit with no part for the near one. A liar need show that one nothing of it, so its read can learn of the entry only from the far follower, in a message sent after the read began. The one other way is a lease: the far follower promises to acknowledge only what the near one holds. Then every crash of the near one stops commits until the lease ends, which takes over a round trip. That puts a stall into an ordinary fault to save time in reads, so it was not built. Among five keepers, one far follower holds up no read.
 
-**What stays.** A follower that hears none of the sound keepers which hold an entry, for over 1 s, can still be misled (`TestKnownIssueALeaderMakesLookUpsStale`). It sees just what it would if those were down, and then it must serve.
+**What stays.** A follower that hears none of the sound keepers which hold an entry, for over 1 s, can still be misled. No fix can remove that, as three runs of five keepers show:
+
+1. Keepers 4 and 5 are down. Then 1, 2 and 3 must confirm an entry.
+2. Keepers 2 and 3 are down, and there is no such entry. Then 1, 4 and 5 must answer a look-up.
+3. The two pairs are cut off from each other, and keeper 1 acts towards each as in its run.
+
+No sound keeper can tell the third run from its own, whatever it signs or however long it waits. So the entry is confirmed, and the look-up lacks it (`TestKnownIssueALeaderMakesLookUpsStale`). A lease only delays that, as it must end for the first run to go on.
+
+The argument does not cover a cut that spares keeper 4 (`TestKnownIssueALeaderMakesLookUpsStaleBesideTwoBadLinks`). That one could put keeper 5's question to the others. It was not built: beside one keeper that is down, a liar that answers nobody could then delay every look-up, where it now delays one.
 
 **Tests.** `TestOneFaultyLeaderMakesNoLookUpStale`, `TestOneFaultyFollowerHoldsUpOneReadAtMost`, `TestReadsGoOnBesideFollowersThatAreDownOrOld`. CI now plays all 13 runs of `TestOneFaultyBuildBreaksNoPromiseAndNoPayout`, in seven of which the faulty keeper leads.
 

@@ -1,10 +1,13 @@
 package keeper_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/client"
@@ -14,6 +17,12 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+func spoilLastPiece(deal []byte, dealer beacon.Share) []byte {
+	body := slices.Clone(deal[:len(deal)-beacon.SignatureSize])
+	body[len(body)-1]++
+	return append(body, dealer.Sign(canon.New("deal").Bytes(body).Sum())...)
+}
+
 // removeBesideABadDealer removes keeper 4. Keeper 1 spoils keeper 3's piece, and confirms no handover that lacks its deal.
 func removeBesideABadDealer(t *testing.T, c *keepertest.Cluster) (*pb.Roster, error) {
 	share := get(c.Layout.Keys(1).Share(c.Genesis.GetRoster()))
@@ -21,9 +30,7 @@ func removeBesideABadDealer(t *testing.T, c *keepertest.Cluster) (*pb.Roster, er
 	o := c.AsOperator()
 	o.Client = get(client.New(c.Network, client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
 		if dealt, _ := a.Response.(*pb.ReshareResponse); a.Keeper == 1 && dealt.GetDeal() != nil {
-			body := dealt.Deal[:len(dealt.Deal)-beacon.SignatureSize]
-			body[len(body)-1]++
-			spoilt = slices.Concat(body, share.Sign(canon.New("deal").Bytes(body).Sum()))
+			spoilt = spoilLastPiece(dealt.GetDeal(), share)
 			dealt.Deal = spoilt
 		}
 		if prepared, _ := a.Response.(*pb.PrepareResponse); a.Keeper == 1 && prepared != nil {
@@ -46,23 +53,44 @@ func TestOneFaultyDealerAmongFourLeavesEveryKeeperAShare(t *testing.T) {
 	}
 }
 
+// Keeper 3 complains if it is up. If it is down, the dealer has no escrow for it.
 func TestOneFaultyDealerThatCannotBeSparedIsNamed(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 4})
-	c.Stop(4)
-	c.Leader()
-	if _, err := removeBesideABadDealer(t, c); err == nil || !strings.Contains(err.Error(), "keeper 1 does not show that its deal is sound") {
-		t.Errorf("the change gives: %v", err)
+	for _, down := range []uint64{3, 4} {
+		t.Run(fmt.Sprint("without ", down), func(t *testing.T) {
+			t.Parallel()
+			c := keepertest.New(t, keepertest.Options{Keepers: 4})
+			c.Stop(down)
+			c.Leader()
+			if _, err := removeBesideABadDealer(t, c); err == nil || !strings.Contains(err.Error(), "keeper 1 does not show that its deal is sound") {
+				t.Errorf("the change gives: %v", err)
+			}
+		})
 	}
 }
 
-// The liar's escrow is for the piece that it has spoilt, or it gives none.
-func TestOneFaultyDealerLeavesAnAbsentKeeperAShareOrIsNamed(t *testing.T) {
+// A faulty keeper has seen the operator's signature, and repeats each handover without its escrows.
+func TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	c.Stop(3)
 	c.Leader()
-	if _, err := removeBesideABadDealer(t, c); err == nil || !strings.Contains(err.Error(), "keeper 1 does not show that its deal is sound") {
-		t.Errorf("the change gives: %v", err)
+	share, o := get(c.Layout.Keys(1).Share(c.Genesis.GetRoster())), c.AsOperator()
+	liar := o.Client
+	o.Client = get(client.New(c.Network, client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
+		if request, _ := a.Request.(*pb.PrepareRequest); a.Keeper == 2 && request != nil {
+			request = proto.CloneOf(request)
+			request.Handover.Escrows = nil
+			if _, err := liar.At(2).Prepare(t.Context(), request); err != nil {
+				t.Logf("the repeat is refused: %v", err)
+			}
+		}
+	}}))
+	defer o.Client.Close()
+	roster, _, err := o.ChangeKeepers(t.Context(), operator.Change{Leave: 4, Authority: c.Authority, Genesis: c.Genesis})
+	handover := get(c.Layout.Keys(2).Handover(get(roster, err)))
+	handover.Deals[0] = spoilLastPiece(handover.GetDeals()[0], share)
+	if _, err := get(c.Layout.Keys(3).Identity()).Open(handover); err != nil {
+		t.Errorf("keeper 3 will get no share: %v", err)
 	}
 }

@@ -1,10 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAStepOfAChangeOutlastsAnElectionButNoOutage(t *testing.T) {
@@ -81,7 +84,12 @@ func (k *modelKeeper) Reshare(_ context.Context, r *pb.ReshareRequest) (*pb.Resh
 	if err := k.dealer.refusal("deal", &k.dealer.dealing); err != nil {
 		return nil, err
 	}
-	deal, err := keys.Ceremony(r.GetRoster(), k.dealer.commits).Reshare(k.dealer.share, rand.Reader)
+	ceremony := keys.Ceremony(r.GetRoster(), k.dealer.commits)
+	if r.GetDeal() != nil {
+		escrow, err := ceremony.Escrow(k.dealer.share, r.GetDeal(), r.GetAbsent())
+		return &pb.ReshareResponse{Escrow: escrow}, cmp.Or(k.dealer.refusal("escrow", &k.dealer.dealing), err)
+	}
+	deal, err := ceremony.Reshare(k.dealer.share, rand.Reader)
 	return &pb.ReshareResponse{Deal: deal}, err
 }
 
@@ -112,7 +120,7 @@ func (m *model) planSecondKeeper() func(context.Context) (*pb.Roster, error) {
 	signing := pkitest.SigningKey(1)
 	m.dealer = &dealer{identity: &keys.Identity{Identity: pkitest.Identity(authority, 1, signing), Signing: signing}, commits: group.Commits, share: shares[0]}
 	// The model's settings have no roster, and so generation 0.
-	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Keepers: keepers[:1], Commits: group.Commits}}
+	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Keepers: keepers[:1], Commits: group.Commits}, Epoch: &pb.Epoch{Version: protocol.Version}}
 	return func(ctx context.Context) (*pb.Roster, error) { return m.operator().orderKeepers(ctx, now, keepers) }
 }
 
@@ -161,4 +169,18 @@ func TestTheLoserOfTwoChangesIsRefused(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestADealerThatCannotBeReachedIsNotBlamedForItsDeal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newModel(t)
+		change := m.planSecondKeeper()
+		m.dealer.before = func(step string) error {
+			return map[string]error{"escrow": pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no leader")}[step]
+		}
+		_, err := change(t.Context())
+		if text := fmt.Sprint(err); !strings.Contains(text, "could not be asked about its deal") || !strings.Contains(text, "no leader") {
+			t.Errorf("it gave %v", err)
+		}
+	})
 }

@@ -68,8 +68,8 @@ func TestAKeeperFollowsAgainOnceItsComplaintIsAlone(t *testing.T) {
 	c.commit(4)
 }
 
-func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
-	t.Parallel()
+// missedWrongClocks leaves a leader with two followers that were cut off while the other clocks ran ahead.
+func missedWrongClocks(t *testing.T) *cluster {
 	c := running(t, 5)
 	c.partition([]uint64{4, 5})
 	for _, skewMs := range []int64{3_600_000, 0} {
@@ -82,6 +82,12 @@ func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
 	c.sides = nil
 	c.stop(2, 3)
 	c.keepProposing(20*time.Second, 1, 4, 5)
+	return c
+}
+
+func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
+	t.Parallel()
+	c := missedWrongClocks(t)
 	c.expectNoAccusation()
 	if waiting := c.keepers[4].Status().Waiting; !strings.Contains(waiting, "stamps are ahead") {
 		t.Errorf("keeper 4 waits for: %s", waiting)

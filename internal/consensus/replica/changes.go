@@ -9,7 +9,7 @@ import (
 // Majorities overlap only if their voters are at most one change apart. In Raft, holding a change tells a keeper that the one
 // before is committed. Here a commit needs proof, so one that holds two uncommitted changes may be further behind, and does not
 // stand. A faulty leader could bar every keeper that way, so the second is taken only on another keeper's word that the first is
-// committed. See journal/bug-96g-two-hidden-changes.md.
+// committed. See journal/bug-96r-two-hidden-changes.md.
 
 // changesVoters reports whether an entry gives or takes a vote, if it is carried out.
 func changesVoters(e *pb.Entry) bool {
@@ -35,10 +35,17 @@ func (n *Node) countTimely(marks []mark) int {
 }
 
 // commitEarlierChange lets a keeper stand that lost its leader just as it caught up, and so may have the only log that can win.
-// The later change is that leader's word for the commit, and another keeper's is the second.
+// It takes two keepers' word. A leader has given its own by sending the later change.
 func (n *Node) commitEarlierChange() {
+	last, _ := n.chain.at(n.chain.last())
 	matched, _ := n.chain.at(n.following.matched)
-	if index := min(matched.changeBefore, n.committedElsewhere()); index > n.hard.GetCommit() {
+	index, words := last.changeBefore, 0
+	for _, l := range n.links {
+		if l.history.shared >= index || l.id == n.following.leader && matched.changeBefore == index {
+			words++
+		}
+	}
+	if index > n.hard.GetCommit() && words >= 2 {
 		// Raft takes a commit only from a leader.
 		n.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(phantom)), Term: n.hard.Term, Commit: &index})
 		n.forgetLeader()

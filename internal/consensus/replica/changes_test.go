@@ -115,11 +115,16 @@ func TestAKeeperThatMayBeTwoChangesBehindDoesNotStand(t *testing.T) {
 
 func TestKeepersThatAreTwoChangesBehindWithTheLongestLogsElectALeader(t *testing.T) {
 	t.Parallel()
-	c := twoChangesBehind(t)
-	c.partition([]uint64{1, 4, 5})
-	c.propose(1, "x")
-	c.stop(1, 6, 7)
-	c.expectSurvival()
+	for _, fault := range []func(*cluster){
+		func(c *cluster) { c.stop(1, 6, 7) },
+		func(c *cluster) { c.stop(1, 7); c.start(2, 3, 4, 5, 6) },
+	} {
+		c := twoChangesBehind(t)
+		c.partition([]uint64{1, 4, 5})
+		c.propose(1, "x")
+		fault(c)
+		c.expectSurvival()
+	}
 }
 
 func TestOneFaultyLeadersJunkChangesStopNoElection(t *testing.T) {

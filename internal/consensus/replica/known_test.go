@@ -32,3 +32,8 @@ func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
 	c.commit(4)
 	knownbug.Want(t, c.keepers[4].journal.has("x"), "two sound keepers went on without a committed entry")
 }
+
+func TestKnownIssueMissedWrongClocksStopABareMajority(t *testing.T) {
+	c := missedWrongClocks(t)
+	knownbug.Want(t, len(c.applied(4)) > 0, "three sound keepers of five have committed nothing in 20 s")
+}
