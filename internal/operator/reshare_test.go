@@ -175,6 +175,7 @@ func TestADealerThatCannotBeReachedIsNotBlamedForItsDeal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
 		change := m.planSecondKeeper()
+		m.aroundOrder = func(func()) error { return nil }
 		m.dealer.before = func(step string) error {
 			return map[string]error{"escrow": pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no leader")}[step]
 		}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // No ordinary fault accuses a sound leader.
@@ -94,5 +96,24 @@ func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
 	}
 	c.start(2)
 	c.commit(4)
+	c.expectNoAccusation()
+}
+
+func TestLateAppendsOfALeaderThatHasResignedAccuseNobody(t *testing.T) {
+	c := running(t, 3)
+	var late []Message
+	c.divert = func(m Message) bool {
+		if m.raft.GetType() == pb.MsgApp {
+			late = append(late, m)
+		}
+		return m.raft.GetType() == pb.MsgApp
+	}
+	c.keepProposing(time.Second, 1)
+	c.keepers[1].input(c.keepers[1].resign)
+	c.divert = nil
+	for i, m := range late {
+		c.flying = append(c.flying, flight{m, c.nowMs + int64(4000*i/len(late))})
+	}
+	c.keepProposing(4*time.Second, 2, 3)
 	c.expectNoAccusation()
 }

@@ -29,6 +29,8 @@ type offers struct {
 	byHash map[digest]*offered
 	// When the leader last had an excuse for any proposal, and for a large one.
 	excusedTick, largeExcusedTick int64
+	// heartbeatTick is when the last heartbeat came. Appends can still arrive long after the leader has resigned.
+	heartbeatTick int64
 	// lateTicks counts up while a proposal is late, and down while none is.
 	lateTicks int64
 	// doublings are those of the last relief, when this leader was first followed.
@@ -215,5 +217,6 @@ func (n *Node) hasExcuse(leader *link) bool {
 	slowLink := !n.sound(leader) || n.ticks-leader.path.returnedTick > soundTicks
 	slowDisks := n.writeTicks() > 0 || n.quorumWriteTicks() > 0
 	isAhead := func(l *link) bool { return l != leader && n.live(l) && l.report.commit.index > n.chain.last() }
-	return slowLink || slowDisks || n.awaitsSecondWord() || slices.ContainsFunc(n.links, isAhead)
+	mayHaveResigned := n.ticks-n.following.conduct.offers.heartbeatTick > electionTicks
+	return slowLink || slowDisks || mayHaveResigned || n.awaitsSecondWord() || slices.ContainsFunc(n.links, isAhead)
 }

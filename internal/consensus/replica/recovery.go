@@ -138,6 +138,7 @@ func (n *Node) takeFromLeader(message Message) {
 		n.takeAppend(message)
 	default:
 		n.election.hearLeader()
+		n.following.conduct.offers.heartbeatTick = n.ticks
 		m.Commit = n.provenCommit(message)
 		n.step(m)
 	}
