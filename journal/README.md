@@ -462,6 +462,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 96r | [A leader that hid changes of keepers forked the record](bug-96r-two-hidden-changes.md) |
 | 98x | [An order needed a way to two keepers](bug-98x-an-order-needed-two-ways.md) |
 | 100a | [A keeper stayed out after its link was mended](bug-100a-a-keeper-stayed-out.md) |
+| 100t | [Thin links deposed a sound leader](bug-100t-thin-links-deposed-a-leader.md) |
 | 100b | [A lone keeper was named when a second joined](bug-100b-a-lone-keeper-was-named.md) |
 | 100c | [Short cuts deposed a sound leader](bug-100c-short-cuts-deposed-a-leader.md) |
 | 100d | [A host that had slept accused sound keepers](bug-100d-a-sleeping-host-accused-keepers.md) |

@@ -1,0 +1,28 @@
+# Thin links deposed a sound leader
+
+**Found by** [a model tester](testers-of-version-6.md), and by schedule 1163 of the simulation.
+
+**How it showed.** On links of 800 kbit/s, orders of 10,000 rows caused elections, and deposed a sound leader in one of five runs.
+
+**Cause.** A follower took a proposal for passed over when its own link to the leader was clear and no commit came. But the entry could still be on its way to the others. In virtual time that made an accusation in 2 of 12 runs. In the simulation, the leader had resigned, and its late appends hid that for 2 s. We did not see the tester's deposal again on real processes, so its cause is inferred.
+
+**Fix.** A logged proposal counts against the leader only once most voters' beats show that they hold it, and none counts while no heartbeats come. 60 runs then had no accusation.
+
+**Cost.** A liar that withholds an entry from most keepers, or its heartbeats, is [relieved](bug-96c-a-slow-leader-is-relieved.md) and not named.
+
+**Tests.** `TestLargeEntriesOnThinLinksAccuseNoLeader` and `TestLateAppendsOfALeaderThatHasResignedAccuseNobody` failed before.
+
+## The elections stay
+
+`TestKnownIssueLargeEntriesOnThinLinksCauseElections` shows them. Four copies of such an order take about 17 s, and a leader resigns after 5. Each new term sends them again.
+
+Five real keepers each had a network namespace with an uplink of 800 kbit/s and a queue of 100 ms, on a busy machine. One credit of 10,000 rows was repeated until it was confirmed, for up to 200 s.
+
+| build | seconds | last term |
+| --- | --- | --- |
+| as it is | 25, and three failed | 3, 18, 13, 13 |
+| each term with no commit doubles the leader's limit (`barren-terms.patch`) | 88, and one failed | 7, 14 |
+| no lateness counts while followers' own links are full (`full-links.patch`) | 166, and three failed | 10, 16, 19, 17 |
+| the limits on lateness are 500 s, not 5 | 24, 33, 56, 65 | 2, 2, 3, 6 |
+
+The last is no fix, since a faulty leader could hold all posts for that long. It shows that the elections do most of the harm. The third failed because leaders also resign when a full link delays their beats, and the followers' links are idle once the entries are in the leader's log. Left to try: a command that gives a large order to one keeper at a time, and copies that outlast a term.
