@@ -12,6 +12,10 @@
 
 **Tests.** `TestLargeEntriesOnThinLinksAccuseNoLeader` and `TestLateAppendsOfALeaderThatHasResignedAccuseNobody` failed before.
 
+## A slow snapshot did the same
+
+Another model tester left two keepers needing a snapshot beside a hung bucket, and restarted a third. The followers deposed the leader that waited for those two, and each election made them start again. Lateness now does not count while there is no quorum without keepers that say they are taking a snapshot. `TestALeaderStaysWhileNeededKeepersTakeASnapshot` failed before.
+
 ## The elections stay
 
 `TestKnownIssueLargeEntriesOnThinLinksCauseElections` shows them. Four copies of such an order take about 17 s, and a leader resigns after 5. Each new term sends them again.

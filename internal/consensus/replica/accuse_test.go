@@ -117,3 +117,19 @@ func TestLateAppendsOfALeaderThatHasResignedAccuseNobody(t *testing.T) {
 	c.keepProposing(4*time.Second, 2, 3)
 	c.expectNoAccusation()
 }
+
+// Keeper 3 has restarted, so no quorum is left without those two.
+func TestALeaderStaysWhileNeededKeepersTakeASnapshot(t *testing.T) {
+	t.Parallel()
+	c := running(t, 5)
+	c.divert = func(m Message) bool { return m.To >= 4 && m.raft.GetType() == pb.MsgApp }
+	c.start(3)
+	for _, id := range c.ids[3:] {
+		c.keepers[id].snapshots.installing++
+	}
+	term := c.keepers[1].hard.GetTerm()
+	c.keepProposing(20*time.Second, 2, 3)
+	if c.expectNoAccusation(); c.keepers[2].hard.GetTerm() != term {
+		t.Error("an election has made them start again")
+	}
+}

@@ -34,6 +34,8 @@ type link struct {
 	attesting  attesting
 	history    history
 	inquiry    inquiry
+	// installing is set while it says that it is busy with a snapshot.
+	installing bool
 
 	// On a candidate.
 	granted  bool
@@ -166,6 +168,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	n.showAttestations(from, b)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
 	from.wantsWhole = b.wantsWhole // guard: wants-whole
+	from.installing = b.installing
 	if first {
 		n.sendBeat(from) // so that clocks can be read before the first election ends
 	}

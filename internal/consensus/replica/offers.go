@@ -163,8 +163,7 @@ func (n *Node) tickOffers() {
 			}
 		}
 	}
-	// No leader can feign that a follower's links to most keepers are bad.
-	isLate := !n.reach.cutOff && !n.awaitsSecondWord() && n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks()
+	isLate := n.anotherLeaderCouldHelp() && n.ticks-oldestWaiting > fruitlessTicks+slowWrites*n.quorumWriteTicks()
 	all.countLate(isLate)
 	all.passedOver = false
 	for _, o := range all.byHash {
@@ -173,6 +172,15 @@ func (n *Node) tickOffers() {
 	if all.passedOver {
 		all.accusesUntilTick = n.ticks + accuseTicks
 	}
+}
+
+// anotherLeaderCouldHelp is false if any leader would be as late, for a reason that none can feign.
+func (n *Node) anotherLeaderCouldHelp() bool {
+	installs := func(l *link) bool {
+		return l.installing && l.id != n.leader || l == n.self && n.snapshots.installing > 0
+	}
+	awaitsSnapshot := n.quorumLive() && !n.quorumLiveBut(installs)
+	return !n.reach.cutOff && !n.awaitsSecondWord() && !awaitsSnapshot
 }
 
 // mostHold reports whether an entry has reached most voters, going by their beats. One that lacks a copy may hold less than its head.
@@ -218,5 +226,5 @@ func (n *Node) hasExcuse(leader *link) bool {
 	slowDisks := n.writeTicks() > 0 || n.quorumWriteTicks() > 0
 	isAhead := func(l *link) bool { return l != leader && n.live(l) && l.report.commit.index > n.chain.last() }
 	mayHaveResigned := n.ticks-n.following.conduct.offers.heartbeatTick > electionTicks
-	return slowLink || slowDisks || mayHaveResigned || n.awaitsSecondWord() || slices.ContainsFunc(n.links, isAhead)
+	return slowLink || slowDisks || mayHaveResigned || !n.anotherLeaderCouldHelp() || slices.ContainsFunc(n.links, isAhead)
 }
