@@ -23,27 +23,19 @@ type attestation struct {
 	voters []uint64 // sorted
 }
 
-// attesting is what has passed between this node and one run of another keeper.
-type attesting struct {
-	// asked is set once it has asked for an attestation, which earlier releases cannot read.
-	asked bool
-	// voters are those of the last that it gave.
-	voters []uint64
-}
-
 func votersHash(voters []uint64) digest { return sha256.Sum256(appendWords(nil, voters...)) }
 
 func (n *Node) sortedVoters() []uint64 { return slices.Sorted(slices.Values(n.voters())) }
 
 func (n *Node) lacksAttestation(of *link) bool {
-	return !slices.Equal(of.attesting.voters, n.sortedVoters())
+	return !slices.Equal(of.attestedVoters, n.sortedVoters())
 }
 
 // attest signs this node's voters for some keepers.
 func (n *Node) attest(to ...*link) {
 	voters, index := n.sortedVoters(), max(n.attestedIndex, n.members[len(n.members)-1].index)
 	for _, l := range to {
-		if l.attesting.asked && len(voters) > 0 {
+		if l.report.tellsExtent && len(voters) > 0 {
 			own := n.sign(topicVoters, leadership{}, index, votersHash(voters))
 			n.send(l.id, Message{kind: kindAttestation, attestation: &attestation{own, voters}})
 		}
@@ -65,11 +57,10 @@ func (n *Node) tickAttesting() {
 // showAttestations answers a beat with those that its sender needs.
 func (n *Node) showAttestations(to *link, b beat) {
 	if b.lacksAttestation {
-		to.attesting.asked = true
 		n.attest(to)
 	}
 	for _, a := range n.attestations {
-		if n.role == raft.StateLeader && a.index > b.report.commit.index && a.keeper != to.id {
+		if n.role == raft.StateLeader && b.report.tellsExtent && a.index > b.report.commit.index && a.keeper != to.id {
 			n.send(to.id, Message{kind: kindAttestation, attestation: a})
 		}
 	}
@@ -83,7 +74,7 @@ func (n *Node) takeAttestation(from *link, a *attestation) {
 		return
 	}
 	if a.keeper == from.id {
-		from.attesting.voters = a.voters
+		from.attestedVoters = a.voters
 	}
 	sameSigner := func(held *attestation) bool { return held.keeper == a.keeper }
 	// One from the disk may be damaged.

@@ -97,3 +97,22 @@ func TestAReplacedKeeperThatStillRunsStopsNoBareMajority(t *testing.T) {
 	c.sides = nil
 	c.commit(3)
 }
+
+func TestAnEarlierReleaseThatLagsIsSentNoAttestation(t *testing.T) {
+	t.Parallel()
+	c, sent := newCluster(t, 3, 1), 0
+	c.divert = func(m Message) bool {
+		if m.From == 3 {
+			m.beat.report.tellsExtent, m.beat.lacksAttestation, m.beat.report.commit = false, false, point{}
+		}
+		if m.To == 3 && m.kind == kindAttestation {
+			sent++
+		}
+		c.flying = append(c.flying, flight{m, c.nowMs + 1})
+		return true
+	}
+	c.settle()
+	if c.run(time.Second); sent > 0 {
+		t.Errorf("it was sent %d, which it cannot read", sent)
+	}
+}

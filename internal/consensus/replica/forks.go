@@ -23,7 +23,7 @@ type report struct {
 	snapshot signed
 	// complains is set if it wants that leader deposed, and weary if it wants it relieved.
 	complains, weary bool
-	// tellsExtent is set if its release answers kindAskExtent. That one heeds weary too.
+	// tellsExtent is set if its release answers kindAskExtent. That one also heeds weary, and reads attestations.
 	tellsExtent bool
 }
 

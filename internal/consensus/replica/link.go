@@ -31,9 +31,10 @@ type link struct {
 	wantsWhole keeperSet
 	ceiling    ceiling
 	report     report
-	attesting  attesting
 	history    history
 	inquiry    inquiry
+	// attestedVoters are those of the last attestation that this run gave.
+	attestedVoters []uint64
 	// installing is set while it says that it is busy with a snapshot.
 	installing bool
 
