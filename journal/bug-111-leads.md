@@ -63,11 +63,6 @@ By reading, too.
 | A move to another class ends a lease, so `--rest-when-leased` stops resting. | The rules say so, only the host's own `--class` causes it, and it needs claims to gain weight there. |
 | A store needs `Content-MD5`, answers 403 for a missing key, takes minutes to finish a file of over 1 GiB, or is in another region than the URL says. | Each fails the upload, raises `AssayBucketFailing`, and leaves the epoch on the disk. None was played: only SeaweedFS is at hand. |
 
-## Leads that are open
-
-| lead | state |
-| --- | --- |
-
 ## Leads that nobody has tried
 
 Other journal files have those that led to a numbered bug.
