@@ -20,4 +20,4 @@
 
 **Fix.** It moves nothing until its backlog has taken half of the room. A keeper that has served epochs asks its prefix last. `TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp` fails without the fix.
 
-**Cost, and what is left.** A refill uses more of the disk, until the mover has caught up. One with little room or an empty disk still waits for a hung store at each try.
+**Cost, and what is left.** A refill uses more of the disk, until the mover has caught up. One with little room or an empty disk still waits for a hung store at each try (`TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk`).

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -290,6 +291,17 @@ func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
 		if err := k.Mender.Fill(t.Context(), 2, a.end); err != nil || time.Since(start) > 0 {
 			t.Errorf("after %v of virtual time it gives %v", time.Since(start), err)
 		}
+	})
+}
+
+func TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk(t *testing.T) {
+	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
+		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+		k.end = &pb.Checkpoint{Epoch: 1}
+		k.server.Fail(buckettest.Hung)
+		start := time.Now()
+		get(0, k.Mender.Fill(t.Context(), 2, a.end))
+		knownbug.Want(t, time.Since(start) == 0, "it takes %v of virtual time", time.Since(start))
 	})
 }
 
