@@ -2,7 +2,9 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,8 @@ type cluster struct {
 	networkID []byte
 	dial      dialFunc
 	noProxy   bool
+	// lookUp is nil if the caller dials, since names may then mean anything.
+	lookUp func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// direct is set if the keepers are called even where there are relays.
 	direct bool
 	seeker seeker
@@ -63,7 +67,7 @@ type members struct {
 func newCluster(network *pb.Network, options Options) *cluster {
 	c := &cluster{network: network, networkID: protocol.NetworkID(network), dial: options.Dial, noProxy: options.NoProxy, direct: options.Direct}
 	if c.dial == nil {
-		c.dial = new(net.Dialer).DialContext
+		c.dial, c.lookUp = new(net.Dialer).DialContext, net.DefaultResolver.LookupNetIP
 	}
 	c.watchedAt.Store(new(time.Now()))
 	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))

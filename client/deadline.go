@@ -10,7 +10,7 @@ import (
 )
 
 // deadline is what all races and pauses of one post share, so that their waits add up to a part of its time.
-// The zero value is for a call that has none, or is overdue. docs/limits.md states the longest wait.
+// The zero value is for a call that has none. docs/limits.md states the longest wait.
 type deadline struct {
 	// The post had left to go at beganAt.
 	left    time.Duration

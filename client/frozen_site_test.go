@@ -52,7 +52,7 @@ func dropConnections(t *testing.T, c *Client, first []*mock) {
 // docs/limits.md states this bound. Only the last server is sound, every connection is dead, and the client has no hedge left.
 func TestTheLongestWaitOfAPost(t *testing.T) {
 	for _, test := range []struct{ servers, hosts int }{{1, 0}, {3, 0}, {5, 4000}, {9, 30_000}, {30, 0}, {30, 100_000}} {
-		for _, left := range []time.Duration{4 * time.Second, time.Minute} {
+		for _, left := range []time.Duration{4 * time.Second, time.Minute, -time.Second} {
 			t.Run(fmt.Sprint(test, left), func(t *testing.T) {
 				virtual(t, func(t *testing.T) {
 					c, preferred := clientOfRelays(t, test.servers)
@@ -77,7 +77,7 @@ func TestTheLongestWaitOfAPostAmongServersThatFailInAnyWay(t *testing.T) {
 	}
 	faults := []func(*mock){refusing, func(m *mock) { m.handshake = 10 * time.Minute }, func(m *mock) { m.paused.Store(true) }, (*mock).stop}
 	for _, test := range []struct{ servers, hosts int }{{3, 0}, {5, 4000}, {9, 30_000}, {30, 100_000}} {
-		for _, left := range []time.Duration{4 * time.Second, time.Minute} {
+		for _, left := range []time.Duration{4 * time.Second, time.Minute, -time.Second} {
 			for _, seed := range []int{1, 2, 3, 6, 7, 8, 11, 56} {
 				t.Run(fmt.Sprint(test, left, seed), func(t *testing.T) {
 					virtual(t, func(t *testing.T) {
@@ -101,6 +101,9 @@ func wantLongestWait(t *testing.T, c *Client, left time.Duration, servers, hosts
 		c.route.hedges.Take(time.Now())
 	}
 	sealIn(c, left, hosts)
+	if left < 0 {
+		left = time.Minute
+	}
 	longest := left*3/4 + time.Second + time.Duration(servers)*time.Second/2 + time.Duration(hosts)*100*time.Microsecond
 	must[any](t)(nil, claimWithin(t, c, longest))
 }

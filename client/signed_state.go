@@ -17,6 +17,9 @@ import (
 // A server that shows signs of life may take one part in patienceParts of the open phase over an answer. docs/limits.md states it.
 const patienceParts = 8
 
+// overdueLeft is the time that an overdue post is given, since an outage may have moved its deadline.
+const overdueLeft = time.Minute
+
 // signedState is the record time and the epoch that keepers last gave one client. It says how late a server is.
 type signedState struct {
 	mu sync.Mutex
@@ -92,7 +95,7 @@ func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
 	return t
 }
 
-// timeLeft returns how long a post still counts in full. It is not positive for other requests, or if an outage may have moved that time.
+// timeLeft returns how long a post still counts in full. It is 0 for other requests.
 func (s *signedState) timeLeft(request proto.Message) time.Duration {
 	var dueMs int64
 	switch request.(type) {
@@ -103,7 +106,13 @@ func (s *signedState) timeLeft(request proto.Message) time.Duration {
 	case *pb.PostBallotRequest:
 		dueMs = s.epoch.GetDeadline()
 	}
-	return time.Until(s.readAt.Add(time.Duration(dueMs-s.recordMs) * time.Millisecond))
+	if dueMs == 0 {
+		return 0
+	}
+	if left := time.Until(s.readAt.Add(time.Duration(dueMs-s.recordMs) * time.Millisecond)); left > 0 {
+		return left
+	}
+	return overdueLeft
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

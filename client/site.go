@@ -2,11 +2,14 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
+
+	"kestrelgrid.example/assay/internal/wire/hedge"
 )
 
 // Addresses are routed over the internet in blocks no smaller than these, so two sites seldom share one.
@@ -16,14 +19,57 @@ const siteBits4, siteBits6 = 24, 48
 func siteOf(address string) string {
 	name, _, _ := net.SplitHostPort(address) // a bad address fails when it is dialled
 	ip, err := netip.ParseAddr(name)
-	switch {
-	case err != nil:
+	if err != nil {
 		_, domain, _ := strings.Cut(name, ".")
 		return domain
-	case ip.Is4():
-		return netip.PrefixFrom(ip, siteBits4).Masked().String()
 	}
-	return netip.PrefixFrom(ip, siteBits6).Masked().String()
+	return blockOf(ip).String()
+}
+
+func blockOf(ip netip.Addr) netip.Prefix {
+	if ip.Unmap().Is4() {
+		return netip.PrefixFrom(ip.Unmap(), siteBits4).Masked()
+	}
+	return netip.PrefixFrom(ip, siteBits6).Masked()
+}
+
+// locate looks a named server's block up, once and in the background.
+func (e *endpoint) locate() {
+	if e.cluster.lookUp == nil || e.located.Swap(true) {
+		return
+	}
+	name, _, _ := net.SplitHostPort(e.address)
+	if net.ParseIP(name) != nil {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), hedge.Limit)
+		defer cancel()
+		if ips, _ := e.cluster.lookUp(ctx, "ip", name); len(ips) > 0 { // with none, its name alone places it
+			e.block.Store(new(blockOf(slices.MinFunc(ips, netip.Addr.Compare))))
+		}
+	}()
+}
+
+// neighbours returns the lowest address in each server's block, or its own, and the size of the largest block that lacks some server.
+func neighbours(servers []*endpoint) (lowest map[*endpoint]string, largest int) {
+	lowest, blocks := map[*endpoint]string{}, map[netip.Prefix][]*endpoint{}
+	for _, e := range servers {
+		lowest[e] = e.address
+		if block := e.block.Load(); block != nil {
+			blocks[*block] = append(blocks[*block], e)
+		}
+	}
+	for _, block := range blocks {
+		first := slices.MinFunc(block, func(a, b *endpoint) int { return cmp.Compare(a.address, b.address) })
+		for _, e := range block {
+			lowest[e] = first.address
+		}
+		if len(block) < len(servers) {
+			largest = max(largest, len(block))
+		}
+	}
+	return lowest, largest
 }
 
 // leastSites is how many sites a network needs to outlive the loss of one.
@@ -37,10 +83,11 @@ func distantFrom(home *endpoint, others []*endpoint) func(a, b *endpoint) int {
 		sites[e] = siteOf(e.address)
 		sizes[sites[e]]++
 	}
+	lowest, largestBlock := neighbours(ring)
 	slices.SortFunc(ring, func(a, b *endpoint) int {
-		return cmp.Or(cmp.Compare(sites[a], sites[b]), cmp.Compare(a.address, b.address))
+		return cmp.Or(cmp.Compare(sites[a], sites[b]), cmp.Compare(lowest[a], lowest[b]), cmp.Compare(a.address, b.address))
 	})
-	largest := (len(ring) + leastSites - 1) / leastSites
+	largest := max((len(ring)+leastSites-1)/leastSites, min(largestBlock, len(ring)/2))
 	if len(sizes) > 1 {
 		largest = min(slices.Max(slices.Collect(maps.Values(sizes))), len(ring)/2)
 	}

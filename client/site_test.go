@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
 	"fmt"
+	"net/netip"
 	"testing"
+	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
 )
@@ -10,8 +13,12 @@ import (
 // choosePaths lets a sample of clients choose among relays, of which each site has some. It returns
 // the part of them that have all their paths in one site, and the largest part that one relay gets.
 func choosePaths(form string, hosts int, relays ...int) (inOneSite, atOneRelay float64) {
+	return choosePathsIn(new(cluster), form, hosts, relays...)
+}
+
+func choosePathsIn(c *cluster, form string, hosts int, relays ...int) (inOneSite, atOneRelay float64) {
 	const sample = 400
-	c, listed, sites := new(cluster), new(members), map[*endpoint]int{}
+	listed, sites := new(members), map[*endpoint]int{}
 	for site, count := range relays {
 		for i := range count {
 			e := c.newEndpoint(target{id: uint64(len(sites) + 1), relay: true, address: fmt.Sprintf(form, site+1, i+1)})
@@ -23,6 +30,10 @@ func choosePaths(form string, hosts int, relays ...int) (inOneSite, atOneRelay f
 	for i := range sample {
 		r, used := &route{cluster: c, spread: fmt.Append(nil, i)}, map[int]bool{}
 		r.paths.renew(r, hosts)
+		if c.lookUp != nil {
+			synctest.Wait()
+			r.paths.renew(r, hosts)
+		}
 		for _, e := range append(r.paths.standbys(r), r.home) {
 			used[sites[e]] = true
 			load[e] += 1.0 / sample
@@ -61,6 +72,32 @@ func TestPathsLeaveTheSiteThoughRelaysShareADomainOrAreNearlyFull(t *testing.T) 
 	}
 }
 
+func TestPathsLeaveTheSiteThatNamesOrTheirAddressesShow(t *testing.T) {
+	const inTurn, bySite = "relay-%[2]d-%[1]d.invalid:7400", "relay-%d-%d.invalid:7400"
+	for name, test := range map[string]struct {
+		form   string
+		block  func(first, second byte) byte
+		relays []int
+	}{
+		"a block a site":    {inTurn, func(_, site byte) byte { return site }, []int{2, 2, 2}},
+		"two sites":         {inTurn, func(_, site byte) byte { return site }, []int{4, 4}},
+		"a block a relay":   {bySite, func(site, i byte) byte { return 10*i + site }, []int{2, 2, 2}},
+		"one block for all": {bySite, func(_, _ byte) byte { return 0 }, []int{2, 2, 2}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &cluster{lookUp: func(_ context.Context, _, name string) ([]netip.Addr, error) {
+				var first, second byte
+				_, err := fmt.Sscanf(name, "relay-%d-%d.", &first, &second)
+				return []netip.Addr{netip.AddrFrom4([4]byte{10, 0, test.block(first, second), 1})}, err
+			}}
+			if inOneSite, atOneRelay := choosePathsIn(c, test.form, 12_000, test.relays...); inOneSite > 0 || atOneRelay > 0.45 {
+				t.Errorf("with %s, %.2f of the hosts have all their paths in one site, and one relay has %.2f", name, inOneSite, atOneRelay)
+			}
+		})
+	}
+}
+
+// Nor do their addresses show the sites, as behind a proxy.
 func TestKnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite(t *testing.T) {
 	inOneSite, _ := choosePaths("relay-%[2]d-%[1]d.invalid:7400", 12_000, 2, 2, 2)
 	knownbug.Want(t, inOneSite == 0, "%.2f of the hosts have all their paths in one site", inOneSite)

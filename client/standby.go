@@ -33,6 +33,10 @@ type paths struct {
 func (p *paths) renew(r *route, hosts int) {
 	home := r.current()
 	others := r.others(home)
+	home.locate()
+	for _, e := range others {
+		e.locate()
+	}
 	wanted, distantFirst := hedge.Paths(hosts, 1+len(others)), distantFrom(home, others)
 	p.mu.Lock()
 	defer p.mu.Unlock()
