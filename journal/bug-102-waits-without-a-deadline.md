@@ -18,7 +18,7 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 `TestAStandbyThatFailsIsReplaced` failed once under the race detector. By reading, the next poll could choose its paths before a failed standby was marked. It is now marked first.
 
-Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, tell a client nothing, and its choice is then no better than chance. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
+Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, told a client nothing, and 31% of hosts had one site. A host now resolves each name once, and those in one block are neighbours in the ring (`TestPathsLeaveTheSiteThatNamesOrTheirAddressesShow`). If the blocks show nothing either, any two servers may share a site, so no choice of two is safe. That stays a known issue. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
 
 The test of mixed faults then failed now and then. If the one sound server came first in a race, on a dead connection, another's refusal ended its turn with no redial. It now gets one. That alone was not enough, as the new connection ended the post on the old one, so the post is repeated there.
 
@@ -27,3 +27,17 @@ The test of mixed faults then failed now and then. If the one sound server came 
 The layers keep one job each: standbys get a copy at once, a race passes silent servers, failover passes those that refuse, and the host acts on what keepers say. A server that answers probes keeps its patience, since copies of queued posts are what made starved swarms collapse.
 
 **Cost.** With 1,000 hosts and all ten relays starved to 2% from just before the seal, no pay was lost. But a host made 4.3 connections in place of 3.2, and the longest wait was 15 s in place of 9 (one run each). If all of many servers are silent, a client dials three quarters of them, where it dialled three. Near a deadline it dials all. A keeper that pauses for 1.5 s gets two handshakes from each relay.
+
+## Overdue posts
+
+A post that began after its published time had no deadline, though an outage may have moved that time. In the worst order it waited 60 s among nine servers, and 217 s among thirty. It now counts as having a minute left, and both tests of the longest wait have that case. Twenty of their orders failed before.
+
+## What the deadline did not replace
+
+Three parts were taken out in turn, and put back.
+
+| taken out | result |
+| --- | --- |
+| the closing post's copies to standbys | Four tests failed. That post has less time than one hedge takes. |
+| the move to an open connection after a refusal | One test failed. |
+| avoiding servers whose dials hung | No test of the client failed. For posts the deadline does this, but polls and look-ups have none. |

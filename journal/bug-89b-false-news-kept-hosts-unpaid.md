@@ -26,4 +26,14 @@ Comparing every field by default was weighed. Many of an epoch's fields change w
 - A false acknowledgement of the closing raise costs nothing while that post goes to further servers (`TestAFalseAcknowledgementStopsNoCopyOfAnUrgentClaim`). Above 25,000 claims there may be no room for copies, and there is no time to ask afterwards. That stays: `TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise` loses 2.3% of an epoch's pay. No check of the acknowledgement can help, since the liar may as well be silent until the seal. A second keeper must so have the post before the first has answered. Either every host sends a copy, for which that crowd has no room, or it posts early enough to turn elsewhere, which is the safe post that it already makes. Only keepers that take posts faster would remove the loss.
 - A dealer could spoil one keeper's piece, and complain of each handover that left it out. All choices then tied, and the sound keeper could end with no share. The last choice now leaves out every keeper that has complained, and wins a tie. `TestOneFaultyDealerBlocksNoChangeOfKeepers` has that dealer. It takes two spare deals, so with fewer than five keepers up it takes [a complaint](bug-89c-a-bad-dealer-among-four.md).
 
-**A second reading,** by a model that built none of this. It holds that no check of the closing raise's acknowledgement helps, and that only a copy does. But the lack of room is a matter of capacity, and 25,000 is a constant in the host, whatever the keepers' size. Left to try: let keepers' spare capacity set it, and above it have as many hosts send copies as fit, the heaviest first.
+**A second reading,** by a model that built none of this. It holds that no check of the closing raise's acknowledgement helps, and that only a copy does. But the lack of room is a matter of capacity, and 25,000 is a constant in the host, whatever the keepers' size. It proposed to let keepers' spare capacity set it, and above it to have as many hosts send copies as fit, the heaviest first.
+
+**That was tried in a model,** with the host's own plan and waits drawn evenly from one queue. The second copy already goes by a host's measured wait. The trial asked for spares too if six times that wait was harmless. It counts each copy as logged, which is the worst case.
+
+| the queue of one post from each host, s | hosts with spares | the closing queue, s: now | with spares |
+| --- | --- | --- | --- |
+| 0.3 | 80% | 0.6 | 1.6 |
+| 0.6 | 48% | 1.2 | 2.3 |
+| 1 | 31% | 1.7 | 3.0 |
+
+The rules allow 2 s. So it leaves hosts exposed in every row, and in two it makes raises late with no faulty keeper. Weights would only change who is left out. It was not taken, and was not played on real keepers.

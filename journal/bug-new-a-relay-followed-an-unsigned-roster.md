@@ -11,3 +11,9 @@
 **Tests.** `TestARelayTakesNoUnsignedRosterOrListFromItsFeed` and `TestASealInTheFeedReservesNoMemory` fail without the fix.
 
 **Cost.** One signature check for each change.
+
+## A false revision
+
+A feed with a frozen or a high revision cost all of a relay's hosts 4 to 20% of each minute's work, since the relay woke them by it. Its probes already bring each keeper's revision and phase. It now takes the next keeper's feed if at least two others serve, and for a second none has the feed's (`TestARelayLeavesAFeedOnlyIfAllOtherKeepersContradictIt`). A liar can so still make news a second late. If all others lag, a sound feed is left too, which costs one new stream.
+
+By reading, a feed can still make a relay's table grow without bound. That was not tried.

@@ -17,6 +17,11 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+// disputeLimit is how long a feed may differ from the other keepers. It allows for several probes of each.
+const disputeLimit = time.Second
+
+var errContradicted = errors.New("the other keepers contradict its feed")
+
 // follow keeps the state fresh from one keeper after another. Relays start at different ones.
 func (r *Relay) follow(ctx context.Context) {
 	for turn := r.ID(); ctx.Err() == nil; turn++ {
@@ -118,6 +123,7 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	}
 	defer stream.Close()
 	defer cancel(nil) // first, or Close would wait for the keeper to finish
+	var disputedAt time.Time
 	for marked := false; stream.Receive(); marked = stream.Msg().GetMarks() != nil {
 		fed.Send()
 		next, err := r.state.Load().after(stream.Msg(), marked)
@@ -125,8 +131,33 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 			return err
 		}
 		r.publish(ctx, next)
+		switch {
+		case !r.contradicted(u, next.epoch):
+			disputedAt = time.Time{}
+		case disputedAt.IsZero():
+			disputedAt = time.Now()
+		case time.Since(disputedAt) > disputeLimit:
+			return errContradicted
+		}
 	}
 	return cmp.Or(context.Cause(feed), stream.Err(), errors.New("the keeper ended the feed"))
+}
+
+// contradicted reports whether at least two other keepers serve, and none of them has the revision and phase of a feed.
+// Those say when hosts are woken.
+func (r *Relay) contradicted(feeder *uplink, fed *pb.Epoch) bool {
+	others := 0
+	for _, u := range *r.keepers.Load() {
+		e := u.epoch.Load()
+		if u == feeder || e == nil || u.condition() != ready {
+			continue
+		}
+		if e.GetRevision() == fed.GetRevision() && e.GetPhase() == fed.GetPhase() {
+			return false
+		}
+		others++
+	}
+	return others > 1
 }
 
 // awaitSilence returns once ctx ends, or a feed has brought nothing for holdLimit while the relay ran on time.

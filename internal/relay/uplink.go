@@ -73,8 +73,9 @@ type uplink struct {
 	// term is that of its last status as a ready keeper, and leads is set if it was the leader then.
 	term  atomic.Uint64
 	leads atomic.Bool
-	// roster is the one in its last status.
+	// roster and epoch are those in its last status.
 	roster atomic.Pointer[pb.Roster]
+	epoch  atomic.Pointer[pb.Epoch]
 	// heard counts the bytes of its answers and its feed. On a thin link, one message can take seconds.
 	heard atomic.Int64
 	// calls is the parent of every call's context. It ends, and is replaced, when the keeper is found silent or slow.
@@ -217,6 +218,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	status, err := u.record.GetStatus(ctx, new(pb.GetStatusRequest))
 	if err == nil {
 		u.roster.Store(status.GetRoster())
+		u.epoch.Store(status.GetEpoch())
 		u.applied.Store(status.GetApplied())
 	}
 	if client.Serves(status) {
