@@ -27,3 +27,18 @@ A model that did not write these arguments checked them by reading. It built non
 - **A flood under a pool: holds in a growing network,** for any capped rule that reads only the record. Keepers do see full queues, but a rule that cut pay for those would let a flooder cut everybody's. Without growth it is a choice: one modelled rule makes floods lose, and costs honest hosts 3% while half the others are down.
 
 **A later reading,** by another model. The arguments about an outage near the seal and a flood in a growing network hold: in each, an honest history has the same record. The engine's bug is still a fix declined for its cost, and the measurement named above has not been made. So it remains left to try. The modelled rule for a pool [has been built since](reward-pool.md), and a flood still gained.
+
+## More samples in two engines
+
+[A patch](../experiments/two-engines/share.patch) has each checker run a secret share `q` of its samples in today's two engines. This is `module-checks.toml` with 32 hosts, none silent, and three keepers, on four busy cores. There were two runs of each, in turns.
+
+| `q` | seal to the last verdict, s | CPU of the whole run, s | keepers' share of the samples | 10% of padding passes, by arithmetic |
+| --- | --- | --- | --- | --- |
+| none, as it is | 4.3, 6.3 | 66, 58 | 3%, 42% | 0.83 |
+| a sixteenth | not run | | | 0.04 |
+| three eighths | 11.5, 10.4 | 75, 77 | 4%, 22% | 2e-5 |
+| all | 15.3, 23.4 | 101, 116 | 15%, 72% | 5e-6 |
+
+The odds take 4.5 honest checkers for a sample, and are the best case. A tag that differs names no sample, so keepers would have to run all of theirs in two engines. That leaves them about a fifth of the claims that they can now finish.
+
+So a small share does not give the stated odds. One that does doubles a verdict's time, which misses the goal of ten times sooner than version 4. Only the last row saves a validator from bait, and it makes runners useless for votes, so fast hosts would lose pay for duties undone. Two engines only while a checker has time to spare would cost what the last row does, and a cartel could switch that off with load. It was not built. Both known issues stay.
