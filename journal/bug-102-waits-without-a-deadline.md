@@ -41,3 +41,7 @@ Three parts were taken out in turn, and put back.
 | the closing post's copies to standbys | Four tests failed. That post has less time than one hedge takes. |
 | the move to an open connection after a refusal | One test failed. |
 | avoiding servers whose dials hung | No test of the client failed. For posts the deadline does this, but polls and look-ups have none. |
+
+## A starved swarm again
+
+15,000 hosts, six relays and three keepers shared four busy cores, with a window of 16 s, so that most posts were overdue. Without a deadline for those they made 39,430 dials, and 14,511 claims were accepted. With it they made 38,703, and 14,218 were. That is one run each. [The case of 60,000](starved-swarms.md) was not played.
