@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"google.golang.org/protobuf/proto"
@@ -37,7 +38,8 @@ func EachTransfer(table *archive.Table, epoch uint64, key protocol.Key, take fun
 		if err != nil {
 			return err
 		}
-		line := &pb.Line{Epoch: epoch, Host: key[:]}
+		// A transfer comes before the settlement's lines, so its place among the stored ones is its index.
+		line := &pb.Line{Epoch: epoch, Host: key[:], Index: binary.BigEndian.Uint32(r.Key[len(r.Key)-linePlaceSize:])}
 		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(r.Value, line); err != nil {
 			return err
 		}
