@@ -5,7 +5,7 @@ Model testers found these on real processes.
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | `b,$ 1,200,70` credited 200. | Only bare digits, or a few signs, were doubted. | A row that has a whole amount in both readings needs `--total`. | `TestARowThatHasAnAmountInBothReadingsNeedsATotal` |
-| A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. This refused a sound list of 60 hosts of weight 1 and then `big-1` to `big-3` of 60, so a row is spared if the next is the same but for the number in its name. | `TestASubtotalIsDoubtedUnderAnyName` |
+| A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. This refused a sound list of 60 hosts of weight 1 and then `big-1` to `big-3` of 60, so a row is spared if the next is the same but for the number in its name, and the two outweigh all above. Without that last condition, a model tester got `Rack 1` and `Rack 2` past it. | `TestASubtotalIsDoubtedUnderAnyName` |
 | A fleet's row `Total` was looked up as a machine. | Only the list of hosts knew such labels. | The fleet's reader refuses them too, and says how to name a machine that is called so. | `TestAFleetsTotalsRowIsNoMachine` |
 | Two ditto marks in a column of remarks dropped the rows between them. | By the CSV standard they are one cell. | A quote mark that stands alone may not start a cell with a line break and a separator. | `TestDittoMarksSwallowNoRows` |
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |

@@ -152,21 +152,23 @@ func runFromTop(above, run int) bool { return run > 1 && run == above }
 func noRun(int, int) bool { return false }
 
 // startsSeries reports whether the first two rows differ only in the number that ends their names, as "big-1" and "big-2" do.
-// Subtotals that are numbered so have their groups' rows between them.
-func startsSeries(rows []figure) bool {
+// Together they must outweigh the rows above, or each could be the subtotal of a part of those.
+func startsSeries(rows []figure, above uint64) bool {
 	stem := func(f figure) string { return strings.TrimSuffix(f.name, fromLastDigits(f.name)) }
-	return len(rows) > 1 && rows[0].value == rows[1].value && stem(rows[0]) == stem(rows[1])
+	return len(rows) > 1 && rows[0].value == rows[1].value && rows[0].value > above/2 && stem(rows[0]) == stem(rows[1])
 }
 
 // checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
 func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
 	runs := addsUp(figures)
+	var upToHere uint64
 	for i, f := range figures {
+		upToHere += f.value
 		isSum := runs[i] > 0 || f.value == c.sums[column]-f.value
 		if f.hasKey || f.value == 0 || !isSum {
 			continue
 		}
-		if within(i, runs[i]) && !startsSeries(figures[i:]) || mentionsTotal.MatchString(f.name) {
+		if within(i, runs[i]) && !startsSeries(figures[i:], upToHere-f.value) || mentionsTotal.MatchString(f.name) {
 			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
 			return c.doubt(column, what, "delete it")
 		}
