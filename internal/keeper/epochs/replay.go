@@ -48,10 +48,7 @@ func (s *Store) Hints(number uint64) (*Hints, error) {
 
 // CheckRecord refuses a copy of the record unless its entries lead to the checkpoint with a trusted hash.
 func (r Replay) CheckRecord(ctx context.Context, table *archive.Table, afterHash []byte) error {
-	settled, err := r.run(ctx, table)
-	if err == nil && !bytes.Equal(protocol.CheckpointHash(settled.After()), afterHash) {
-		return r.stored().ofAnotherHistory(archive.Record)
-	}
+	_, err := r.run(ctx, table, func(after *pb.Checkpoint) bool { return bytes.Equal(protocol.CheckpointHash(after), afterHash) })
 	return err
 }
 
@@ -60,7 +57,7 @@ func (r Replay) WriteIndex(ctx context.Context) error {
 	e := r.stored()
 	var settled ledger.Record
 	err := r.Store.archive.Check(e.file(archive.Record), func(table *archive.Table) (err error) {
-		settled, err = r.run(ctx, table)
+		settled, err = r.run(ctx, table, func(*pb.Checkpoint) bool { return true })
 		return err
 	})
 	if err != nil {
@@ -95,7 +92,8 @@ func indexRows(settled ledger.Record) iter.Seq2[archive.Row, error] {
 func (r Replay) stored() stored { return stored{store: r.Store, number: r.Epoch} }
 
 // run returns the epoch that a record's entries settle, if that ends as the record says.
-func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.Record, _ error) {
+// Its ends are checked first, and no entry beyond them is run. So a forger can make the ledger hold no more than the rules allowed in that epoch.
+func (r Replay) run(ctx context.Context, table *archive.Table, trusts func(after *pb.Checkpoint) bool) (settled ledger.Record, _ error) {
 	e := r.stored()
 	e.from = table
 	whole, ending, err := e.checkedEnds(table)
@@ -105,6 +103,13 @@ func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.R
 	before, err := r.findStart(whole, ending)
 	if err != nil {
 		return nil, err
+	}
+	after, err := ending.apply(before)
+	if err != nil {
+		return nil, e.damaged(archive.Record, err)
+	}
+	if !trusts(after) {
+		return nil, e.ofAnotherHistory(archive.Record)
 	}
 	l, err := r.NewLedger(before)
 	if err != nil {
@@ -122,6 +127,9 @@ func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.R
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
+		if entry.GetIndex() > after.GetIndex() || entry.GetStamp() > after.GetStamp() {
+			return nil, e.damaged(archive.Record, fmt.Errorf("entry %d comes after its ending", entry.GetIndex()))
+		}
 		for _, command := range entry.GetBatch().GetCommands() {
 			standIns.Rewrite(command)
 		}
@@ -131,8 +139,7 @@ func (r Replay) run(ctx context.Context, table *archive.Table) (settled ledger.R
 		}
 		settled = applied.Settled
 	}
-	after, err := ending.apply(before)
-	if err != nil || settled == nil || !proto.Equal(after, settled.After()) {
+	if settled == nil || !proto.Equal(after, settled.After()) {
 		return nil, e.damaged(archive.Record, errors.New("its entries do not lead to its ending"))
 	}
 	return settled, nil
