@@ -60,6 +60,8 @@ const (
 	mostRestarts = 3
 	// Hosts need no more than the work phase's last quarter to come back and claim, if that is at least this long.
 	shortestReturnMs = 10_000
+	// A host whose closing post has waited out an outage may raise it only if the seal moves by over three eighths of the work phase.
+	raiseAgainPercent = 40
 	// Outages count as one if the service between them is shorter than this and than the first, as hosts may not have posted in it.
 	shortestServiceMs = 5000
 )
@@ -136,7 +138,12 @@ func (s *state) mostAddedMs(outage span, next milestone) int64 {
 	if !s.hasRules6() || next != theSeal || outage.since <= s.clock.windowAt {
 		return math.MaxInt64
 	}
-	return max(outage.until+max(s.params().GetWorkMs()/4, shortestReturnMs)-s.clock.due[theSeal], 0)
+	workMs := s.params().GetWorkMs()
+	latestSealAt := outage.until + max(workMs/4, shortestReturnMs)
+	if usualSealAt := s.summary.GetWorkAt() + workMs; outage.until > usualSealAt {
+		latestSealAt = max(latestSealAt, usualSealAt+workMs*raiseAgainPercent/100)
+	}
+	return max(latestSealAt-s.clock.due[theSeal], 0)
 }
 
 // makeUpFor gives hosts back the time of an outage, and leaves them time to return before the next milestone.

@@ -120,7 +120,10 @@ export class ServiceClock {
     const lost = greatest(until - greatest(since, this.windowAt), 0n);
     const hostsBackAt = until + least(until - since, MAX_GRACE_MS);
     const grace = least(greatest(hostsBackAt - next.due - lost, 0n), MAX_GRACE_MS - next.graceUsed);
-    const needed = greatest(until + greatest(this.books.params.workMs / 4n, MIN_RETURN_MS) - next.due, 0n);
+    const { workMs } = this.books.params;
+    const toReturn = until + greatest(workMs / 4n, MIN_RETURN_MS);
+    const toRaise = until > workAt + workMs ? workAt + workMs + (2n * workMs) / 5n : 0n;
+    const needed = greatest(greatest(toReturn, toRaise) - next.due, 0n);
     const worksOn = this.books.rules >= 6 && next === this.seal && since > this.windowAt;
     const added = worksOn ? least(lost + grace, needed) : lost + grace;
     next.graceUsed += greatest(added - lost, 0n);
