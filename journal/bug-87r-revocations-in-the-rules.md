@@ -38,3 +38,25 @@ A second reader proposed that keepers sign each logged succession, as they sign 
 Nor can that wait behind rules 6. A client learns which rules are in force from the very servers that the roster names, so a liar would say 5. The demand must come from the network file. It therefore protects a running network only once every host has a new file, and keepers must first sign all that is in force.
 
 **A later reading,** by another model. This is a fix that was not built, and no proof that none exists. It holds that a new client needs the demand in its network file. A running host does not: it could store the first proof, under the group key, that rules 6 are in force, and demand the keepers' signature from then on. Both are left to try.
+
+### A second keeper was tried
+
+[A patch](../experiments/frozen-key/second-keeper.patch) has a client ask the keepers of its own roster, directly and through every relay, before it follows a roster, succession or list of relays. It has three designs:
+
+- **two:** two keepers must give the change.
+- **veto:** it is followed unless two keepers answer without it.
+- **word:** as the first, or else the group key has signed the roster. Only the client's half was built, and the test signs.
+
+| on mock servers | today | two | veto | word |
+| --- | --- | --- | --- | --- |
+| a liar among five, also with two down or with a succession | misled | right | right | right |
+| a liar of two, or of three with one down; a lying relay that is the only way | misled | right | misled | right |
+| a true change among one or two keepers, or with two of five down | right | right | right | right |
+| one of the file's two or five keepers remains | right | stranded | right | stranded, unless signed |
+| a thief has two removed keepers, and one remains | right | misled | misled | misled, unless signed |
+
+All three fail `TestARemovedKeeperIsNotBelieved`, whose rosters are not signed so. We then took three real keepers of version 5 down to one. With the first network file, `assay params` works today and with a veto, and exits with 3 under the other two. None was landed.
+
+**No count of answers can do.** Let a file list keepers 1 to 3. Keeper 1 shows a later roster of the operator's, and the others are silent, or show the old one. Either they were removed, or keeper 1 has the frozen key. The client gets the same bytes. The manual promises that it follows in the first case, so it follows in the second.
+
+So only the group key tells them apart, and keepers of version 5 sign no such thing. What is left to try is the design above: keepers sign each roster, succession and list, and a client demands that once its file or its store says so. That changes keepers, relays, the network file and the schema, and was not built.

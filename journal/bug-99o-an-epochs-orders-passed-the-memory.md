@@ -31,4 +31,22 @@ We had thought that a row took 700 bytes. It took 513 for a debit, 571 for a lea
 
 **Tests.** `TestARowOfAnOrderKeepsLittleMemory`, `TestAListIsExactUntilItSaysThatItIsOvertaken` and `TestAllKeysTogetherCannotFillOneEpoch` fail without the fix. `TestBothVerifiersBoundTheRowsOfAnEpochAlike` meets each bound exactly.
 
-**Left.** Accounts and orders' IDs are the record itself, and grow over epochs. The operator's orders without transfers or leases have no bound.
+## What still grows
+
+Accounts and orders' IDs are the record itself, and grow over epochs. These figures come from reading the rules.
+
+| key | what it can add to every later checkpoint | it pays |
+| --- | --- | --- |
+| a stranger's or a host's | no account or ID | |
+| an owner's, with its tokens | 4,096 accounts in all | a claim's fee for each, which the operator may set to 0 |
+| a granted key with the default quota | 30,000 IDs a day, or as many accounts if it may credit | nothing |
+| the payments key, or a grant that states no quota | ten times that; the payments key opens no account | nothing |
+| the operator's | any number | nothing |
+
+An ID takes about 66 bytes of a checkpoint if it is short, and 180 at most. So a thief adds up to 5.5 or 55 MB a day, until the grant ends or is revoked (`TestKnownIssueAGrantedKeyGrowsTheRecordEachDayForFree`). `AssayGrantNearLimit` fires only at 80% of the quota.
+
+| weighed, and not built | why it lost |
+| --- | --- |
+| Forget old IDs | A repeat would count twice. IDs are promised for good. |
+| A quota for a key's whole life | A thief's orders look like a sound key's. So sound payouts would stop one day, until the operator's offline key signs again. |
+| A fee for each order | A granted key has no account. Its hosts would pay, or the operator. |
