@@ -151,7 +151,7 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
-		if slices.ContainsFunc(cells, s.swallowsRows) {
+		if s.swallowsRows(cells) {
 			line, _ := s.reader.FieldPos(0)
 			s.resumeAfter(line)
 			return record{}, 0, fmt.Errorf("line %d: a quote mark stands alone, and would make one cell of the rows up to the next: delete it", s.above)
@@ -172,12 +172,7 @@ func (s *sheet) next() (record, int, error) {
 			return record{}, 0, fmt.Errorf("line %d: %.60q has no column: write numbers without separators, and quote a name that contains %q",
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
-		cell := func(name string) string {
-			if i, found := s.positions[name]; found && i < len(cells) {
-				return cells[i]
-			}
-			return ""
-		}
+		cell := func(column string) string { return s.cell(cells, column) }
 		if s.reader.Comma == ',' {
 			if err := s.checkUnsplit(cells, s.text[from:s.reader.InputOffset()], cell("key") != "", overlong); err != nil {
 				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
@@ -196,11 +191,12 @@ func (s *sheet) next() (record, int, error) {
 	}
 }
 
-// swallowsRows reports whether a cell may be rows between two ditto marks.
-func (s *sheet) swallowsRows(cell string) bool {
-	first, _, broken := strings.Cut(cell, "\n")
-	first, _, _ = strings.Cut(first, string(s.reader.Comma))
-	return broken && strings.TrimSpace(first) == "" && strings.ContainsRune(cell, s.reader.Comma)
+// cell returns "" if the row or the file lacks the column.
+func (s *sheet) cell(cells []string, column string) string {
+	if i, found := s.positions[column]; found && i < len(cells) {
+		return cells[i]
+	}
+	return ""
 }
 
 // idOf returns a row's ID. Spaces around it are part of it only within quotes. text is the row as it is in the file.

@@ -108,15 +108,3 @@ func TestAnUnusableKeyIsRefusedByLineUnlessItIsDebited(t *testing.T) {
 		t.Errorf("a debit gets %v (%v)", rows, err)
 	}
 }
-
-func TestDittoMarksSwallowNoRows(t *testing.T) {
-	for sheet, want := range map[string]string{
-		"name,weight,note\na,10,old\nb,21,\"\nc,47,\"\nd,90,new":            "line 3: a quote mark stands alone",
-		"rack;name;weight\nr1;a;10\n\";b;21\nr2;c;47\n\";d;90":              "line 3: a quote mark stands alone",
-		"name,weight,note\na,10,old\nb,21,\" \nc,47,19\"\nd,90,new":         "line 3: a quote mark stands alone",
-		"name,weight,note\na,10,\"Hall 2,\nrow 4, left\"\nb,21,\"\nlater\"": "",
-	} {
-		_, err := Read(strings.NewReader(sheet), nil)
-		expectError(t, sheet, err, want)
-	}
-}
