@@ -106,6 +106,19 @@ func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsReque
 	})
 }
 
+// AccountsWithoutAddress returns the hosts and owners that would be paid if they had an address in force. Two keepers agree on who they are.
+func (c *Client) AccountsWithoutAddress(ctx context.Context) ([]*pb.Account, error) {
+	waiting := func(all *pb.ListAccountsResponse) []*pb.Account {
+		return slices.DeleteFunc(slices.Clone(all.GetAccounts()), func(a *pb.Account) bool {
+			return a.GetPayee().GetAddress() != "" || len(a.GetOwner()) > 0 || protocol.Owed(a) == 0
+		})
+	}
+	all, err := confirm(ctx, c, (*Client).listAccountsOfOneEpoch, &pb.ListAccountsRequest{All: true}, func(all *pb.ListAccountsResponse) string {
+		return gistOf(waiting(all), func(a *pb.Account) uint64 { return a.GetPayee().GetWithdrawal() })
+	})
+	return waiting(all), err
+}
+
 // gistOf hashes who the accounts are, with an amount for each.
 func gistOf(accounts []*pb.Account, amount func(*pb.Account) uint64) string {
 	var gist []byte

@@ -252,6 +252,10 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Host {{ $labels.instance }} lacks the funds for its full score. Run assay host test."}
+      - alert: AssayHostNoClaim
+        expr: assay_host_epochs_without_claim >= 3
+        labels: {severity: ticket}
+        annotations: {summary: "Host {{ $labels.instance }} runs, but makes no claim and so earns nothing. Its log says why."}
   - name: assay-node
     rules:
       - alert: AssayNodeRestarting

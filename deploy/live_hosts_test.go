@@ -212,3 +212,22 @@ func TestAJobThatCannotBeResumedAlerts(t *testing.T) {
 	n.await(n.addHost(0, host.Plan{}, nil, func(c *host.Config) { c.Job = job }), "assay_host_job_stuck", 1)
 	n.prometheus().scrape(2).wantFiring("AssayHostJobStuck")
 }
+
+func TestAHostThatMakesNoClaimAlertsUnlessItIsLeased(t *testing.T) {
+	t.Parallel()
+	const unclaimed = "assay_host_epochs_without_claim"
+	n := newNetwork(t, keepertest.Options{Newcomers: 1})
+	h := n.addHost(4, host.Plan{Target: keepertest.Score}, nil, func(c *host.Config) { c.Class = new("typo") })
+	n.nodes = []*node{h}
+	n.Until("three epochs have had no claim", func() bool {
+		n.RunTo(n.Epoch().GetNumber()+1, pb.Phase_PHASE_WORK)
+		return h.value(unclaimed) >= 3
+	})
+	n.prometheus().scrape(1).wantFiring("AssayHostNoClaim")
+	get(n.AsOperator().Lease(t.Context(), "job", []string{"host-4"}, protocol.MaxLeaseEpochs))
+	n.Until("the lease excuses it", func() bool {
+		n.RunTo(n.Epoch().GetNumber()+1, pb.Phase_PHASE_WORK)
+		return h.value(unclaimed) == 0
+	})
+	n.prometheus().scrape(1).wantFiring()
+}

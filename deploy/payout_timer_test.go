@@ -141,6 +141,7 @@ adopt() { assay owner add "$(assay approve --operator-key ` + p.Layout.OperatorK
 	p.wantExit("assay account acme", 0, "earnings 0 ") // the last adoption's fee has used up what that machine brought
 
 	p.wantExit("bounce first $(key early)", 0, "1 already before")
+	p.wantExit("bounce ./first $(key early)", 0, "1 already before")
 	p.wantExit("bounce first $(key nameless)", 2, "credit the owner")
 	for _, outcome := range []string{"1 credited now", "1 already before"} {
 		p.wantExit("bounce first $(key named)", 0, outcome)

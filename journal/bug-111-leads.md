@@ -32,6 +32,8 @@ The testers, who are models, listed what they suspected and had no time to show.
 | At 256 kbit/s, `assay follow` got one page of 20,000 items in 180 s, and fetched 5.8 MB. | Several full pages shared the link, and each was given up before it had arrived. | A source is asked for 1,024 items, and then for what it brings in 4 s. The same run ends in 90 s, with 2.9 MB for a feed of 1.5. A large epoch takes one more round trip. | `TestAThinLinkCarriesTheFeedWithLittleWaste` |
 | A key could spend a day's quota in one epoch. Keepers held 565 bytes for each lease and 671 for each credit, so about 6 GB. | Only rows a day were bounded. Cutoffs are the smaller part: each row also keeps a copy of its account. | Rules 6 bound a key's rows in an epoch. A hold adds 10,000 an hour, so no key is barred for good. | `TestAKeyCannotFillOneEpochWithItsWholeQuota` |
 | Until its first tick, a keeper's status said that it had applied its whole log. By reading, an introduction just then could mark a lone keeper's folder as outgrown. | The commit index began at 0. | It begins at the stored one. | `TestARunnerThatHasNotRunSaysThatItsLogIsUnapplied` |
+| One bounce was credited twice. | `bounce ./NAME` made another ID than `bounce NAME`, and the reference advised `credit --earnings` with no word on the ID. | `bounce` drops the folder, and is the only documented way. A credit by hand under a new ID still counts: the record ties no credit to a debit. | `TestABounceReachesAHostThatWasAdoptedAfterItsDebit` |
+| No alert fired for a running host that made no claim. | Only some causes had one. | `AssayHostNoClaim` counts settled epochs with neither claim nor excuse. A restart begins the count again. | `TestAHostThatMakesNoClaimAlertsUnlessItIsLeased`, which needs the new gauge |
 | Three warnings about the host's folder had no `advice`. | | They have. | none |
 
 ## Leads that another fix removed
@@ -63,12 +65,37 @@ By reading, too.
 | A move to another class ends a lease, so `--rest-when-leased` stops resting. | The rules say so, only the host's own `--class` causes it, and it needs claims to gain weight there. |
 | A store needs `Content-MD5`, answers 403 for a missing key, takes minutes to finish a file of over 1 GiB, or is in another region than the URL says. | Each fails the upload, raises `AssayBucketFailing`, and leaves the epoch on the disk. None was played: only SeaweedFS is at hand. |
 
+## Leads that model testers have played
+
+On real processes. The store was a mock of S3.
+
+| lead | result |
+| --- | --- |
+| `Client.Close` | 30 plain rounds left no socket, 30 with a deadline of 3 ms left 6, and 30 feeds 1. All had closed after 75 s. It now closes busy connections too. |
+| `facts.js` after a quiet connection | It was two epochs behind after 22 s of frozen keepers, and caught up with no gap or repeat. |
+| Large debits beside a frozen keeper | 25,000 rows through relays took 2 to 5 s, with or without a frozen keeper or relay. Such a credit took 15 to 28 s. |
+| A late feed under two faults | In 9 freezes of a relay and one or two keepers, it came at most 5.4 s after the credit's answer. It was not timed from the commit. |
+| Pace under two faults | None was lost in 66 claims. Scores were capped, so that says little of the last raise. |
+| A suspension during the last poll | The last raise counted after each of 6 stops of 4 s. A real sleep, which stops the clock, was not played. |
+| Stakes in old units | Pay was full through changes of cost and of puzzle. The forecast of `params` was wrong, and [is fixed](bug-new-the-operators-tools.md). |
+| A twin with the same `--max-score` | It was unnoticed after 3 epochs, at full pay, as the docs allow. |
+| A leftover `operator.key.next` | It is put in force, and replaced in turn. A repeat finished each of 14 killed replacements. |
+| A payout file with no grant | It exits with 2 and writes no file. The name works after the grant. |
+| Repeats of `keys recovery` | All exit with 0, and restart no wait. |
+| A row with the amount 0 | [A bug](bug-new-the-operators-tools.md), now fixed. |
+| Orders with the backup down | Nine kinds exit with 3, also on a repeat. `hold` and `backups close` exit with 0. |
+| The exit code of `export --from-backup` | Damage gives 1, no such epoch or backup 2, and a store that is down or missing proofs 3. |
+| Slow debits with five feeders | 20 took 1.0 to 3.0 s, with the store 20 ms away, on busy cores. |
+| TLS to a store | It works with `SSL_CERT_FILE`. An unknown authority is refused, and the status says so. |
+| Slow recoveries in a change of keepers | After 12 kills of all keepers, they were back in 0.7 to 4.5 s. No unsynced data was dropped, so these were not power cuts. |
+| A refill that traces all history again | An election does restart the fill. Its cost on a long history was not measured. |
+| Network file systems | NFS was not at hand. A hung FUSE mount was reported nowhere, which [is fixed](bug-new-the-operators-tools.md). |
+
 ## Leads that nobody has tried
 
 Other journal files have those that led to a numbered bug.
 
-- **Keepers.** Slow recoveries after power cuts in a change of keepers; floods of spares at the seal; debits beside idle module classes on starved cores.
-- **Backups and stores.** A lease, a setting or a revocation with the backup down; a refill that traces all history again; the exit code of `export --from-backup`; slow debits with five feeders; TLS, files over 1 GB and network file systems.
-- **Clients.** `facts.js` after a quiet connection; large debits beside a frozen keeper; a late feed under two faults; `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
-- **Hosts.** A suspension during the last poll; pace lost under two faults at once; no alert for a host that makes no claim; stakes in old units after a change of puzzle; `AssayWorkFell` for leased newcomers; a twin with the same `--max-score`.
-- **Keys and payouts.** A leftover `operator.key.next`; a payout file made with no grant; repeats of `keys recovery`; a row with the amount 0; one bounce credited under two IDs.
+- **Keepers.** Floods of spares at the seal; debits beside idle module classes on starved cores.
+- **Backups and stores.** Files over 1 GB; NFS.
+- **Clients.** `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
+- **Hosts.** `AssayWorkFell` for leased newcomers.

@@ -14,4 +14,5 @@ Model testers found these on real processes. Each test fails without its fix.
 | A drafted revocation of a mistyped key exited with 0. | The draft ended the command before its checks. | They run, and it exits with 1. [So does `draft send`](bug-new-drafts-skipped-checks.md). | `TestADraftedRevocationDoubtsAKeyThatNeverHadAGrant` |
 | `params` foresaw a lock-out for a host that stakes its earnings, under a quarter of the cost. | Its capital went by its weight in the old units. | The weight is scaled as the score is. | `TestSmallerUnitsLockOutNoHostThatStakesItsEarnings` |
 | One row of 0 had a debit key's whole file refused, for lack of the right "name". | To the rules, such a row names an account. | For a key that may not name, the order lacks those rows, and a repeat matches either form. An order of nothing but zeros is still refused. | `TestAKeyThatMayOnlyDebitPassesOverRowsOfNothing` |
+| `payouts due` did not mention a withdrawal, or a closed account, with no address. | It looked only at accounts with earnings. | It reads all accounts in place of those. | `TestAPayoutSaysThatWithdrawalsLackAnAddress` |
 | `keepers replace` never ended once an old epoch was lost everywhere. | The successor wanted every keeper's word on the loss, and did not hear the leaving one. | All live keepers suffice, if they are most of the others. A file that only the leaving keeper has must then come from its disk or a backup. | `TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost` |

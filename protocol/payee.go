@@ -74,6 +74,14 @@ func Due(a *pb.Account) uint64 {
 	}
 }
 
+// Owed returns what would be Due if an account had an address, and all its funds were cleared.
+func Owed(a *pb.Account) uint64 {
+	if a.GetPayee().GetClosed() {
+		return Total(a)
+	}
+	return min(a.GetEarnings()+a.GetPayee().GetWithdrawal(), Total(a))
+}
+
 // Stakeable returns a host's free and staked funds, without what it has asked to withdraw.
 func Stakeable(a *pb.Account) uint64 {
 	if a.GetPayee().GetClosed() {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,11 +19,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
 // An orderKind is a command that signs one message. Words in capitals stand for a shop's files and keys.
@@ -33,6 +35,8 @@ type orderKind struct {
 	before, unlock, command, later string
 	// instruction is what a host's command signs.
 	instruction *pb.Instruction
+	// network starts one that suits the command, if a lone keeper does not.
+	network func(*testing.T) *keepertest.Cluster
 }
 
 var orderKinds = []orderKind{
@@ -66,22 +70,65 @@ var orderKinds = []orderKind{
 	{command: "host withdraw 5", before: "payouts delay 1h", later: "host withdraw 0", instruction: &pb.Instruction{Withdrawal: new(uint64(5))}},
 	{command: "host close", before: "payouts delay 1h", later: "credit --id y golf 5", instruction: &pb.Instruction{Close: true}},
 	{command: "host join --token TOKEN --name m2 --dir FRESH", before: "owner token TOKEN 2 150000", unlock: "credit --id u acme 900000", later: "owner fund m2 7"},
+	{command: "class add gpu --puzzle MODULE --cost 1 --min-score 256", later: "class retire gpu"},
+}
+
+// steeringKinds govern one network's keepers, and so do not pass to one that is founded from its backup.
+var steeringKinds = []orderKind{
+	{command: "upgrade activate --epoch 9", later: "upgrade cancel", network: underRules5},
+	// Nothing overtakes a cancellation, or one keeper could force an upgrade by dating it early.
+	{command: "upgrade cancel", before: "upgrade activate --epoch 9", network: underRules5},
+	{command: "backups close", later: "backups open"},
+	{command: "backups open", before: "backups close", later: "backups close"},
+	{command: "backups forget BACKUP", before: "backups close", later: "backups open; " + awaitListing, network: withBackup},
+	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
+	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 }
 
 // otherFields are those that no kind has to set: they go with any message, or their commands take several steps and have tests of their own.
 var otherFields = strings.Fields(`Order.signature Order.signer Order.prepared Order.list_hash Order.leave_out Order.already_paid Order.replaces_params
-	Order.module Order.recall Order.roster Order.upgrade Order.forget_backup Order.close_backups Order.keeps
-	OwnerOrder.signer Instruction.follows`)
+	Order.recall OwnerOrder.signer Instruction.follows`)
+
+// awaitListing is a step that waits until a keeper has listed its backup.
+const awaitListing = "await listing"
+
+func withThreeKeepers(t *testing.T) *keepertest.Cluster {
+	return keepertest.New(t, keepertest.Options{Keepers: 3})
+}
+
+func withBackup(t *testing.T) *keepertest.Cluster {
+	c, _ := withListedBackup(t)
+	return c
+}
+
+// underRules5 returns a network whose keeper is ready for rules 6.
+func underRules5(t *testing.T) *keepertest.Cluster {
+	founding := keepertest.New(t, keepertest.Options{})
+	founding.Play()
+	books := backupOf(t, founding)
+	books.Version = protocol.Version5
+	c := keepertest.New(t, keepertest.Options{From: books})
+	c.Until("its keeper is ready", func() bool {
+		r, err := operator.SurveyReadiness(t.Context(), c.Client, statusTimeout)
+		return err == nil && r.Obstacle() == nil
+	})
+	return c
+}
 
 func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 	t.Parallel()
 	var covered sync.Map
-	for i, kind := range orderKinds {
+	for i, kind := range slices.Concat(orderKinds, steeringKinds) {
 		t.Run(kind.command, func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(1, uint64(i)))
-			newShop(t, &covered).play(kind, true, random)
-			newShop(t, &covered).play(kind, false, random)
+			for _, stalledFirst := range []bool{true, false} {
+				if kind.network == nil {
+					newShop(t, &covered).play(kind, stalledFirst, random)
+				} else {
+					shopOn(t, kind.network(t), &covered).play(kind, stalledFirst, random)
+				}
+			}
 		})
 	}
 	t.Cleanup(func() {
@@ -110,6 +157,8 @@ type shop struct {
 	c       *keepertest.Cluster
 	words   map[string]string
 	covered *sync.Map
+	// draftsAreSent is set once a command has left its order to `assay draft send`.
+	draftsAreSent bool
 }
 
 func newShop(t *testing.T, covered *sync.Map) *shop {
@@ -117,11 +166,15 @@ func newShop(t *testing.T, covered *sync.Map) *shop {
 }
 
 func shopOn(t *testing.T, c *keepertest.Cluster, covered *sync.Map) *shop {
-	s, dir := &shop{t, c, map[string]string{}, covered}, t.TempDir()
+	s, dir := &shop{t: t, c: c, words: map[string]string{}, covered: covered}, t.TempDir()
 	for _, file := range strings.Fields("SECRET OWNER GOLF M1 FRESH SPARE TOKEN STRANGER") {
 		s.words[file] = filepath.Join(dir, file)
 	}
 	s.words["ROWS"], s.words["CHANGES"] = fileHolding(t, "name,amount\ngolf,5\n"), fileHolding(t, "machine,allowance\nm1,9\n")
+	s.words["MODULE"] = puzzleFlags(t, wasmtest.Mix())[1]
+	for _, b := range c.Leader().GetBackups() {
+		s.words["BACKUP"] = fmt.Sprint(b.GetId())
+	}
 	s.words["PUBLIC"] = s.do("keys new SECRET")
 	s.do(fmt.Sprintf("credit --id a --name golf %s 100000; credit --id b --name acme %s 100000", s.do("host init"), s.do("owner init")))
 	s.words["CONSENT"] = s.do("host init --dir M1; host consent acme --dir M1")
@@ -146,7 +199,7 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	return map[string]func() *cobra.Command{
 		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
 		"release": releaseCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
-		"upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand,
+		"upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
 	}[args[0]](), args[1:]
 }
 
@@ -154,6 +207,13 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 func (s *shop) do(lines string) (out string) {
 	s.t.Helper()
 	for line := range strings.FieldsFuncSeq(lines, func(r rune) bool { return r == ';' }) {
+		if strings.TrimSpace(line) == awaitListing {
+			s.c.Until("the backup is listed", func() bool {
+				listed := s.c.Leader().GetBackups()
+				return len(listed) == 1 && fmt.Sprint(listed[0].GetId()) == s.words["BACKUP"]
+			})
+			continue
+		}
 		cmd, args := s.parse(line)
 		out = strings.TrimSpace(expectOn(s.t, s.c, cmd, 0, "", args...))
 	}
@@ -168,9 +228,20 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 		cmd, args := s.parse(kind.command)
 		expectOn(s.t, s.c, cmd, exitBadInput, "", args...)
 		s.do(kind.unlock)
-		s.changesNothing("a try from before the refusal", arrive)
+		s.changesNothing("a try from before the refusal", func() {
+			if arrive() == nil {
+				s.t.Error("a try from before the refusal is said to be carried out")
+			}
+		})
 	}
-	early, late, before := s.stall(kind), s.stall(kind), s.state()
+	// A change of keepers voids the proposal of any before it, so the try that is to count is signed last.
+	late := []func() error{s.stall(kind)}
+	arrive, before := s.stall(kind), s.state()
+	early := func() {
+		if err := arrive(); err != nil && stalledFirst {
+			s.t.Errorf("the try that counts gives %v", err)
+		}
+	}
 	if cmd, args := s.parse(kind.command); stalledFirst {
 		early()
 	} else {
@@ -181,13 +252,29 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 	}
 	repeat := func() { s.do(kind.command) }
 	for _, i := range random.Perm(3) {
-		s.changesNothing("a repeat or an earlier try", []func(){early, repeat, repeat}[i])
+		s.changesNothing("a repeat or an earlier try", []func(){func() { _ = arrive() }, repeat, repeat}[i])
+	}
+	if s.draftsAreSent {
+		s.changesNothing("a draft that is sent again", early)
+		s.changesNothing("a drafted repeat", func() { noError(s.t, s.stall(kind)()) })
+		late = append(late, s.stall(kind))
 	}
 	s.do(kind.later)
+	s.ignoreRemovedKeepers()
 	if random.IntN(2) == 0 && kind.later != "hold" {
 		s.c.Play()
 	}
-	s.changesNothing("a try that was overtaken", late)
+	for _, arrive := range late {
+		s.changesNothing("a try that was overtaken", func() { _ = arrive() })
+	}
+}
+
+func (s *shop) ignoreRemovedKeepers() {
+	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
+	noError(s.t, err)
+	for _, k := range protocol.KeepersNotIn(s.c.Network.GetKeepers(), now.GetRoster().GetKeepers()) {
+		s.c.Ignore(k.GetId())
+	}
 }
 
 // refuseStranger has a command fail under a key that the record does not know.
@@ -214,7 +301,12 @@ func (s *shop) state() string {
 	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
 	noError(s.t, err)
 	text := fmt.Sprint(now.GetNextParams().GetFee(), now.GetEpoch().GetAttempt(), now.GetEpoch().GetHoldEpoch(), len(now.GetNextClasses()),
-		now.GetPayoutDelayMs(), now.GetGrants(), hex.EncodeToString(now.GetPaymentsKey()), now.GetRecovery())
+		now.GetPayoutDelayMs(), now.GetGrants(), hex.EncodeToString(now.GetPaymentsKey()), now.GetRecovery(), now.GetEpoch().GetUpgradeEpoch(), s.backupsAreClosed())
+	roster := protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
+	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()))
+	for _, b := range now.GetBackups() {
+		text += fmt.Sprintln("backup", b.GetId())
+	}
 	for _, name := range []string{"host-0", "golf", "acme", "acme/m1", "acme/m2"} {
 		a, err := owner.Account(s.t.Context(), s.c.Client, name)
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
@@ -233,13 +325,24 @@ func (s *shop) state() string {
 	return text
 }
 
+// backupsAreClosed goes by the orders that were carried out, since no look-up tells it.
+func (s *shop) backupsAreClosed() (closed bool) {
+	for past, err := range s.c.Client.Orders(s.t.Context(), 0, 0) {
+		noError(s.t, err)
+		if past.GetOrder().CloseBackups != nil {
+			closed = past.GetOrder().GetCloseBackups()
+		}
+	}
+	return closed
+}
+
 // stall signs what a kind's command would now, and returns the function by which that arrives.
-func (s *shop) stall(kind orderKind) (arrive func()) {
+func (s *shop) stall(kind orderKind) (arrive func() error) {
 	var signed proto.Message
-	send := func(line string) func() {
-		return func() {
+	send := func(line string) func() error {
+		return func() error {
 			cmd, args := s.parse(line)
-			_, _ = outputOf(cmd, append(args, "--network", s.c.Layout.Network())...) // its sender has gone
+			return errorOf(tryOn(s.c, cmd, args...))
 		}
 	}
 	switch ctx := s.t.Context(); {
@@ -249,19 +352,36 @@ func (s *shop) stall(kind orderKind) (arrive func()) {
 			signed, request.Instruction = i, i
 			return errors.New("it stalls")
 		})
-		arrive = func() { _, _ = s.c.Client.PostInstruction(ctx, request) }
+		arrive = func() error { return errorOf(s.c.Client.PostInstruction(ctx, request)) }
 	case strings.HasPrefix(kind.command, "host join"):
 		request := &pb.PostEnrolmentRequest{Enrolment: s.enrolment()}
-		signed, arrive = request.GetEnrolment(), func() { _, _ = s.c.Client.PostEnrolment(ctx, request) }
+		signed, arrive = request.GetEnrolment(), func() error { return errorOf(s.c.Client.PostEnrolment(ctx, request)) }
 	case strings.HasPrefix(kind.command, "owner"):
 		text := s.do("owner sign " + fileHolding(s.t, s.do(kind.command+" --draft-for acme")))
 		signed, arrive = new(pb.OwnerOrder), send("owner send "+fileHolding(s.t, text))
 		noError(s.t, protojson.Unmarshal([]byte(text), signed))
+	case strings.HasPrefix(kind.command, "keepers"):
+		// Keepers get their shares after the last signature, so the command itself stalls, for want of that.
+		d := s.startDrafting(s.c.Layout.OperatorKey(), kind.command)
+		signed, arrive = orderIn(d.draft), sync.OnceValue(func() error {
+			s.c.Until("the command ends", func() bool {
+				if next, err := signing.ReadDraft(d.path); err == nil && signing.Lacking(next) != "" {
+					s.do(d.sign)
+				}
+				return len(d.ended) > 0
+			})
+			return d.wait()
+		})
 	default:
 		path := s.draftOf(kind.command)
 		draft, err := signing.ReadDraft(path)
 		noError(s.t, err)
-		signed, arrive = draft.GetPapers()[0].GetOrder(), send("draft send "+path)
+		noError(s.t, signing.Complete(draft))
+		request := &pb.PostOrderRequest{Order: orderIn(draft)}
+		signed, arrive, s.draftsAreSent = request.GetOrder(), send("draft send "+path), signing.LoneOrder(draft) != nil
+		if !s.draftsAreSent {
+			arrive = func() error { return errorOf(s.c.Client.PostOrder(ctx, request)) }
+		}
 	}
 	for field := range signed.ProtoReflect().Range {
 		s.covered.Store(field.FullName(), true)
@@ -269,26 +389,61 @@ func (s *shop) stall(kind orderKind) (arrive func()) {
 	return arrive
 }
 
+func errorOf[T any](_ T, err error) error { return err }
+
+func orderIn(d *pb.Draft) (order *pb.Order) {
+	for _, paper := range d.GetPapers() {
+		order = cmp.Or(order, paper.GetOrder())
+	}
+	return order
+}
+
 func (s *shop) draftOf(line string) string { return s.draftBy(s.c.Layout.OperatorKey(), line) }
 
 // draftBy returns the signed draft of an operator's command, which it ends once that has written its draft.
 func (s *shop) draftBy(keyFile, line string) string {
+	d := s.startDrafting(keyFile, line)
+	d.stop()
+	s.do(d.sign)
+	return d.path
+}
+
+// drafting is a command that has written its last draft.
+type drafting struct {
+	draft *pb.Draft
+	// sign is the command that signs the file at path.
+	path, sign string
+	ended      chan error
+	wait       func() error
+	stop       func()
+}
+
+func (s *shop) startDrafting(keyFile, line string) drafting {
 	path := filepath.Join(s.t.TempDir(), "draft.json")
 	cmd, args := s.parse(line)
 	cmd.SetArgs(append(args, "--network", s.c.Layout.Network(), "--operator-key", s.do("keys new "+keyFile), "--draft", path))
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(io.Discard)
 	ctx, cancel := context.WithCancel(s.t.Context())
-	var drafting sync.WaitGroup
-	drafting.Go(func() { _ = cmd.ExecuteContext(ctx) })
-	s.c.Until("it writes its draft", func() bool {
-		_, err := os.Stat(path)
-		return err == nil
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.ExecuteContext(ctx) }()
+	d := drafting{path: path, ended: ended, sign: "draft sign " + path + " --yes --key " + keyFile, wait: sync.OnceValue(func() error { return <-ended })}
+	d.stop = func() {
+		cancel()
+		_ = d.wait()
+	}
+	s.t.Cleanup(d.stop)
+	s.c.Until("it writes its last draft", func() bool {
+		var err error
+		d.draft, err = signing.ReadDraft(path)
+		roster := orderIn(d.draft).GetRoster()
+		proposes := roster != nil && len(roster.GetCommits()) == 0
+		if proposes && signing.Lacking(d.draft) != "" {
+			s.do(d.sign)
+		}
+		return err == nil && !proposes
 	})
-	cancel()
-	drafting.Wait()
-	s.do("draft sign " + path + " --yes --key " + keyFile)
-	return path
+	return d
 }
 
 func (s *shop) hostIn(dir string) protocol.Signer {

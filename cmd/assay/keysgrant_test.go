@@ -87,11 +87,7 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 
 func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
 	t.Parallel()
-	founding := keepertest.New(t, keepertest.Options{})
-	founding.Play()
-	books := backupOf(t, founding)
-	books.Version = protocol.Version5
-	c := keepertest.New(t, keepertest.Options{From: books})
+	c := underRules5(t)
 	file, key := newKeyFile(t, c)
 	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit,debit", "--limit", "9")
 	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)

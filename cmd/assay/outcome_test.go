@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -242,4 +243,12 @@ func TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne(t *testing.T) {
 			t.Errorf("in run %d, the lease is called a repeat: %t (%v)", run, repeated, err)
 		}
 	}
+}
+
+func TestAPayoutSaysThatWithdrawalsLackAnAddress(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	s.do("payouts delay 1s; owner withdraw 70; host close")
+	expectOn(t, s.c, payoutsCommand(), exitBadAnswer, "Held back: 100070, until its hosts or owners have an address in force. Accounts: 2",
+		"due", "--out", filepath.Join(t.TempDir(), "due"))
 }

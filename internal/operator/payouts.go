@@ -28,7 +28,7 @@ type Payable struct {
 	Rows []weights.Amount
 	// Small is under the least amount that is paid, and OverLimit is more than the paying key may still debit.
 	Small, OverLimit Withheld
-	// NoAddress is earned by accounts that have none in force. NotCleared is frozen, locked or behind a held credit.
+	// NoAddress is owed to accounts that have none in force. NotCleared is frozen, locked or behind a held credit.
 	NoAddress, NotCleared Withheld
 }
 
@@ -73,15 +73,13 @@ func Payouts(ctx context.Context, c *client.Client, least uint64) (Payable, erro
 	}
 	p := PayableOf(rows, least)
 	for _, a := range listed.GetAccounts() {
-		if owed := a.GetEarnings() + a.GetPayee().GetWithdrawal(); a.GetPayee().GetAddress() != "" {
+		if owed := protocol.Owed(a); a.GetPayee().GetAddress() != "" {
 			p.NotCleared.add(owed - min(owed, protocol.Due(a)))
 		}
 	}
-	earners, err := Earners(ctx, c)
-	for _, a := range earners {
-		if a.GetPayee().GetAddress() == "" {
-			p.NoAddress.add(a.GetEarnings())
-		}
+	waiting, err := c.AccountsWithoutAddress(ctx)
+	for _, a := range waiting {
+		p.NoAddress.add(protocol.Owed(a))
 	}
 	return p, err
 }

@@ -61,6 +61,9 @@ func (m *Monitor) metrics() http.Handler {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + g.name, Help: g.help},
 			func() float64 { return g.read(h.Status()) }))
 	}
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "epochs_without_claim", Help: "Settled epochs in a row, since its start, in which it had no claim and was not leased, paused or leaving.",
+	}, func() float64 { return float64(m.unclaimed.Load()) }))
 	counters := h.Counters()
 	for _, c := range []struct {
 		name, help string

@@ -27,6 +27,8 @@ type Monitor struct {
 	host Source
 	// burnt adds up the burns of the settlements that Progress has read.
 	burnt atomic.Uint64
+	// unclaimed counts the last of those settlements that had no claim, and no excuse for that.
+	unclaimed atomic.Uint64
 }
 
 // New returns a monitor of a host.

@@ -147,3 +147,21 @@ func TestEachBurnCountsOnceThroughARestartAndAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEpochsWithNeitherClaimNorExcuseCountAsUnclaimed(t *testing.T) {
+	record := new(pb.HostRecord)
+	p := progress{record: oneRecord{record}, burnt: new(atomic.Uint64), log: slog.New(slog.DiscardHandler)}
+	accepted := &pb.ClaimRecord{Resolution: &pb.Fact{Outcome: pb.Outcome_OUTCOME_UPHELD}}
+	paused := host.Status{Account: &pb.Account{Absence: &pb.Absence{PausedUntil: 6}}}
+	for i, step := range []struct {
+		status    host.Status
+		lastClaim *pb.ClaimRecord
+		want      uint64
+	}{{}, {want: 1}, {want: 2}, {lastClaim: accepted}, {status: paused}, {status: paused}, {}, {want: 1}, {status: host.Status{Leaving: true}}} {
+		record.Claim, step.status.Epoch = step.lastClaim, &pb.Epoch{Number: uint64(i + 1)}
+		p.show(t.Context(), step.status)
+		if p.unclaimed != step.want {
+			t.Errorf("in epoch %d it counts %d, want %d", i+1, p.unclaimed, step.want)
+		}
+	}
+}

@@ -40,6 +40,7 @@ func (m *Monitor) Progress(ctx context.Context, record Record, key string, log *
 			return
 		case <-ticker.C:
 			p.show(ctx, m.host.Status())
+			m.unclaimed.Store(p.unclaimed)
 		}
 	}
 }
@@ -56,6 +57,8 @@ type progress struct {
 	told uint64
 	// unread is the first epoch whose settlement has not been read, or 0 before any epoch is known.
 	unread uint64
+	// unclaimed is as in Monitor.
+	unclaimed uint64
 	// earlier is the next page of its history from before the start, if one is needed. searching is set after the first.
 	earlier   string
 	searching bool
@@ -71,6 +74,9 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 		p.unread = e.GetNumber() // a key that has left has nothing to settle
 	}
 	p.readSettlements(ctx, e.GetNumber())
+	if rests(last) || rests(s) {
+		p.unclaimed = 0
+	}
 	log := p.log.With("epoch", e.GetNumber())
 	showLeaving(log, last, s)
 	showAddress(log, last, s)
@@ -94,6 +100,11 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 	}
 }
 
+// rests reports whether a host is not expected to claim in the open epoch.
+func rests(s host.Status) bool {
+	return s.Leaving || protocol.Excused(s.Account.GetAbsence(), s.Epoch.GetNumber())
+}
+
 // readSettlements reads each settlement once, and some from before the host's start: a bond can
 // burn while the host is down or cut off. One that cannot be read now is left for the next glance.
 func (p *progress) readSettlements(ctx context.Context, open uint64) {
@@ -109,6 +120,10 @@ func (p *progress) readSettlements(ctx context.Context, open uint64) {
 	for p.unread < open {
 		if answered := p.lookUp(ctx, p.unread); !answered {
 			return
+		}
+		p.unclaimed++
+		if p.told >= p.unread {
+			p.unclaimed = 0
 		}
 		p.unread++
 	}
