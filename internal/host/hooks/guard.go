@@ -21,7 +21,7 @@ const (
 const (
 	// longestSilence is how long a pause outlasts the host's last word, as when the host is frozen.
 	longestSilence = 10 * time.Second
-	// The hook after the work is ended and run again if it takes longer than its patience, which then doubles.
+	// The hook after the work is ended and run again if it takes longer than its patience: twice its last run that succeeded or was ended.
 	firstPatience, longestPatience = 15 * time.Second, 8 * time.Minute
 	// If it fails, it is run again after a gap that doubles.
 	firstGap, longestGap = time.Second, time.Minute
@@ -163,8 +163,11 @@ func (g *guard) keepPaused() {
 func (g *guard) resume() (interrupted bool) {
 	for gap := firstGap; ; gap = min(2*gap, longestGap) {
 		ctx, cancel := context.WithTimeout(context.Background(), g.patience)
+		began := time.Now()
 		succeeded := g.run(ctx, g.after, 0)
-		if ctx.Err() != nil {
+		if succeeded {
+			g.patience = min(max(2*time.Since(began), firstPatience), longestPatience)
+		} else if ctx.Err() != nil {
 			g.patience = min(2*g.patience, longestPatience)
 		}
 		cancel()

@@ -218,6 +218,18 @@ func TestASlowResumeIsCutShortOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestAResumeThatHungOnceDelaysNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startRig(t)
+		for number := range 3 {
+			r.pause(number + 1)
+			r.suffer(forTries(1, hang))
+			fmt.Fprintln(r.requests)
+			r.want("after one hung resume", firstPatience+firstGap, false)
+		}
+	})
+}
+
 func TestAPauseWaitsForAnEarlierGuardUnlessThatIsFrozen(t *testing.T) {
 	for _, wait := range []time.Duration{0, longestPatience} {
 		synctest.Test(t, func(t *testing.T) {
