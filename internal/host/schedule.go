@@ -191,5 +191,9 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 			return at, false
 		}
 	}
+	// A post that has waited past the usual seal is paced by when it was logged, so it is raised however little time is left.
+	if usualSealAt := p.epoch.GetWorkAt() + length; after <= usualSealAt && usualSealAt < min(sealAt, after+p.aloneMs()) {
+		return usualSealAt + 1, false
+	}
 	return max(sealAt, after) + length, false
 }

@@ -88,3 +88,19 @@ func TestBothVerifiersBoundTheRowsOfAnEpochAlike(t *testing.T) {
 		t.Error("the second verifier fails an honest epoch")
 	}
 }
+
+func TestBothVerifiersMoveTheSealAlikeAfterAnOutageAroundIt(t *testing.T) {
+	for overMs, percent := range map[int64]int64{0: 25, 1: 40} {
+		w := newWorld(t, ledger.CombineBLS)
+		sealAt, workMs := w.Open().Summary().GetSealAt(), w.Genesis.GetParams().GetWorkMs()
+		w.RunTo(sealAt - workMs/2)
+		w.Outage(sealAt + overMs - w.Now)
+		f := w.play()
+		if addedMs := w.Settled.Summary().GetSealAt() - sealAt; addedMs != workMs*percent/100 {
+			t.Errorf("an outage that ends %d ms after the seal adds %d", overMs, addedMs)
+		}
+		if runSecondVerifier(t, Options{}, []*file{f}) {
+			t.Errorf("they differ on an outage that ends %d ms after the seal", overMs)
+		}
+	}
+}
