@@ -31,8 +31,8 @@ var phases = map[string]string{
 }
 
 // room has a place for each network that runs beside the others. These mostly wait, so t.Parallel's limit of one a core
-// would be too low. But their keepers beat in real time, and all of them at once would starve each other on a small machine.
-var room = make(chan struct{}, 4*runtime.GOMAXPROCS(0))
+// would be too low. But their keepers beat in real time, and all of them at once would starve each other on a small or busy machine.
+var room = make(chan struct{}, 6+runtime.GOMAXPROCS(0))
 
 // runBeside starts a subtest as soon as there is room for it.
 func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*testing.T)) {
