@@ -7,7 +7,7 @@ Model testers found these on real processes. Each test fails without its fix.
 | Hung mounts of a backup stopped all payments, with a clean status and no alert. | A failure was noted only when the write returned. | A write of the log that takes 10 s is trouble too. | `TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn` |
 | `keeper restore` filled the disk of a keeper with a bucket. | It copied all history there. | It moves each old epoch to the bucket as it goes, and so needs the store. | `TestARestoreMovesOldEpochsToTheKeepersBucket` |
 | `draft send` took a debit's funds with two keepers of five down. | It skipped the check that `debit` makes. | Both make it. | `TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing` |
-| A credit or lease that the command had to retry was called made "already before". | The keepers' answer to the retry was printed. | "Before" now means before the command began. Two runs at once can both say "now", and the later adds that it counted once. `--json` still counts it under `repeated`, as the API does. | `TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne` |
+| A credit or lease that the command had to retry was called made "already before". | The keepers' answer to the retry was printed. | "Before" now means before the command began. Two runs at once can both say "now", and the later adds that it counted once. `--json` counts it under `done` and `resent`. | `TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne` |
 | `AssayKeysChanged` missed a new quota. | The checksum left it out. | It has it. | `TestANewQuotaChangesTheKeysChecksum` |
 | A pause that counted exited with 2, if its epoch settled before the answer. | The command asked for the next pause. | It first looks whether its own counted, and exits with 3 after three epochs. A later run cannot know that, and is refused. | `TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused` |
 | A lease's repeat by name exited with 2 once an account had closed. | Only open accounts were looked up. | A repeat that no longer matches reads the names in its epoch's export. After a refounding it takes keys. | `TestALeaseIsRepeatedByTheNameOfAClosedAccount`, `TestALeaseIsRepeatedByANameThatHasClosedOrPassedOn` |

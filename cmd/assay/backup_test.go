@@ -290,3 +290,17 @@ func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
 		t.Errorf("it keeps its proofs by default, with the keeper's config, and with the flag: %v", got)
 	}
 }
+
+func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
+	t.Parallel()
+	c, data := withDataOnDisk(t, 1)
+	for range 3 {
+		c.Play()
+	}
+	c.Stop(1)
+	lost := archive.File{Epoch: 1, Part: archive.Index}.Name()
+	noError(t, os.Remove(filepath.Join(data, setup.ArchiveFolder, lost)))
+	c.Start(1)
+	c.Leader()
+	expectOn(t, c, statusCommand(), 0, lost, "--wait", "1m")
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -238,6 +239,10 @@ func TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne(t *testing.T) {
 		count, err := o.Transfer(t.Context(), "credit", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Credit)
 		if said := describeCount(count, "credit"); err != nil || !strings.HasPrefix(said, want) {
 			t.Errorf("run %d says %q (%v)", run, said, err)
+		}
+		wantJSON := []string{`{"done":1,"repeated":0,"resent":1,"short":[]}`, `{"done":0,"repeated":1,"short":[]}`}[run]
+		if printed, err := json.Marshal(count); err != nil || string(printed) != wantJSON {
+			t.Errorf("run %d prints %s (%v)", run, printed, err)
 		}
 		if repeated, err := o.Lease(t.Context(), "lease", []string{"host-0"}, 1); err != nil || repeated != (run > 0) {
 			t.Errorf("in run %d, the lease is called a repeat: %t (%v)", run, repeated, err)

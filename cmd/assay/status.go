@@ -34,8 +34,9 @@ func statusCommand() *cobra.Command {
 		Long: `Show each keeper, the open epoch, and what the record waits for.
 
 The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
-is ready, votes, and holds its seed share and its proofs in time. Only then is it
-safe to stop one. It is 1 if a keeper serves a record of its own.`,
+is ready, votes, reaches its bucket, and holds its seed share, its proofs and every
+epoch that can be had, in time. Only then is it safe to stop one.
+It is 1 if a keeper serves a record of its own.`,
 		Args: cobra.NoArgs,
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
@@ -99,7 +100,7 @@ func allWell(status *pb.NetworkStatus) bool {
 	}
 	return len(status.GetLeaving()) == 0 && !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
 		s := report.GetStatus()
-		return !s.GetReady() || s.GetWaiting() != "" || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
+		return !s.GetReady() || s.GetWaiting() != "" && !s.GetOnlyLostFiles() || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
 	})
 }
 

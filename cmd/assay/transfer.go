@@ -99,8 +99,8 @@ func debitKeepersFlag(cmd *cobra.Command, count *uint8) {
 }
 
 func describeCount(count operator.Transferred, verb string) string {
-	text := fmt.Sprintf("%d %sed now, %d already before.", count.Done+count.Meanwhile, verb, count.Repeated-count.Meanwhile)
-	if count.Meanwhile > 0 {
+	text := fmt.Sprintf("%d %sed now, %d already before.", count.Done, verb, count.Repeated)
+	if count.Resent > 0 {
 		text += " A retry or another run sent it too, and it counted once."
 	}
 	return text

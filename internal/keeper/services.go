@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/admin"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/keeper/metrics"
 	"kestrelgrid.example/assay/internal/keeper/polls"
 	"kestrelgrid.example/assay/internal/keeper/posts"
@@ -131,20 +132,28 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	return err
 }
 
+// storageTrouble names a lost file last, since that may stay for good.
+func (k *Keeper) storageTrouble() error {
+	damage, ofBucket := k.mender.Trouble(), k.mover.Status().Trouble
+	if errors.Is(damage, mend.ErrLost) {
+		return cmp.Or(ofBucket, damage)
+	}
+	return cmp.Or(damage, ofBucket)
+}
+
 // GetStatus reports on the whole keeper, so it is answered here.
 func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	k := s.keeper
 	trouble, waiting := k.health.Check(), ""
-	if trouble != nil {
-		waiting = trouble.Error()
-	} else if damage := cmp.Or(k.mender.Trouble(), k.mover.Status().Trouble); damage != nil {
-		waiting = damage.Error()
+	worst := cmp.Or(trouble, k.storageTrouble())
+	if worst != nil {
+		waiting = worst.Error()
 	}
 	moment, last, view := k.health.Moment(), k.latest.State(), k.core.View()
 	return &pb.GetStatusResponse{
 		Keeper: k.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
-		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs),
+		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs), OnlyLostFiles: errors.Is(worst, mend.ErrLost),
 		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,

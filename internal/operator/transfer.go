@@ -20,10 +20,10 @@ import (
 // Transferred counts the rows of a call to Transfer.
 type Transferred struct {
 	Done int `json:"done"`
-	// Repeated rows had been carried out under the same ID before.
+	// Repeated rows had been carried out under the same ID before the call began.
 	Repeated int `json:"repeated"`
-	// Meanwhile counts those of them that the record lacked when the call began, so that its own first try may have carried them out.
-	Meanwhile int `json:"-"`
+	// Resent counts the rows among Done that the keepers got twice: from a retry, or from another run at the same time.
+	Resent int `json:"resent,omitempty"`
 	// Short rows were left out, now or before, since the free balance did not cover them. They count from 1.
 	Short []int `json:"short"`
 	// Carried has the other rows, with their keys.
@@ -202,8 +202,8 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 		}
 		before := count.Repeated
 		count.add(p.order.GetTransfers(), p.numbers, answer)
-		if p.now.GetOrder() == nil {
-			count.Meanwhile += count.Repeated - before
+		if resent := count.Repeated - before; p.now.GetOrder() == nil {
+			count.Done, count.Resent, count.Repeated = count.Done+resent, count.Resent+resent, before
 		}
 	}
 	return count, nil

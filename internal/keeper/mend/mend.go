@@ -76,7 +76,7 @@ type Mender struct {
 	// bad holds what is wrong with each epoch that waits for a repair.
 	bad map[uint64]error
 	// awaited has the epochs that were missing at the start and may yet be fetched. It is nil until
-	// the archive has been listed. lost has those that cannot be.
+	// the archive has been listed. lost has the bad epochs that cannot be.
 	awaited, lost map[uint64]bool
 	// nowhere has the epochs whose openings no keeper had, each with the last archived epoch when they were asked.
 	nowhere map[uint64]uint64

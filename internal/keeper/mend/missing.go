@@ -7,6 +7,9 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 )
 
+// ErrLost marks damage that no wait will mend.
+var ErrLost = errors.New("every keeper was asked, so only a backup can help")
+
 // HasEpochs reports whether the keeper has every settled epoch that it lacked at its start, apart from those that no keeper has.
 func (m *Mender) HasEpochs() bool {
 	m.mu.Lock()
@@ -51,11 +54,15 @@ func (m *Mender) noteAttempt(number uint64, askedAll bool) {
 	has, _ := m.Archive.Has(number) // after a failed look it is still awaited
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.awaited[number] {
-		return
-	}
-	m.lost[number] = !has && askedAll && (errors.Is(m.bad[number], errNowhere) || m.lost[number+1])
-	if has || m.lost[number] {
+	m.lost[number] = (askedAll || m.lost[number]) && (errors.Is(m.bad[number], errNowhere) || errors.Is(m.bad[number], errOneWord) && m.lost[number+1])
+	if has || m.lost[number] || askedAll && m.lost[number+1] {
 		delete(m.awaited, number)
 	}
+}
+
+// Lost reports whether the last repair of an epoch has shown that it cannot be had.
+func (m *Mender) Lost(number uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.lost[number]
 }

@@ -76,15 +76,20 @@ func (m *Mender) damaged() []uint64 {
 	return slices.Sorted(maps.Keys(m.bad))
 }
 
-// Trouble says which file waits for a repair, or returns nil.
+// Trouble says which file waits for a repair, or returns nil. The error matches ErrLost if all that wait are lost.
 func (m *Mender) Trouble() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.bad) == 0 {
 		return nil
 	}
-	newest := slices.Max(slices.Collect(maps.Keys(m.bad)))
-	return fmt.Errorf("this keeper's archive needs a good copy of a file, from another keeper or a backup: %w", m.bad[newest])
+	numbers := slices.Sorted(maps.Keys(m.bad))
+	for _, number := range slices.Backward(numbers) {
+		if !m.lost[number] {
+			return fmt.Errorf("this keeper's archive needs a good copy of a file, from another keeper or a backup: %w", m.bad[number])
+		}
+	}
+	return fmt.Errorf("this keeper's archive needs a good copy of a file: %w; %w", m.bad[slices.Max(numbers)], ErrLost)
 }
 
 // repairBad repairs the epochs that were found bad, the newest first since each is checked against the next.
@@ -114,7 +119,7 @@ func (m *Mender) repairBad(ctx context.Context) error {
 // disk, or because a file of another history stays. Either it or the log may be the true one.
 func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error {
 	var misleading error
-	err := m.examine(number, func(f archive.File, check archive.Check, fault error) error {
+	onFault := func(f archive.File, check archive.Check, fault error) error {
 		if errors.Is(fault, bucket.ErrFailed) {
 			return fault
 		}
@@ -123,7 +128,11 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 			misleading = fault
 		}
 		return err
-	})
+	}
+	err := m.restoreAnchor(ctx, from, number)
+	if err == nil {
+		err = m.examine(number, onFault)
+	}
 	select {
 	case <-ctx.Done():
 		return nil // a fetch that a stop has cut short shows nothing
@@ -138,6 +147,19 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 		}
 	}
 	return cmp.Or(diskFailure(err), misleading)
+}
+
+// restoreAnchor replaces a bad record that comes just before a lost epoch. Nothing leads from it, so it rests on two keepers' word, as in a refill.
+func (m *Mender) restoreAnchor(ctx context.Context, from *donors, number uint64) error {
+	if !m.Lost(number + 1) {
+		return nil
+	}
+	record := archive.File{Epoch: number, Part: archive.Record}
+	fault := m.Archive.Verify(record)
+	if fault == nil || errors.Is(fault, bucket.ErrFailed) {
+		return fault
+	}
+	return m.replace(ctx, &donors{ids: from.list()}, record, func(*archive.Table) error { return nil }, fault)
 }
 
 func (m *Mender) noteRepair(number uint64, failure error) {

@@ -136,6 +136,16 @@ func (a *archives) restartFirst() *shelver {
 	return a.keepers[0]
 }
 
+// loseEverywhere also restarts the keepers, so that none serves the files from memory.
+func (a *archives) loseEverywhere(files []archive.File) {
+	for i, k := range a.keepers {
+		for _, f := range files {
+			k.server.Set(pathOf(f), nil)
+		}
+		a.keepers[i] = a.newKeeper(uint64(i+1), k.disk, k.server)
+	}
+}
+
 // RoundTrip is the keepers' peer ports.
 func (a *archives) RoundTrip(r *http.Request) (*http.Response, error) {
 	if f, isFile := archive.ParseName(strings.TrimPrefix(r.URL.Path, archive.Route)); isFile && f.Epoch <= old {

@@ -30,6 +30,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func get[T any](value T, err error) T {
@@ -190,8 +191,27 @@ func TestANetworkInBuckets(t *testing.T) {
 
 func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
 	t.Parallel()
+	tellSlipsWithoutTheBucket(t, nil)
+}
+
+func TestSlipsAreToldWithoutTheBucketUnderRules5(t *testing.T) {
+	t.Parallel()
+	founding := keepertest.New(t, keepertest.Options{})
+	founding.Play()
+	var books *pb.Checkpoint
+	for item, err := range founding.Client.ExportWithoutOpenings(t.Context(), 1) {
+		books = get(item, err).GetAfter()
+	}
+	books.Version = protocol.Version5
+	if c := tellSlipsWithoutTheBucket(t, books); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
+		t.Error("the network has left rules 5")
+	}
+}
+
+func tellSlipsWithoutTheBucket(t *testing.T, from *pb.Checkpoint) *keepertest.Cluster {
+	t.Helper()
 	store := new(buckettest.Server)
-	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
+	c := keepertest.New(t, keepertest.Options{From: from, Configure: func(_ uint64, config *keeper.Config) {
 		config.KeepOpenings, config.Bucket = 1, keeper.BucketConfig{Bucket: store.Open(t, "epochs"), Claim: backup.Claim}
 	}})
 	const credited = 6
@@ -219,4 +239,5 @@ func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
 		t.Errorf("a debit that may undo the old credit gives %v", err)
 	}
 	get(o.Transfer(t.Context(), "plain", amountOf(credited+1), operator.Debit))
+	return c
 }

@@ -60,7 +60,7 @@ type Mover struct {
 type Status struct {
 	// Trouble says why the last round failed, if it did.
 	Trouble error
-	// Lacks counts the archived epochs after the last that the bucket has with all before it.
+	// Lacks counts the archived epochs after the last that the bucket has with all before it, but for lost ones.
 	Lacks uint64
 	// BadCopies counts how often the bucket has turned out to have lost or changed a file.
 	BadCopies uint64
@@ -161,7 +161,8 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 	}
 	var left []uint64
 	for i, number := range m.onDisk {
-		err := m.store(number, firstKept)
+		fault := m.store(number, firstKept)
+		err := m.unlessLost(number, fault)
 		if errors.Is(err, bucket.ErrFailed) || ctx.Err() != nil {
 			m.onDisk = slices.Concat(left, m.onDisk[i:])
 			return err
@@ -171,12 +172,20 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 		if failure == nil {
 			m.copiedUpTo.Store(max(number, m.copiedUpTo.Load()))
 		}
-		if err != nil || number >= m.base {
+		if fault != nil || number >= m.base {
 			left = append(left, number)
 		}
 	}
 	m.onDisk = left
 	return failure
+}
+
+// unlessLost drops the fault of an epoch that no keeper has. The Mender names that, and it must hide no failure of the bucket.
+func (m *Mover) unlessLost(number uint64, fault error) error {
+	if m.Mender.Lost(number) && !errors.Is(fault, bucket.ErrFailed) {
+		return nil
+	}
+	return fault
 }
 
 // keepBase keeps on the disk, or brings back, the earlier records that exports of the kept epochs need.
@@ -231,10 +240,11 @@ func (m *Mover) probe() error {
 		return nil
 	}
 	m.probes++
-	files := archive.KeptFilesOf(m.probes%old + 1)
+	number := m.probes%old + 1
+	files := archive.KeptFilesOf(number)
 	start := time.Now()
 	err := m.Shelf.Probe(files[m.probes/old%uint64(len(files))])
 	m.probeTook.Store(int64(time.Since(start)))
 	m.Mender.Report(err)
-	return err
+	return m.unlessLost(number, err)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
@@ -204,12 +205,7 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 	} {
 		withArchives(t, func(t *testing.T, a *archives) {
 			a.runAWhile(a.keepers[:]...)
-			for i, k := range a.keepers {
-				for _, f := range lost {
-					k.server.Set(pathOf(f), nil)
-				}
-				a.keepers[i] = a.newKeeper(uint64(i+1), k.disk, k.server)
-			}
+			a.loseEverywhere(lost)
 			k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 			k.end = &pb.Checkpoint{Epoch: 1}
 			a.keepers[2].server.Fail(buckettest.Down)
@@ -235,6 +231,57 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEpochThatAllHaveLostIsNoLastingFailureOfTheBucket(t *testing.T) {
+	for idle, lost := range map[int][]archive.File{300: {{Epoch: 3, Part: archive.Record}}, 0: append(archive.KeptFilesOf(2), archive.KeptFilesOf(3)...)} {
+		withHistory(t, 10, idle, func(t *testing.T, a *archives) {
+			a.runAWhile(a.keepers[:]...)
+			a.loseEverywhere(lost)
+			refilled := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+			refilled.end = &pb.Checkpoint{Epoch: 1}
+			get(0, refilled.Mender.Fill(t.Context(), 2, a.end))
+			refilled.end, a.keepers[0] = a.end, refilled
+
+			a.silent = []uint64{4}
+			if a.runAWhile(a.keepers[:]...); refilled.Status().Trouble == nil || errors.Is(refilled.Mender.Trouble(), mend.ErrLost) {
+				t.Error("a file is called lost though a silent keeper may have it")
+			}
+			for _, a.silent = range [][]uint64{nil, {4}} {
+				a.runAWhile(a.keepers[:]...)
+				for i, k := range a.keepers {
+					if s := k.Status(); s.Trouble != nil || s.Lacks > 0 || s.BadCopies > uint64(len(lost)) || !errors.Is(k.Mender.Trouble(), mend.ErrLost) {
+						t.Errorf("with %v lost, keeper %d has %+v, and says: %v", lost, i+1, s, k.Mender.Trouble())
+					}
+				}
+			}
+
+			a.silent = nil
+			for _, f := range lost {
+				a.keepers[1].server.Set(pathOf(f), a.file(f))
+			}
+			a.runAWhile(a.keepers[:]...)
+			for i, k := range a.keepers {
+				if k.Mender.Trouble() != nil || k.Status().Trouble != nil || !k.Shelf.Moved(3) {
+					t.Errorf("with a copy back, keeper %d has %+v, and says: %v", i+1, k.Status(), k.Mender.Trouble())
+				}
+			}
+		})
+	}
+}
+
+func TestTheRecordBeforeALostEpochIsRepairedOnTwoKeepersWord(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.runAWhile(a.keepers[:]...)
+		a.loseEverywhere(archive.KeptFilesOf(3))
+		k, f := a.keepers[0], archive.File{Epoch: 2, Part: archive.Record}
+		k.server.Set(pathOf(f), nil)
+		k.Mender.Report(k.Shelf.Probe(archive.File{Epoch: 3, Part: archive.Record}))
+		a.runAWhile(k)
+		if data, err := disk.ReadFile(k.Shelf, f.Name()); !bytes.Equal(data, a.file(f)) {
+			t.Errorf("the record is not back: %v", err)
+		}
+	})
 }
 
 func TestKeptEpochsNeedNoBucketThoughManyAccountsAreIdle(t *testing.T) {

@@ -8,6 +8,7 @@
 package statements
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,13 +18,14 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
-
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +35,8 @@ const Folder = "statements"
 const (
 	// buildPause is how often Run looks for newly archived epochs.
 	buildPause = time.Second
+	// longestRetry bounds the pause after a failure, which a lost epoch causes for good.
+	longestRetry = 30 * time.Second
 	// longestRepairQueue bounds the files that wait to be made again. A later search asks for the rest.
 	longestRepairQueue = 64
 )
@@ -72,17 +76,24 @@ func Open(data disk.FS, record Record, log *slog.Logger) (*Index, error) {
 func (x *Index) Run(ctx context.Context) error {
 	ticker := time.NewTicker(buildPause)
 	defer ticker.Stop()
+	pauses := retry.Doubling(buildPause, longestRetry)
+	var retryAt time.Time
 	var built uint64
 	var failed error
 	for ctx.Err() == nil {
-		var err error
-		if archived := x.record.Archived(); archived != built || failed != nil {
+		err := failed
+		if archived := x.record.Archived(); archived != built || failed != nil && !time.Now().Before(retryAt) {
 			built = archived
 			err = x.Build(ctx)
+			retryAt = time.Now().Add(pauses.NextBackOff())
+		}
+		if err == nil {
+			pauses.Reset()
+			retryAt = time.Time{}
 		}
 		select {
 		case missing := <-x.repairs:
-			err = errors.Join(err, x.build(ctx, missing))
+			err = cmp.Or(err, x.build(ctx, missing))
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
@@ -97,12 +108,23 @@ func (x *Index) Run(ctx context.Context) error {
 // Build makes every file that is missing, the newest first. It must not run beside Run.
 func (x *Index) Build(ctx context.Context) error {
 	uncopied := x.copyTransfers(ctx)
-	for _, s := range slices.Backward(widestSpans(1, x.record.Archived())) {
-		if err := x.build(ctx, s); err != nil {
-			return err
+	return cmp.Or(x.buildEach(ctx, widestSpans(1, x.record.Archived())), uncopied)
+}
+
+// mayGoOn reports whether a failure leaves other epochs worth trying.
+func mayGoOn(ctx context.Context, failure error) bool {
+	return ctx.Err() == nil && !errors.Is(failure, bucket.ErrFailed)
+}
+
+// buildEach goes backwards, and returns the last failure.
+func (x *Index) buildEach(ctx context.Context, spans []span) (failure error) {
+	for _, s := range slices.Backward(spans) {
+		failure = cmp.Or(x.build(ctx, s), failure)
+		if !mayGoOn(ctx, failure) {
+			break
 		}
 	}
-	return uncopied
+	return cmp.Or(ctx.Err(), failure)
 }
 
 // build makes what is missing of a span's files, as far as its epochs are archived.
@@ -117,13 +139,12 @@ func (x *Index) build(ctx context.Context, s span) error {
 	if s.isEpoch() {
 		return x.buildOldLines(s)
 	}
-	for i := fanOut - 1; i >= 0; i-- {
-		if err := x.build(ctx, s.part(i)); err != nil {
-			return err
-		}
+	parts := make([]span, fanOut)
+	for i := range parts {
+		parts[i] = s.part(i)
 	}
-	if s.last() > archived {
-		return nil
+	if err := x.buildEach(ctx, parts); err != nil || s.last() > archived {
+		return err
 	}
 	return x.dropIfDamaged(x.buildMasks(ctx, s, nil))
 }

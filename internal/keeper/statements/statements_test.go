@@ -32,10 +32,11 @@ func get[T any](value T, err error) T {
 // history is a record of two spans of 256 epochs and some more, with every line that its ledger made.
 type history struct {
 	*Index
-	net   *ledgertest.Net
-	store *epochs.Store
-	data  *memdisk.Disk
-	lines map[protocol.Key][]*pb.Line
+	net     *ledgertest.Net
+	store   *epochs.Store
+	archive *archive.Archive
+	data    *memdisk.Disk
+	lines   map[protocol.Key][]*pb.Line
 	// busy claims in every epoch, and seldom is paid now and then. gone was funded and paid out in two early epochs.
 	busy, seldom, gone *ledgertest.Host
 }
@@ -59,8 +60,9 @@ func playHistory(t *testing.T) *history {
 		p.WorkMs, p.ValidationMs, p.EscalationMs = shortPhaseMs, shortPhaseMs, shortPhaseMs
 	}
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, 0}, Tune: short})
+	stored := get(archive.Open(memdisk.New()))
 	h := &history{
-		net: n, data: memdisk.New(), store: epochs.NewStore(get(archive.Open(memdisk.New())), protocol.NetworkID(n.Network)), lines: map[protocol.Key][]*pb.Line{},
+		net: n, data: memdisk.New(), archive: stored, store: epochs.NewStore(stored, protocol.NetworkID(n.Network)), lines: map[protocol.Key][]*pb.Line{},
 		busy: n.Hosts[0], seldom: n.Hosts[1], gone: n.NewHost("gone"),
 	}
 	h.Index = get(Open(h.data, h, slog.New(slog.NewTextHandler(t.Output(), nil))))
@@ -230,5 +232,20 @@ func TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged(t *testing.T) 
 			t.Errorf("with damage: %t, it reads the archive: %t, and gives %v", damaged, readArchive, got)
 		}
 		get(0, disk.WriteFile(h.dir, transfersFile(paidIn).Name(), []byte("rot")))
+	}
+}
+
+func TestALostEpochCostsTheIndexOnlyTheFilesThatNeedIt(t *testing.T) {
+	const lost = settledEpochs - fanOut
+	h := playHistory(t)
+	get(0, h.archive.Remove(archive.File{Epoch: lost, Part: archive.Index}))
+	h.CopiedEpochs = 2 * fanOut
+	if h.Build(t.Context()) == nil {
+		t.Error("the loss is not reported")
+	}
+	for _, f := range []archive.File{transfersFile(lost - 1), span{1, fanOut * fanOut}.file()} {
+		if !get(h.files.Exists(f)) {
+			t.Errorf("%s was not made", f.Name())
+		}
 	}
 }

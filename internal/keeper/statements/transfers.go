@@ -1,6 +1,7 @@
 package statements
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -34,9 +35,10 @@ func (x *Index) copyTransfers(ctx context.Context) error {
 			err = errors.Join(err, x.dir.Remove(name))
 		}
 	}
-	for number := last; number >= first && err == nil && ctx.Err() == nil; number-- {
+	for number := last; number >= first && mayGoOn(ctx, err); number-- {
 		if f := transfersFile(number); !present[f.Name()] {
-			err = x.readBooks(span{number, 1}, func(b epochs.Books) error { return x.files.WriteTable(f, b.TransferRows()) })
+			failure := x.readBooks(span{number, 1}, func(b epochs.Books) error { return x.files.WriteTable(f, b.TransferRows()) })
+			err = cmp.Or(failure, err)
 		}
 	}
 	return err

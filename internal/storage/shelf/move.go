@@ -41,6 +41,7 @@ func (s *Shelf) Move(f archive.File, contents Contents) error {
 		if err := s.upload(f, local, contents); err != nil {
 			return err
 		}
+		s.missing.Delete(f.Name())
 		stub, err := s.newStub(f, local, contents)
 		if err != nil {
 			return err

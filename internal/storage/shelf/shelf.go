@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -35,6 +36,8 @@ type Shelf struct {
 	bucket    *bucket.Bucket
 	readers   *lru.Cache[stubID, *bucket.Reader]
 	badCopies atomic.Uint64
+	// missing has the names that the bucket lacked when last asked, so that one loss counts once.
+	missing sync.Map
 }
 
 // New returns the shelf of a folder. With a nil bucket, reads of files that were moved fail with ErrNoBucket.
@@ -120,17 +123,25 @@ func (s *Shelf) fetch(stub *stub, offset, length int64) ([]byte, error) {
 	case rotten:
 		return nil, s.badCopy(stub, "is rotten: "+rot.Reason)
 	case errors.Is(err, fs.ErrNotExist):
+		if _, counted := s.missing.LoadOrStore(stub.name, true); counted {
+			return nil, s.damage(stub, "is missing")
+		}
 		return nil, s.badCopy(stub, "is missing")
 	case err != nil:
 		return nil, err
 	case int64(len(data)) != length || !bytes.HasPrefix(stub.sumsFrom(offset), sumsOf(data)):
 		return nil, s.badCopy(stub, fmt.Sprintf("has changed, after offset %d", offset))
 	}
+	s.missing.Delete(stub.name)
 	return data, nil
 }
 
 func (s *Shelf) badCopy(stub *stub, fault string) error {
 	s.badCopies.Add(1)
+	return s.damage(stub, fault)
+}
+
+func (s *Shelf) damage(stub *stub, fault string) error {
 	s.readers.Remove(stub.stubID) // a repair must see the damage too
 	return disk.Corrupt(s.FS, stub.name, "its copy at %s %s", s.bucket.Path(stub.name), fault)
 }

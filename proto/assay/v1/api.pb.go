@@ -1292,7 +1292,9 @@ type GetStatusResponse struct {
 	// Keepers that it has left as leader in the last ten minutes, on two keepers' complaints.
 	Deposed []uint64 `protobuf:"varint,111,rep,packed,name=deposed,proto3" json:"deposed,omitempty"`
 	// The version of the newest rules that the program knows. Absent before version 5.
-	NewestRules   uint32 `protobuf:"varint,100,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	NewestRules uint32 `protobuf:"varint,100,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// Set if it waits for nothing but archive files that no keeper has. `waiting` names one.
+	OnlyLostFiles bool `protobuf:"varint,60002,opt,name=only_lost_files,json=onlyLostFiles,proto3" json:"only_lost_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1544,13 @@ func (x *GetStatusResponse) GetNewestRules() uint32 {
 		return x.NewestRules
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetOnlyLostFiles() bool {
+	if x != nil {
+		return x.OnlyLostFiles
+	}
+	return false
 }
 
 // What `assay status --json` prints.
@@ -3937,7 +3946,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xdf\a\n" +
+	"\x10GetStatusRequest\"\x89\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -3977,7 +3986,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x14signed_two_histories\x18n \x03(\x04R\x12signedTwoHistories\x120\n" +
 	"\x14signed_unsound_batch\x18p \x03(\x04R\x12signedUnsoundBatch\x12\x18\n" +
 	"\adeposed\x18o \x03(\x04R\adeposed\x12!\n" +
-	"\fnewest_rules\x18d \x01(\rR\vnewestRules\"\xee\x02\n" +
+	"\fnewest_rules\x18d \x01(\rR\vnewestRules\x12(\n" +
+	"\x0fonly_lost_files\x18\xe2\xd4\x03 \x01(\bR\ronlyLostFiles\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
