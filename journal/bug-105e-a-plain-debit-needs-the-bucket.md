@@ -14,4 +14,4 @@
 
 **Tests.** `TestSlipsAreToldFromPlainDebitsWithoutTheBucket` was the known issue's test. `TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged` covers the copies.
 
-**Under rules 5** (`TestSlipsAreToldWithoutTheBucketUnderRules5`) the first way must fail, which takes 12 s. On real processes with the store down, a slip was caught with one, two or three keepers of three upgraded from 42241152. With one, it took 17 s and warned that it had one keeper's word. With none, the command exited with 3 after 25 s.
+**Under rules 5** (`TestSlipsAreToldWithoutTheBucketUnderRules5`) the first way must fail, which takes 12 s. On real processes with the store down, a slip was caught and a plain debit passed with one, two or three keepers of three upgraded from 42241152. With one, it took 17 s and warned that it had one keeper's word. With none, the command exited with 3 after 25 s.

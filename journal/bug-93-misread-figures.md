@@ -7,7 +7,9 @@ Model testers found these on real processes.
 | `b,$ 1,200,70` credited 200. | Only bare digits, or a few signs, were doubted. | A row that has a whole amount in both readings needs `--total`. | `TestARowThatHasAnAmountInBothReadingsNeedsATotal` |
 | A subtotal became a host. | A figure that two other rows had was excused. | That exception is gone. This refused a sound list of 60 hosts of weight 1 and then `big-1` to `big-3` of 60, so a row is spared if the next is the same but for the number in its name, and the two outweigh all above. Without that last condition, a model tester got `Rack 1` and `Rack 2` past it. | `TestASubtotalIsDoubtedUnderAnyName` |
 | A fleet's row `Total` was looked up as a machine. | Only the list of hosts knew such labels. | The fleet's reader refuses them too, and says how to name a machine that is called so. | `TestAFleetsTotalsRowIsNoMachine` |
-| Two ditto marks in a column of remarks dropped the rows between them. | By the CSV standard they are one cell. | A quote mark that stands alone may not start a cell of which two lines are rows, each with a number in the right column. A first fix asked only for a line break and a separator, and a model tester showed that it refused an address that starts with a line break. One that has the very bytes of such rows is still refused. | `TestDittoMarksSwallowNoRows`, `TestQuotedCellsOfSeveralLinesAreRead` |
+| Two ditto marks in a column of remarks dropped the rows between them. | By the CSV standard they are one cell. | A quote mark that stands alone may not start or end a cell of which two lines are rows, each with a number in the right column. A first fix asked only for a line break and a separator, and a model tester showed that it refused an address that starts with a line break. One that has the very bytes of such rows is still refused. | `TestDittoMarksSwallowNoRows`, `TestQuotedCellsOfSeveralLinesAreRead` |
+| `b,",",1500,32` gave the weight 32. | Two ditto marks in a row are one cell too. | That is refused if the row is short by as many cells, and a later column is read. | `TestDittoMarksSwallowNoRows` |
+| `big1.fra`, `big2.fra` were doubted as subtotals. | A series had to end in its number. | The digits may be anywhere. | `TestASubtotalIsDoubtedUnderAnyName` |
 | Two zeros too many in a pool multiplied pay by 100. | Only the reward for a unit was compared. | The pooled rate is compared too. | `TestAPoolThatMultipliesPayLooksLikeATypo` |
 
 **Cost.** More sound files need a total.

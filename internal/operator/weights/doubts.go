@@ -151,10 +151,10 @@ func runFromTop(above, run int) bool { return run > 1 && run == above }
 // noRun is for a table that moves no funds.
 func noRun(int, int) bool { return false }
 
-// startsSeries reports whether the first two rows differ only in the number that ends their names, as "big-1" and "big-2" do.
+// startsSeries reports whether the first two rows differ only in the digits of their names, as "big-1" and "big-2" do.
 // Together they must outweigh the rows above, or each could be the subtotal of a part of those.
 func startsSeries(rows []figure, above uint64) bool {
-	stem := func(f figure) string { return strings.TrimSuffix(f.name, fromLastDigits(f.name)) }
+	stem := func(f figure) string { return strings.Join(notDigit.FindAllString(f.name, -1), "") }
 	return len(rows) > 1 && rows[0].value == rows[1].value && rows[0].value > above/2 && stem(rows[0]) == stem(rows[1])
 }
 

@@ -145,6 +145,7 @@ func TestASubtotalIsDoubtedUnderAnyName(t *testing.T) {
 		"a,5\nNorth hall,5\nb,70":                           {},
 		"a,5\nb,5\nc,5\nd,5\ne,5\nf,5":                      {},
 		"a,5\nb,5\nbig-1,10\nbig-2,10\nbig-3,10":            {},
+		"a,5\nb,5\nbig1.fra,10\nbig2.fra,10":                {},
 		"a,5\nb,5\nrack-1,10\nbig-1,10\nbig-2,10":           {"rack-1", "rack-1"},
 		"a,1\nb,9\nc,3\nd,7\nRack 1,10\nRack 2,10":          {"Rack 1", ""},
 		"a,5\nb,5\nrack-1,10\nc,10\nrack-2,10":              {"rack-1", "rack-1"},

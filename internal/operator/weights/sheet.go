@@ -151,10 +151,10 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
-		if s.swallowsRows(cells) {
+		if s.swallowsRows(cells) || s.swallowsCells(cells) {
 			line, _ := s.reader.FieldPos(0)
 			s.resumeAfter(line)
-			return record{}, 0, fmt.Errorf("line %d: a quote mark stands alone, and would make one cell of the rows up to the next: delete it", s.above)
+			return record{}, 0, fmt.Errorf("line %d: a quote mark stands alone, and would make one cell of everything up to the next: delete it", s.above)
 		}
 		id := s.idOf(cells, s.text[from:s.reader.InputOffset()])
 		var untrimmed string
