@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -170,6 +171,11 @@ func TestALookUpInABusyRecordGivesOneKeepersWholeAnswer(t *testing.T) {
 
 func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 	t.Parallel()
+	t.Run("version 6", func(t *testing.T) { falsifyABusyList(t, false) })
+	t.Run("version 5", func(t *testing.T) { falsifyABusyList(t, true) })
+}
+
+func falsifyABusyList(t *testing.T, old bool) {
 	type accounts = []*pb.Account
 	for name, lie := range map[string]func(accounts) accounts{
 		"a quiet balance raised":  func(a accounts) accounts { a[0].Balance++; return a },
@@ -188,6 +194,9 @@ func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(time.Hour) })
 				c, liar, sound := liarFirst(t)
+				for _, m := range sound {
+					m.old = old
+				}
 				wasGiven := keepBusy(sound, func(n uint64) proto.Message { return &pb.ListAccountsResponse{Accounts: accountsAt(n)} })
 				liar.reads(func(asOf *pb.AsOf) proto.Message {
 					truth, _ := scripted[*pb.ListAccountsResponse](sound[0], asOf)
@@ -195,7 +204,7 @@ func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
 				})
 				for down, next := range sound {
 					got, err := c.Wary().AllAccounts(t.Context(), new(pb.ListAccountsRequest))
-					if mayFail := down == len(sound)-1; err == nil && !wasGiven(got) || err != nil && !mayFail {
+					if mayFail := old || down == len(sound)-1; err == nil && !wasGiven(got) || err != nil && !mayFail {
 						t.Errorf("with %d down, the client has %.200s (%v)", down, fmt.Sprint(got), err)
 					}
 					next.stop()
@@ -286,6 +295,42 @@ func TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueBesideKeepersOfVersion5ABusyLookUpCanShowALie(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		for _, m := range sound {
+			m.old = true
+		}
+		wasGiven, lied := keepBusy(sound, twoBalances), false
+		liar.reads(func(*pb.AsOf) proto.Message {
+			truth, _ := scripted[*pb.GetAccountsResponse](sound[0], nil)
+			return &pb.GetAccountsResponse{Accounts: []*pb.Account{truth.GetAccounts()[0], {Balance: 1e12}}}
+		})
+		for try := 0; try < 200 && !lied; try++ { // whose word is shown goes by chance
+			got, err := c.GetAccounts(t.Context(), new(pb.GetAccountsRequest))
+			lied = err == nil && !wasGiven(got)
+		}
+		knownbug.Want(t, !lied, "a look-up has shown a balance that four sound keepers rule out")
+	})
+}
+
+func TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		claims := func(count uint32) proto.Message {
+			return &pb.WatchResponse{Epoch: &pb.Epoch{Counts: &pb.Counts{Claims: count}}}
+		}
+		liar.says(claims(1))
+		sound[0].says(claims(900))
+		sound[1].says(claims(900))
+		sound[1].delay.Store(int64(2 * time.Second))
+		sound[2].stop()
+		sound[3].stop()
+		got := must[*pb.WatchResponse](t)(c.Wary().Watch(t.Context(), new(pb.WatchRequest))).GetEpoch().GetCounts().GetClaims()
+		knownbug.Want(t, got == 900, "two sound keepers count 900 claims, and the client has %d", got)
+	})
 }
 
 func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {

@@ -30,3 +30,5 @@ Five real keepers each had a network namespace with an uplink of 800 kbit/s and 
 | the limits on lateness are 500 s, not 5 | 24, 33, 56, 65 | 2, 2, 3, 6 |
 
 The last is no fix, since a faulty leader could hold all posts for that long. It shows that the elections do most of the harm. The third failed because leaders also resign when a full link delays their beats, and the followers' links are idle once the entries are in the leader's log. Left to try: a command that gives a large order to one keeper at a time, and copies that outlast a term.
+
+**A reading of this,** by a model that wrote none of it. Both attempts were real, and failed, on two and four runs. The two fixes just named are left to try, and so is a command that sends smaller parts.

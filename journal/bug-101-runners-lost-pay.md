@@ -52,6 +52,8 @@ The part of a minute that goes to work, as the least, median and most of 30 seed
 
 No one figure is within a tenth of both 0.53 and 0.81, so a forecast can only be of the mean. `TestKnownIssueAVeryUnevenRunnersForecastIsRough` has a single unlucky epoch, and stays, at 1.11. At the widest range it has luck of its own: four in five are within a tenth of the median score, and the worst was 18% off. Twice the margin before the seal did not narrow the scores, and was dropped.
 
+**A reading of this,** by a model that wrote none of it. It holds for one figure. Left to try: print the range of the 64 phases beside their mean, and test that the unlucky epoch lies in it.
+
 Most of what many copies lose in a minute goes to growing their requests, up to 30 s for the second row. Each step waits for the slowest answer, since copies may share a device.
 
 **Cost.** The self-test takes eight latencies more.

@@ -20,6 +20,8 @@ We first raced a new connection as soon as a greeting was late. Behind an uplink
 
 Names that neither sort nor group by site, such as `relay-1` to `relay-6` dealt out in turn, told a client nothing, and 31% of hosts had one site. A host now resolves each name once, and those in one block are neighbours in the ring (`TestPathsLeaveTheSiteThatNamesOrTheirAddressesShow`). If the blocks show nothing either, any two servers may share a site, so no choice of two is safe. That stays a known issue. A site in the signed list would ask the same care of the operator as a name does, and a new format too.
 
+**A reading of this,** by a model that wrote none of it. It holds for a client that is told nothing of sites. Left to try: a site in the signed list, which can be demanded where a habit of naming cannot.
+
 The test of mixed faults then failed now and then. If the one sound server came first in a race, on a dead connection, another's refusal ended its turn with no redial. It now gets one. That alone was not enough, as the new connection ended the post on the old one, so the post is repeated there.
 
 `TCP_USER_TIMEOUT` was not tried. It would end connections on a full uplink, and sees nothing behind a proxy.

@@ -25,6 +25,8 @@ That was then measured, with `experiments/hidden-challenge`. Keepers are killed 
 
 So seed 72 passes without the restart, and its neighbours lose pay. Only a host knows that it has heard. A restart on a host's complaint would fail hosts of version 5, which make none. A restart unless all have said that they heard needs a new post from every host, and one that is down or old would still cause it. Neither was built.
 
+**A reading of this,** by a model that wrote none of it. The removal was a real attempt, and failed, though on one or two runs a cell. Nothing here shows that no fix exists. Left to try: the word from every host, which would spare the restart when all are up and of this release.
+
 ## Crowds
 
 One epoch in virtual time, before these fixes: 20,000 steady hosts of weights `pareto:1.2`, 100 ms from six relays. All 20,000 claims passed, and the hosts lost 0.000%, the worst 0.23%. By cause: challenge -0.046%, margin 0.008%, weight 0.007%, and nothing by raises, votes or claims.

@@ -47,6 +47,8 @@ A model that had written none of the pages compared them with each other, with t
 
 **The bounded wait** was weighed later, and not built. It would not restore the promise, since a claim is still abandoned at the bound while openings come. A cartel's hosts are known, so it could always use the whole wait. That is a later second deadline, which leaves keepers less of the period for late claims, and so lowers the number that is promised to settle in time. `--escalation` already moves that deadline.
 
+**A reading of this,** by a model that wrote none of it. It holds: any bound leaves a claim that is abandoned at it, and no bound lets a cartel stop the settlement. No fix is left that keeps both promises.
+
 ## A repeated ballot
 
 **Cause.** Posts come in batches, so one that waited for the bucket would hold up the others. The keeper therefore did not look, and called a ballot that had counted too late.

@@ -34,10 +34,12 @@ Three faults of one keeper stay. Two fixes were [built](../experiments/faulty-fe
 
 **It can invent a backup while the list is open** (`TestKnownIssueAKeeperInventsABackup`). That looks just like the only feeder of a real one, so only the operator's word tells them apart, which is `assay backups close`. With `closing.patch` the list closed itself after the first backup. The invention failed, but 2 of 14 tests waited in vain for a real backup to be listed. A liar that is first would also keep the real one out while payments go on. That trades a loud stop, in which nothing is lost, for confirmed orders that no backup has.
 
-A second reader, a model that built none of this, named one more fix for each. None holds.
+A second reader, a model that built none of this, named one more fix for each. None was taken.
 
 **A backup for each keeper, which only it may write.** That needs no code, and was played on five real keepers. With one of them killed, a debit exited with 3 after 14 s. With one shared backup it exited with 0 within a second. So any restart would stop all payments, and a faulty keeper could stop them at will. To wait for only some of the five backups would mend that, but then none is sure to be whole. A refounding would need most of them, as it needs most disks today, and that is the loss which a backup is for.
 
 **The paying command reads the backup itself.** A lone faulty feeder then writes the entry, lets it be read, and deletes it. The payment and the backup end just as they do today. So this fault cannot be removed while the first stays.
 
 **Only an order lists a backup.** Until the operator has spoken, a keeper that names a backup is a liar or a sound lone feeder, and sends the same messages either way. If the others pay meanwhile, the sound one's backup lacks confirmed orders, which was [a bug](bug-80c-a-forgotten-backup-left-none.md). If they wait, the liar stops payments until an order comes, as it does today. If they always wait, every network has that stop. After the operator's word, which is `assay backups close`, nobody can invent one. This was not built.
+
+**A reading of this,** by a model that wrote none of it. The first of these three does not hold. It plays only a wait for all five backups. Five prefixes of one distant store are not lost with the keepers' disks, so a refounding can read them all, as it reads survivors. Left to try: each keeper writes only its own prefix, a payment waits for three, and `init` joins them. That costs five times the storage. The second holds only while the first does. The third holds for a network that runs. Left to try for a new one: `init` names its backup, or none, and founds it with the list closed.

@@ -30,3 +30,5 @@ A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANet
 - It does not close the window. Let the order in that second be a host's or an owner's. The operator took no part in it, so its books too are the same for both networks, and nothing that it could be asked tells them apart. With the patch, a copy that lacked a confirmed pause was still taken.
 
 So `init` says up to which entry and time it has the orders, and claims no more. Survivors, and the receipts that [the payout script](../docs/deployment.md#pay-exactly-once) takes again, are the only other witnesses, and both are used.
+
+**A reading of this,** by a model that wrote none of it. It holds that no check in `init` can close the window. But the argument presumes that an order is confirmed within a second. Left to try: confirm it only once the backup has run on for the whole window after it. Any copy that passes then has every confirmed order, hosts' and owners' too. That adds 20 s to each order, or less if keepers stream more often and the window shrinks.

@@ -60,3 +60,5 @@ All three fail `TestARemovedKeeperIsNotBelieved`, whose rosters are not signed s
 **No count of answers can do.** Let a file list keepers 1 to 3. Keeper 1 shows a later roster of the operator's, and the others are silent, or show the old one. Either they were removed, or keeper 1 has the frozen key. The client gets the same bytes. The manual promises that it follows in the first case, so it follows in the second.
 
 So only the group key tells them apart, and keepers of version 5 sign no such thing. What is left to try is the design above: keepers sign each roster, succession and list, and a client demands that once its file or its store says so. That changes keepers, relays, the network file and the schema, and was not built.
+
+**A reading of this,** by a model that wrote none of it. The three attempts were real, and it holds that no count of answers can do. The keepers' signature is still left to try.

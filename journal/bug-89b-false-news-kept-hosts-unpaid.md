@@ -37,3 +37,5 @@ Comparing every field by default was weighed. Many of an epoch's fields change w
 | 1 | 31% | 1.7 | 3.0 |
 
 The rules allow 2 s. So it leaves hosts exposed in every row, and in two it makes raises late with no faulty keeper. Weights would only change who is left out. It was not taken, and was not played on real keepers.
+
+**A reading of this,** by a model that wrote none of it. A model of the worst case is no failed attempt, and its first row covers 80% of hosts within the 2 s. The model is not in `experiments/`, so its figures were not checked. Left to try: the same on real keepers, with the leader dropping a copy that it has logged. It holds that a full queue leaves some hosts exposed.

@@ -34,3 +34,5 @@ The hosts', amounts', fleet's and bank's files were each saved again in about 60
 **A fix that failed.** 5de32981 gave every column of figures the rule that amounts have. It then refused all five ordinary lists of `TestARowThatHasAnAmountInBothReadingsNeedsATotal`, such as `a,fra1,850,9000`, which programs write and 42241152 reads. A fleet's file has no total to give. So it is undone.
 
 **What is left** is a file that is valid CSV, with as many cells in every row, and whose writer meant another (`TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight`). The ordinary file has the same bytes, so a reader must refuse both or neither.
+
+**A reading of this,** by a model that wrote none of it. It holds that no reader can tell the two files apart. But the fix worked, and was undone for its cost, which is one flag for ordinary lists. Left to try: keep it, give that flag as a step of the upgrade, and let `assay owner apply` take a total.

@@ -28,6 +28,8 @@ No sound keeper can tell the third run from its own, whatever it signs or howeve
 
 The argument does not cover a cut that spares keeper 4 (`TestKnownIssueALeaderMakesLookUpsStaleBesideTwoBadLinks`). That one could put keeper 5's question to the others. It was not built: beside one keeper that is down, a liar that answers nobody could then delay every look-up, where it now delays one.
 
+**A reading of this,** by a model that wrote none of it. The three runs hold, as long as any three of five must serve. The relayed question is a fix left to try for two bad links: it would cost time, and save a wrong answer.
+
 **Tests.** `TestOneFaultyLeaderMakesNoLookUpStale`, `TestOneFaultyFollowerHoldsUpOneReadAtMost`, `TestReadsGoOnBesideFollowersThatAreDownOrOld`. CI now plays all 13 runs of `TestOneFaultyBuildBreaksNoPromiseAndNoPayout`, in seven of which the faulty keeper leads.
 
 **Two rigs were wrong.**

@@ -28,3 +28,5 @@
 **What stays.** A liar that reaches both sides of a partition can vote on both, [with or without a change](bug-96b-what-one-liar-can-still-do.md).
 
 **Tests.** `TestOneFaultyLeaderThatHidesTwoChangesMakesNoFork` was the known issue. `TestAKeeperThatMayBeTwoChangesBehindDoesNotStand`, `TestOneFaultyLeadersJunkChangesStopNoElection`, `TestKeepersThatAreTwoChangesBehindWithTheLongestLogsElectALeader` and `TestOneFaultyLeaderThatHidesAPromotionMakesNoFork` each failed with one of the four parts taken out. No test shows the rule for an empty disk.
+
+**A reading of this,** by a model that wrote none of it. It read the code too. The argument holds while the holder that two majorities share is sound. "Junk changes bar nobody" says too much: the other keeper's word names an index and no hash, so a leader that signs two histories can bar a keeper that lags. Among three, that keeper's longer log could then keep the third from winning. That was not played. Left to try: have that word name the entry's hash.

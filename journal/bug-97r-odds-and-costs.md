@@ -42,3 +42,5 @@ A model that did not write these arguments checked them by reading. It built non
 The odds take 4.5 honest checkers for a sample, and are the best case. A tag that differs names no sample, so keepers would have to run all of theirs in two engines. That leaves them about a fifth of the claims that they can now finish.
 
 So a small share does not give the stated odds. One that does doubles a verdict's time, which misses the goal of ten times sooner than version 4. Only the last row saves a validator from bait, and it makes runners useless for votes, so fast hosts would lose pay for duties undone. Two engines only while a checker has time to spare would cost what the last row does, and a cartel could switch that off with load. It was not built. Both known issues stay.
+
+**A reading of this,** by a model that wrote none of it. The figures show a fix that works and is slow, and no fix that failed. Three eighths restore the odds against padding, by arithmetic. So that share is left to take, at the price of the goal for speed and of the keepers' capacity. For bait, the reader knows of nothing short of the last row.

@@ -14,6 +14,8 @@ The record also notes that an order's key could not debit. That order is then no
 
 No rule can mend it. Take two histories in which a deposit key credits 1 under `invoice-7`, and a credit of 5 then comes under that ID. In one a thief gave the first. In the other the market did, and the second is its slip. Keepers and commands see the same bytes in both, and the promise that an ID's other content is refused covers the second. So the first is refused too. That holds for a lease, and for a debit by a key that may debit. Only the operator knows of the theft, and it says so by choosing another ID. Nothing is lost meanwhile: the refusal is true and final.
 
+**A reading of this,** by a model that wrote none of it. It holds. IDs of each key's own would not help, since a repeat under a new key would then count twice.
+
 **Cost.** A busy key needs `--quota`. Each kept order of a deposit key takes 4 bytes more, and a debit needs a look-up for each taken ID. A debit under the ID of such a key's credit is no longer refused as a slip.
 
 **Tests.** `TestAGrantHasItsOwnQuota` and `TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit`. Both fail without the change of the rules.

@@ -50,3 +50,5 @@ An ID takes about 66 bytes of a checkpoint if it is short, and 180 at most. So a
 | Forget old IDs | A repeat would count twice. IDs are promised for good. |
 | A quota for a key's whole life | A thief's orders look like a sound key's. So sound payouts would stop one day, until the operator's offline key signs again. |
 | A fee for each order | A granted key has no account. Its hosts would pay, or the operator. |
+
+**A reading of this,** by a model that wrote none of it. It holds that the growth cannot end while IDs are kept for good and a grant has no end. Left to try: keep old IDs on the disk, with only their hash in a checkpoint, so that a thief takes no memory.

@@ -684,4 +684,26 @@ One run of `peaks` failed: a sound order was refused. It debited 139 from a host
 
 ## A restart in an outage
 
-The case `restart_in_an_outage_costs_pay` stops unless the seal has moved by four fifths of the phase. Rules 6 move it only as far as hosts need, which is 25 s of 60 there. A copy that asks for three tenths passes with the same limit on pay: the restarted host got 99% of its twin's. No second reader has checked that.
+The case `restart_in_an_outage_costs_pay` stops unless the seal has moved by four fifths of the phase. Rules 6 move it only as far as hosts need, which is 25 s of 60 there. A copy that asks for three tenths passes with the same limit on pay: the restarted host got 99% of its twin's.
+
+A model that wrote none of it ran that copy once on each release. It passes with 99%, and fails at 42241152 with 57%. It is as strict: the faults and the limit are the same, and a shorter addition leaves a host that idled less time to catch up.
+
+## A second reading of the changes since d1f0995a
+
+A model that wrote none of them read each change to an existing test, checker, rig or scenario, up to 9311e54a.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [now shows lies there](bug-96g-answers-as-of-one-entry.md), which is a new known issue. |
+| `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a wary look-up that used to succeed now fails. |
+| `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
+| `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
+| `TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare` | As strict under rules 6. | Its successors play the same dealer. Rules 5 keep the bug, and no test shows that now. |
+
+**As strict, or stricter.**
+
+- The old test of missed wrong clocks was run unchanged, and no longer shows its bug. That of stale look-ups stays under a new name.
+- The other former known issues play the same fault: hidden changes, the forged backlog, the second outage, the long message, the plain debit, a key's spending and the forgotten backup. The plain debit first waits for the index's copies.
+- The timer's payouts demand the daily limit after a refounding, and keep every check. The closed list forgets backup 0 to become empty. The verifiers meet three bounds exactly, in place of one.
+- The test of ditto marks has moved, with its sheets. Every kind of order, every lie and the longest wait have more cases. The observer forgives less, and the invented markets have longer chains.
+- Fewer of the upgrade tests' networks run at once, with the same waits and checks. The rest follow changed signatures.

@@ -50,4 +50,6 @@ Headroom could make one tournament tie, and changes nothing in the mean. The las
 
 **That last rule was then built** (`experiments/reward-pool/missing-work.patch`), and it fails even without growth. In the short tournament the best flood fell from 100.59% of honest play to 100.06%: one that only keeps raises out hides a record, and leaves little work missing. A cartel whose rivals were leased for 3 epochs lost 1.2% of all its pay, as any host that worked on would.
 
+**A reading of this,** by a model that wrote none of it. That is a real attempt, and it failed. It is no proof that every rule fails in a network that does not grow, but the reader knows of no other to try.
+
 A surge is a way to do harm, though not to profit. It takes real work and its bonds, and one order undoes it. `AssayPoolUnderpays` fires once a reset would raise the rate by a quarter. Fees and bonds stay, since they answer for what checks cost, and hosts decline a claim that no longer covers its fee.
