@@ -37,3 +37,30 @@ One part was a fault. The packed archive made a look-up cost about 270 µs, and 
 **Cost.** One address gets about 1,700 look-ups of settled hosts by name a second from a keeper of 8 cores.
 
 **Tests.** `TestLookUpsInTheArchiveCountAgainstTheReadersShare` failed before the fix. `TestTheEpochAfterAnOverloadLosesNoClaim` has 1,400 real hosts fill one keeper's queue, and passed from the start. Its clock is moved by hand, so it shows that nothing stays stuck, and nothing about speed.
+
+## Later: idle hosts polled twice as often
+
+**Found by** a model that played both builds in turns, three times each, on idle cores. It was never released.
+
+| | 42241152 | d1f0995a |
+| --- | --- | --- |
+| 60,000 hosts on four cores, opened by the midpoint | 21,910; 24,939; 19,876 | 10,028; 10,072; 5,277, in runs about 70 s longer |
+| `bench/flood` on 16 cores, flooded p99, s; no claim or pay was lost | 0.76; 0.54; 0.67 | 0.60; 0.59; 0.62 |
+| its largest server, MiB | 511; 511; 501 | 518; 525; 552 |
+
+**Cause.** The time went before the first challenge: epoch 1 began after 199 s against 55 s, and then 25,295 claims were sealed against 57,398. We suspected hedges, but in the first minute a host made about one dial. It was the short poll that [bridged the gap](bug-103c-late-challenges.md) between two long ones. While a challenge is overdue, a host puts each answer to a second keeper, so it made four calls a wait in place of two.
+
+**Fix.** The next long poll is itself sent when the wait is over. After an answer that is over a second late, the host waits for each answer again, so an overload slows its polls.
+
+These builds ran side by side, each with 8,100 hosts behind two relays, for three waits of a held epoch.
+
+| | 42241152 | d1f0995a | no short poll |
+| --- | --- | --- | --- |
+| calls | 48,457 | 96,208 | 48,860 |
+| CPU seconds of hosts; relays; keepers | 9.9; 8.9; 9.6 | 19.3; 15.1; 10.2 | 12.9; 10.6; 9.5 |
+
+The last build always sent its polls ahead, and that was not enough. In two runs with 60,000 hosts, at loads of 170 and 380, epoch 1 had not begun after 200 s. Even two calls a wait fill those four cores, and after two minutes of that hosts made over 1,000 dials a second. We did not trace those dials.
+
+**Cost.** After a late answer, a challenge can reach a host up to one round trip later.
+
+**Test.** `TestAHostThatAwaitsAChallengeSendsOnePollAWaitAndLeavesNoGap` counted 38 polls in 20 waits before the fix.

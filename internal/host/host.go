@@ -46,6 +46,8 @@ type Host struct {
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
+	// pollWasLate is set if the last poll took over a round trip longer than its wait.
+	pollWasLate atomic.Bool
 	// lastScore is that of the last claim that was sealed. An earlier process's is known only if it was limited.
 	lastScore atomic.Pointer[pastScore]
 	// beganIn is the last epoch in which this process or an earlier one began to work.

@@ -5,21 +5,64 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/support/stack"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// bridgeMs is longer than a round trip.
-const bridgeMs = 1000
+// roundTripMs is longer than a round trip, unless something is overloaded.
+const roundTripMs = 1000
 
-// poll waits for news. For a round trip between two polls no server holds one, so if the challenge may come then, a further poll bridges that.
+// poll waits for news.
 func (h *Host) poll(ctx context.Context) error {
 	v := h.view.Load()
 	revision, waitMs := v.epoch.GetRevision(), v.pollMs()
-	if waitMs > 0 && v.mayGetChallenge(v.clock.now()+waitMs+bridgeMs) {
-		bridge := func() { _ = h.watch(ctx, revision, bridgeMs) } // the next poll reports any failure
-		defer time.AfterFunc(millis(waitMs), func() { h.running.Go(bridge) }).Stop()
+	if h.closesGapAfter(waitMs) {
+		return h.pollWithoutGaps(ctx, revision, waitMs)
 	}
-	return h.watch(ctx, revision, waitMs)
+	return h.timedWatch(ctx, revision, waitMs)
+}
+
+// closesGapAfter reports whether the next poll is to be sent when this one's wait is over, ahead of its answer. Otherwise no server
+// holds one for a round trip, which delays a challenge. After a late answer the gap stays, so that an overload slows the polls down.
+func (h *Host) closesGapAfter(waitMs int64) bool {
+	v := h.view.Load()
+	return waitMs > 0 && !h.pollWasLate.Load() && v.mayGetChallenge(v.clock.now()+waitMs+roundTripMs)
+}
+
+func (h *Host) timedWatch(ctx context.Context, revision uint64, waitMs int64) error {
+	start := time.Now()
+	err := h.watch(ctx, revision, waitMs)
+	h.pollWasLate.Store(time.Since(start) > millis(waitMs+roundTripMs))
+	return err
+}
+
+// pollWithoutGaps has up to two polls under way, until one brings news or fails, or no gap needs closing.
+func (h *Host) pollWithoutGaps(ctx context.Context, revision uint64, waitMs int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	send := func(waitMs int64) (waitIsOver <-chan time.Time) {
+		h.running.Go(func() {
+			stack.Grow()
+			ended <- h.timedWatch(ctx, revision, waitMs)
+		})
+		return time.After(millis(waitMs))
+	}
+	for waitIsOver := send(waitMs); h.closesGapAfter(waitMs); {
+		select {
+		case err := <-ended:
+			return err
+		case <-waitIsOver:
+		}
+		waitMs = h.view.Load().pollMs()
+		waitIsOver = send(waitMs)
+		err := <-ended
+		// The poll that is left was made without this answer.
+		if v := h.view.Load(); err != nil || v.epoch.GetRevision() != revision || v.disputed || v.pollMs() == 0 {
+			return err
+		}
+	}
+	return <-ended
 }
 
 // mayGetChallenge reports whether a challenge can be expected by some time.
