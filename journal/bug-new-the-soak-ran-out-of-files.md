@@ -11,3 +11,9 @@
 **Tests.** `TestSchedulesStartOnlyWhenTheirConnectionsFit` counts over 40,000 files without the reservation. `TestSchedulesThatLackFilesPlayOneByOne` covers a limit that no schedule fits.
 
 **Cost.** Under a limit of 20,000 files, the first schedules play five at a time and not eight. So a soak takes longer, and loads the machine less.
+
+## Later: an outage takes more than the start
+
+Seed 34 of a soak at d1f0995a ended in the same way, as it started beside seed 32. That one cuts off all seven keepers, so each host tries them all, while the proxies still hold the connections that it has closed. Played again on busy cores, it took 10,312 files, and had kept 3,190.
+
+A schedule now keeps its reservation to the end, with two more connections for each host. `TestSchedulesStartOnlyWhenTheirConnectionsFit` has an outage too, and counted 30,708 files before. Under a limit of 20,000, two or three schedules play at a time.

@@ -38,8 +38,6 @@ type Config struct {
 	Profile bool
 	// EqualPriority runs hosts at the keepers' priority, and not below it.
 	EqualPriority bool
-	// Begun, if set, is called when every process has started and the first epoch may begin.
-	Begun func()
 	// Linger, if set, is called once the scenario is played. Epochs go on until ctx ends.
 	Linger func(*report.Report, *stage.Stage) error
 }
@@ -185,9 +183,6 @@ func (r *runner) play(ctx context.Context) error {
 	}
 	if err := r.StartCustomers(ctx, r.client); err != nil {
 		return err
-	}
-	if r.Begun != nil {
-		r.Begun()
 	}
 	// Keepers with a bucket prune openings, so the earlier epochs cannot wait for the end.
 	var pruned uint64

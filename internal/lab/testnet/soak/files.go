@@ -2,7 +2,6 @@ package soak
 
 import (
 	"context"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,23 +18,19 @@ func newFiles(limit int) files {
 	return files{limit: int64(limit), free: semaphore.NewWeighted(int64(limit))}
 }
 
-// needs returns the files that a schedule takes as it starts, when each host dials every keeper, and those that it
-// takes later, when a host has two connections and half of the hosts may be moving.
-func needs(s *scenario.Scenario) (starting, later int64) {
+// needs returns the files that a schedule may take. Each host dials every keeper as it starts, and again whenever all are silent.
+func needs(s *scenario.Scenario) int64 {
 	const others = 200 // logs, pipes, listeners and the keepers' own connections
-	hosts := int64(s.Populate().Weighted())
-	later = others + 5*hosts
-	return max(others+2*hosts*int64(s.Keepers), later), later
+	// A link that drops packets also holds connections that their host has closed.
+	const closed = 2
+	return others + 2*int64(s.Populate().Weighted())*int64(s.Keepers+closed)
 }
 
-// reserve waits until a schedule can start. One that needs more than there is plays alone. The caller reports when
-// the start is over, and when the schedule is, in either order.
-func (f files) reserve(ctx context.Context, s *scenario.Scenario) (started, ended func(), err error) {
-	starting, later := needs(s)
-	starting, later = min(starting, f.limit), min(later, f.limit)
-	if err := f.free.Acquire(ctx, starting); err != nil {
-		return nil, nil, err
+// reserve waits until a schedule can start. One that needs more than there is plays alone.
+func (f files) reserve(ctx context.Context, s *scenario.Scenario) (ended func(), err error) {
+	n := min(needs(s), f.limit)
+	if err := f.free.Acquire(ctx, n); err != nil {
+		return nil, err
 	}
-	started = sync.OnceFunc(func() { f.free.Release(starting - later) })
-	return started, func() { started(); f.free.Release(later) }, nil
+	return func() { f.free.Release(n) }, nil
 }

@@ -10,14 +10,14 @@ import (
 )
 
 func TestSchedulesStartOnlyWhenTheirConnectionsFit(t *testing.T) {
-	const limit, schedules = 20_000, 8
+	const limit, schedules, fitTogether = 20_000, 8, 2
 	synctest.Test(t, func(t *testing.T) {
 		budget := newFiles(limit)
 		var open, playing atomic.Int64
 		for seed := range int64(schedules) {
 			go func() {
 				s := scenario.Generate(seed + 1)
-				started, ended, err := budget.reserve(t.Context(), s)
+				ended, err := budget.reserve(t.Context(), s)
 				if err != nil {
 					t.Error(err)
 					return
@@ -29,15 +29,18 @@ func TestSchedulesStartOnlyWhenTheirConnectionsFit(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				open.Add(-ends * int64(s.Keepers-1))
-				started()
 				playing.Add(1)
 				time.Sleep(time.Minute)
-				open.Add(-ends)
+				if n := open.Add(ends * int64(s.Keepers-1)); n > limit {
+					t.Errorf("%d files are open in an outage", n)
+				}
+				time.Sleep(10 * time.Second)
+				open.Add(-ends * int64(s.Keepers))
 			}()
 			synctest.Wait() // they queue in order
 		}
 		time.Sleep(time.Minute)
-		if n := playing.Load(); n < schedules/2 {
+		if n := playing.Load(); n < fitTogether {
 			t.Errorf("only %d schedules play side by side", n)
 		}
 		time.Sleep(time.Hour)

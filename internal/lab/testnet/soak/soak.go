@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -82,7 +81,7 @@ func Play(ctx context.Context, config Config, done func(Result)) error {
 func playOne(ctx context.Context, config Config, budget files, seed int64) (Result, error) {
 	s := config.Generate(seed)
 	result := Result{Seed: seed, Faults: len(s.Faults)}
-	started, ended, err := budget.reserve(ctx, s)
+	ended, err := budget.reserve(ctx, s)
 	if err != nil {
 		return result, err
 	}
@@ -95,8 +94,6 @@ func playOne(ctx context.Context, config Config, budget files, seed int64) (Resu
 	var progress strings.Builder
 	figures, err := run.Play(ctx, run.Config{
 		Scenario: s, Binary: config.Binary, Dir: dir, Progress: &progress, EqualPriority: config.EqualPriority,
-		// Hosts close their spare connections well within a work phase.
-		Begun: func() { time.AfterFunc(s.Timing.Work.Duration, started) },
 	})
 	result.Failure = Judge(s, figures, err)
 	result.PromisesKept = err == nil && len(figures.Violations) == 0
