@@ -117,14 +117,28 @@ func (r *race) awaitEvent(wakeAt time.Time, moved <-chan struct{}) *entrant {
 		return nil
 	case <-time.After(time.Until(wakeAt)):
 	}
-	// In a process that is short of cores the answer may lie unread, and Go runs timers ahead of the network.
-	runtime.Gosched()
-	select {
-	case n := <-r.events:
-		return n
-	case <-time.After(hedge.Backlog(time.Since(wakeAt))):
-		return r.awaitReading()
+	// In a process that is short of cores the answer may lie unread, so a late timer is waited out.
+	// One that was only stopped for a while keeps time again at once, which ends that wait.
+	for left := hedge.Backlog(lateness(wakeAt)); ; {
+		step := min(left, hedge.LeastDelay)
+		wakeAt = time.Now().Add(step)
+		select {
+		case n := <-r.events:
+			return n
+		case <-time.After(step):
+		}
+		if step == left {
+			return r.awaitReading()
+		}
+		late := lateness(wakeAt)
+		left = min(left-step-late, hedge.Backlog(late))
 	}
+}
+
+// lateness returns how late a timer has run. That includes a turn through the run queue, since Go runs timers ahead of the network.
+func lateness(dueAt time.Time) time.Duration {
+	runtime.Gosched()
+	return time.Since(dueAt)
 }
 
 // awaitReading waits until each connection with unread bytes has been read once, or an entrant has an event.

@@ -289,3 +289,16 @@ func TestAnOpenConnectionDoesNotLeadACallBackToAKeeperThatRefusedIt(t *testing.T
 		}
 	})
 }
+
+// Virtual time has no late timers, so the race is given one that was due when the process stopped.
+func TestAProcessThatWasStoppedHedgesSoonAfterItRunsAgain(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		for _, stopped := range []time.Duration{100 * time.Millisecond, time.Second, time.Hour} {
+			start := time.Now()
+			new(race).awaitEvent(start.Add(-stopped), nil)
+			if waited := time.Since(start); waited != hedge.LeastDelay {
+				t.Errorf("after a stop of %v it gave the server %v, want %v", stopped, waited, hedge.LeastDelay)
+			}
+		}
+	})
+}

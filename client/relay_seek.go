@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,10 +88,7 @@ func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
 }
 
 // runsOnTime reports whether the process has come through its queue of goroutines soon after a timer was due.
-func runsOnTime(due time.Time) bool {
-	runtime.Gosched() // Go runs timers ahead of the network
-	return time.Since(due) < hedge.LeastDelay
-}
+func runsOnTime(due time.Time) bool { return lateness(due) < hedge.LeastDelay }
 
 // seek starts a search unless there has just been one, and returns the latest one's done.
 func (c *cluster) seek() <-chan struct{} {

@@ -585,6 +585,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 |  | [A restarted host took its own late claim for another process's](bug-new-own-late-claim-taken-for-a-twin.md) |
 |  | [With very slow syncs on a majority, no epoch ends](bug-new-slow-commits-end-no-epoch.md) |
 |  | [The soak ran out of open files as it started](bug-new-the-soak-ran-out-of-files.md) |
+|  | [A host that had been stopped for a second did not hedge for nine](bug-new-a-stopped-host-did-not-hedge.md) |
 |  | [A starved keeper held claims past the seal](bug-new-a-starved-keeper-held-claims.md) |
 |  | [Votes that waited for a held ballot were never sent](bug-new-votes-behind-a-held-ballot.md) |
 |  | [A client with short deadlines never left an overloaded keeper](bug-new-short-calls-stay-in-an-overload.md) |
