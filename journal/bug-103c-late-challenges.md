@@ -5,7 +5,7 @@ Random bad days showed these, in virtual time. Of seeds 1 to 100, 56, 62 and 72 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Seeds 56 and 62 lost 0.16 to 0.34%. | The challenge took 1.2 s to sign. After 1 s servers told of the signing, so hosts were asking again when it came. | That news ends no poll. | `TestNoWatcherIsWokenWhileTheChallengeIsSigned` |
-| The same, by reading. | A poll also ends 1 s after the challenge is due, and for a round trip no server holds one. | A short poll bridges that gap whenever a challenge may come. | only seed 56 |
+| The same, by reading. | A poll also ends 1 s after the challenge is due, and for a round trip no server holds one. | A short poll bridged that gap, and now [the next is sent ahead](bug-105f-overload-got-worse.md). | only seed 56 |
 | A cold start cost far hosts up to 1.9%, and seed 72 up to 0.2%. | Keepers gave hosts time to connect before every challenge but those of epoch 1. | They do so in epoch 1 too. | `TestAColdStartCostsNoPay` |
 
 In three runs each, seeds 51, 56, 62 and 72 then lost at most 0, 0.066, 0.022 and 0%. Seed 51's earlier loss, under a leader that was starved at the seal, did not come back before the fixes either.

@@ -59,7 +59,17 @@ These builds ran side by side, each with 8,100 hosts behind two relays, for thre
 | calls | 48,457 | 96,208 | 48,860 |
 | CPU seconds of hosts; relays; keepers | 9.9; 8.9; 9.6 | 19.3; 15.1; 10.2 | 12.9; 10.6; 9.5 |
 
-The last build always sent its polls ahead, and that was not enough. In two runs with 60,000 hosts, at loads of 170 and 380, epoch 1 had not begun after 200 s. Even two calls a wait fill those four cores, and after two minutes of that hosts made over 1,000 dials a second. We did not trace those dials.
+The last build always sent its polls ahead, and that was not enough. In two runs with 60,000 hosts, one beside a compiler and one at a load of 380, epoch 1 had not begun after 200 s. Even two calls a wait fill those four cores, and after two minutes of that hosts made over 1,000 dials a second. We did not trace those dials.
+
+These runs of 60,000 hosts had four cores of a machine at a load of 140 to 220.
+
+| | 42241152 | d1f0995a | the whole fix, twice | without [the sooner hedge](bug-new-a-stopped-host-did-not-hedge.md) |
+| --- | --- | --- | --- | --- |
+| epoch 1 began after, s | 55 | 199 | 74; 68 | 59 |
+| claims sealed | 57,398 | 25,295 | 41,044; 43,317 | 39,929 |
+| opened by the midpoint | 29,342 | 4,971 | 15,827; 15,759 | 14,510 |
+
+**What remains.** About half of the loss is mended, and we have not traced the rest. A poll that is sent ahead has a new goroutine, whose stack took 9% of idle hosts' CPU against 3%.
 
 **Cost.** After a late answer, a challenge can reach a host up to one round trip later.
 
