@@ -15,3 +15,7 @@ The walk over every field had missed these. Its lies began with the epoch, and i
 A test that failed in 2 of 100 runs showed one more. An answer that came during the host's first check had no earlier time to compare with, so a sleep of the machine accused its keeper. It now uses that check's (`TestAHostThatHasSleptAccusesNoKeeper`, no failure in 400).
 
 **Cost.** A lie still stops the work for up to 2 s, until its keeper is left, and loses a runner's open requests. A host may hold a second tree of outputs, and holds an unopened one until the next challenge. After a restore, hosts take the older record 30 s after they first see it.
+
+## A pause outlasted the lie
+
+`TestNoFalseFieldCostsAHostItsPay` failed in about one run of 60. A host that is told of newer rules asks ever less often, and it slept on after its checks had caught the liar. The checks now end that pause too. `TestNoPauseAfterFalseRulesOutlastsTheirDiscovery` fails without that, and the first test's lies about the rules then passed 300 times.

@@ -186,6 +186,22 @@ func (x *crossChecked) leave(s statement, f finding) {
 	x.interruptPolls()
 }
 
+// untilLookingAgain returns a context that also ends when an API's checks want the host to look again at once.
+func untilLookingAgain(ctx context.Context, api API) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	x, checked := api.(*crossChecked)
+	if !checked {
+		return ctx, cancel
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	stop := context.AfterFunc(x.polls, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
 // lookAgain has the host's next news come at once, and from other keepers.
 func (x *crossChecked) lookAgain(without []uint64) {
 	x.mu.Lock()

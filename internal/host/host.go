@@ -121,7 +121,9 @@ func (h *Host) Run(ctx context.Context) error {
 	}
 	for pause := newRetrier(); ctx.Err() == nil; {
 		if err := h.poll(ctx); err != nil {
-			pause.wait(ctx, h.log, "follow the record", err)
+			waiting, stop := untilLookingAgain(ctx, c.API)
+			pause.wait(waiting, h.log, "follow the record", err)
+			stop()
 			continue
 		}
 		pause = newRetrier()

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -111,5 +112,24 @@ func TestOldNewsOfOtherRulesStopsNoWork(t *testing.T) {
 	wantWorkKept(t, 200*time.Second, 3*time.Second, func(_ *record, tell func(lie)) {
 		time.Sleep(20 * time.Second)
 		tell(alteringNews(working, func(a *pb.WatchResponse) { a.Epoch.Revision, a.Epoch.Rules, a.Epoch.Version = 0, 1, 1 }))
+	})
+}
+
+func TestNoPauseAfterFalseRulesOutlastsTheirDiscovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // a mock keeper may still be answering when the host stops
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = 200_000 }, testScore)
+		keepers, lieAt := newFiveKeepers(r), time.Now().Add(time.Minute)
+		keepers.all[0].lie = alteringNews(func(*pb.Epoch) bool { return time.Now().After(lieAt) }, func(a *pb.WatchResponse) { a.Epoch.Rules += 100 })
+		h := r.start(0, honest, keepers.install)
+		for !strings.Contains(h.log.String(), "two keepers contradict a third") {
+			if time.Sleep(time.Millisecond); time.Since(lieAt) > time.Minute {
+				t.Fatal("the lie was never found out")
+			}
+		}
+		time.Sleep(25 * time.Millisecond) // two calls to a mock keeper
+		if !strings.Contains(h.log.String(), "must be upgraded") || h.Status().Outdated {
+			t.Errorf("the host should have believed the lie until now, and no longer:\n%s", &h.log)
+		}
 	})
 }
