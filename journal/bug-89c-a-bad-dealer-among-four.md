@@ -26,6 +26,11 @@ An escrow has 14 KB, and takes 256 encryptions to make and 128 to check. `Prepar
 
 **A dealer that was not reached** was said not to show that its deal is sound, since the call's error was dropped. The message now gives that error (`TestADealerThatCannotBeReachedIsNotBlamedForItsDeal`).
 
+**Escrows slowed sound changes,** as a model tester showed on real processes.
+
+- A dealer that was paused after its deal took a change from 7 s to 50 s, since each choice of deals waited for it again. Now a keeper that is unavailable is asked to confirm once, and its deal is left out if the rest are enough. That took 8.8 s (`TestAKeeperThatHangsAfterItsDealIsWaitedForOnce`).
+- A newcomer on a link of 400 kbit/s never got its share. It fetched the handover, with its escrows, from all keepers at once within 3 s. Now it asks in turn, those that it hears first, and doubles the time up to 24 s (`TestAHandoverCrossesAThinLink`). Each that hangs costs it one turn.
+
 **Tests.** `TestOneFaultyDealerAmongFourLeavesEveryKeeperAShare` and `TestOneFaultyDealerThatCannotBeSparedIsNamed` run real keepers, and fail without the fix. `TestOnlyASoundDealerRefutesAComplaint` has the false accuser.
 
 The second of those now has the absent keeper too, which was the known issue. `TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows` and `TestOnlyAnEscrowThatGivesThePieceIsAccepted` have the escrows.

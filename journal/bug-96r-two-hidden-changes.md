@@ -23,7 +23,17 @@
 | Have a candidate win among the voters after its pending changes. | Whether a change is carried out depends on the roster at its place, which the keeper has not applied. Junk could steer that count. |
 | Take the second change if the leader is needed for a majority. | With one of three down, a liar could bar the third for good. |
 
-**Cost.** 16 bytes of memory for each entry of the open epoch. Keepers of 42241152 give no attestations. So a keeper that missed a removal or two changes can have to wait until a second keeper is up, if those that are down ran that release.
+**Cost.** 16 bytes of memory for each entry of the open epoch.
+
+**That fix stopped sound majorities,** as a model tester showed on real processes. A stop under ordinary faults is worse than harm that takes a faulty leader, so three rules were eased.
+
+| stop | cause | now | test that failed before |
+| --- | --- | --- | --- |
+| One of three missed a replacement, and the newcomer died. | The leader ran 42241152, so it had no attestation to show, even once upgraded. | If the leader is needed, a signed roster that the voters have yet to reach stands in for the second word. Otherwise the status says why the keeper waits. | `TestAKeeperThatMissedAReplacementFollowsANeededLeaderThatHasNoAttestations` |
+| One of five missed three replacements and two removals. | Those that left first never attested the last newcomer, and counted as lagging for ever. | Laggards may also be counted among later voters, which a keeper other than the leader has attested. | `TestKeepersThatLeftLongAgoStopNoBareMajority` |
+| One of four missed a removal, and two of 42241152 were down. Shown in virtual time only. | A keeper that never attests counted as lagging. | Only one whose attestation shows it does. | `TestAKeeperThatMissedARemovalNeedsNoAttestationsOfEarlierReleases` |
+
+The first and third give up part of the guard. We found no way to keep it: without attestations, the keeper hears the same from a sound leader as from a liar. During a change, a needed liar can bar a keeper from standing by junk (`TestKnownIssueANeededLeadersJunkDuringAChangeStopsElections`), though at no other time (`TestOneFaultyNeededLeadersJunkChangesStopNoElection`). And case 3 is open again beside keepers of 42241152 (`TestKnownIssueALeaderThatHidesAPromotionFromEarlierReleasesForks`), or for one that has lost its attestations and not heard the others since.
 
 **What stays.** A liar that reaches both sides of a partition can vote on both, [with or without a change](bug-96b-what-one-liar-can-still-do.md).
 

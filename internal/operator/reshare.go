@@ -177,21 +177,41 @@ func stayingKeepers(current, next *pb.Roster) []*pb.Keeper {
 // escrower adds to a handover the escrows for some keepers. It is nil while a dealer may run a release that gives none.
 type escrower func(h *pb.Handover, absent []*pb.Keeper) (*pb.Handover, error)
 
+// preparer returns nil once a keeper has confirmed its share of a handover.
+type preparer func(*pb.Keeper, *pb.Handover) error
+
+// untilUnavailable notes by ID the error of each keeper that is unavailable, and does not ask that one again.
+func untilUnavailable(prepare preparer, unavailable *sync.Map) preparer {
+	return func(k *pb.Keeper, h *pb.Handover) error {
+		if earlier, has := unavailable.Load(k.GetId()); has {
+			return earlier.(error)
+		}
+		err := prepare(k, h)
+		if pb.ReasonOf(err) == pb.Reason_REASON_UNAVAILABLE {
+			unavailable.Store(k.GetId(), err)
+		}
+		return err
+	}
+}
+
 // chooseHandover returns the handover that the most keepers confirm, if those can sign without the others.
 // Only its receiver can check a piece of a deal. So while any rejects its pieces, each dealer in turn is left out.
 // None is chosen against which a complaint stands. Earlier releases make no complaints, so the last choice leaves out all who have complained, and wins a tie.
-func chooseHandover(current, next *pb.Roster, deals [][]byte, escrow escrower, prepare func(*pb.Keeper, *pb.Handover) error) (*pb.Handover, error) {
+func chooseHandover(current, next *pb.Roster, deals [][]byte, escrow escrower, prepare preparer) (*pb.Handover, error) {
 	staying := stayingKeepers(current, next)
 	var best *pb.Handover
 	var mostConfirmed int
 	var bestFailures error
-	var complained sync.Map
+	var complained, unavailable sync.Map
 	var rejected atomic.Bool
-	byComplainer := func(deal []byte) bool {
-		dealer, _ := keys.Ceremony(next, current.GetCommits()).Check(deal) // collectDeals has checked it
-		_, has := complained.Load(dealer)
-		return has
+	dealtBy := func(keepers *sync.Map) func(deal []byte) bool {
+		return func(deal []byte) bool {
+			dealer, _ := keys.Ceremony(next, current.GetCommits()).Check(deal) // collectDeals has checked it
+			_, has := keepers.Load(dealer)
+			return has
+		}
 	}
+	prepare = untilUnavailable(prepare, &unavailable)
 	offer := func(handover *pb.Handover, to []*pb.Keeper) (confirmed []*pb.Keeper, failures error) {
 		return setup.AskEach(to, func(k *pb.Keeper) (*pb.Keeper, error) {
 			err := prepare(k, handover)
@@ -206,12 +226,18 @@ func chooseHandover(current, next *pb.Roster, deals [][]byte, escrow escrower, p
 	}
 	// A lone keeper is no majority of two.
 	need := min(protocol.Majority(len(next.GetKeepers())), len(staying))
-	for chosen := range choicesOfDeals(deals, len(current.GetCommits()), byComplainer) {
+	for chosen := range choicesOfDeals(deals, len(current.GetCommits()), dealtBy(&complained)) {
 		handover, err := keys.NewHandover(next, current.GetCommits(), chosen)
 		if err != nil {
 			return nil, err
 		}
 		confirmed, failures := offer(handover, staying)
+		// A dealer that has gone gives no escrows, and each call to it may have to time out.
+		if escrow != nil && slices.ContainsFunc(chosen, dealtBy(&unavailable)) {
+			if rest := slices.DeleteFunc(slices.Clone(deals), dealtBy(&unavailable)); len(rest) >= len(chosen) {
+				return chooseHandover(current, next, rest, escrow, prepare)
+			}
+		}
 		absent := protocol.KeepersNotIn(next.GetKeepers(), confirmed)
 		if escrow != nil && len(absent) > 0 && len(confirmed) >= need && !errors.As(failures, new(unprovenDeal)) {
 			if handover, err = escrow(handover, absent); err == nil {

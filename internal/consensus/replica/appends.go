@@ -30,6 +30,9 @@ func (n *Node) stepAppend(a Message, filled int) {
 		return
 	}
 	timely := n.countTimely(marks)
+	if timely < len(marks) {
+		f.conduct.doubt = "it sends a second change of keepers before the first is known to be committed"
+	}
 	if timely == 0 && len(marks) > 0 {
 		return // an answer would have the leader repeat it at once
 	}

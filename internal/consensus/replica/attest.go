@@ -87,20 +87,28 @@ func (n *Node) takeAttestation(from *link, a *attestation) {
 
 // isMajorityOf reports whether some keepers are most of a roster, counting only those that are known to have got a vote.
 func (n *Node) isMajorityOf(roster []uint64, leader uint64, has func(id uint64) bool) bool {
+	believed := slices.DeleteFunc(slices.Clone(n.attestations), func(a *attestation) bool {
+		return a.keeper == leader || !n.isVoter(a.keeper) && !slices.Contains(roster, a.keeper)
+	})
 	isAttested := func(id uint64) bool {
-		return slices.ContainsFunc(n.attestations, func(a *attestation) bool {
-			return a.keeper != leader && (n.isVoter(a.keeper) || slices.Contains(roster, a.keeper)) && slices.Contains(a.voters, id)
-		})
+		return slices.ContainsFunc(believed, func(a *attestation) bool { return slices.Contains(a.voters, id) })
 	}
 	counted := slices.DeleteFunc(slices.Clone(roster), func(id uint64) bool { return !has(id) || !n.isVoter(id) && !isAttested(id) })
+	if 2*len(counted) <= len(roster) {
+		return false
+	}
 	// The rest may have missed a promotion, and be a majority of the voters before it. It takes two of them to lead and to second.
-	mayLag := slices.DeleteFunc(slices.Clone(n.voters()), func(id uint64) bool { return has(id) || n.hasAttestedAll(id, counted) })
-	return 2*len(counted) > len(roster) && len(mayLag) < 2
+	fewLag := func(voters []uint64) bool {
+		return len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return has(id) || !n.hasAttestedWithout(id, counted) })) < 2
+	}
+	// Keepers that have left attest no more, so later voters will do too.
+	return fewLag(n.voters()) || slices.ContainsFunc(believed, func(a *attestation) bool { return a.index > n.applied && fewLag(a.voters) })
 }
 
-func (n *Node) hasAttestedAll(keeper uint64, voters []uint64) bool {
+// hasAttestedWithout reports whether a keeper's last attestation lacks any of some voters. An earlier release gives none, and is not waited for.
+func (n *Node) hasAttestedWithout(keeper uint64, voters []uint64) bool {
 	return slices.ContainsFunc(n.attestations, func(a *attestation) bool {
-		return a.keeper == keeper && len(union(a.voters, voters)) == len(a.voters)
+		return a.keeper == keeper && len(union(a.voters, voters)) > len(a.voters)
 	})
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 )
@@ -115,4 +116,68 @@ func TestAnEarlierReleaseThatLagsIsSentNoAttestation(t *testing.T) {
 	if c.run(time.Second); sent > 0 {
 		t.Errorf("it was sent %d, which it cannot read", sent)
 	}
+}
+
+// An earlier release neither gives attestations nor stores them, so it has none to show even after its upgrade.
+func (c *cluster) loseAttestations() {
+	c.divert = func(m Message) bool { return m.kind == kindAttestation }
+}
+
+func TestAKeeperThatMissedAReplacementFollowsANeededLeaderThatHasNoAttestations(t *testing.T) {
+	t.Parallel()
+	c := replacedUnseen(t, 3, 3)
+	c.loseAttestations()
+	c.stop(1, 4)
+	c.run(5 * time.Second)
+	c.sides = nil
+	c.commit(3)
+}
+
+func TestAKeeperThatMissedARemovalNeedsNoAttestationsOfEarlierReleases(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1)
+	c.loseAttestations()
+	c.settle()
+	c.partition([]uint64{3})
+	c.changeTo(idsUpTo(3))
+	c.propose(1, "x")
+	c.stop(1, 4)
+	c.run(5 * time.Second)
+	c.showRoster(idsUpTo(3), 3)
+	c.sides = nil
+	c.commit(3)
+}
+
+// Keepers 1 and 2 are gone before keeper 8 gets its vote, so they never attest that.
+func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
+	t.Parallel()
+	c := running(t, 5)
+	c.partition([]uint64{5})
+	c.ids = idsUpTo(8)
+	for _, id := range c.ids[5:] {
+		c.keepers[id] = &member{}
+		c.wipe(id)
+	}
+	voters, joining := idsUpTo(5), c.ids[5:]
+	filled := c.roster.order(Members{voters, joining})
+	c.until("the successors to join", func() bool { return must(c.keepers[1].ChangeMembers(filled)) })
+	c.run(5 * time.Second)
+	for _, leaver := range []uint64{1, 2, 3, 4, 6} {
+		voters = slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == leaver })
+		if len(joining) > 0 {
+			voters, joining = append(voters, joining[0]), joining[1:]
+		}
+		wanted := Members{voters, joining}
+		c.until("the change", func() bool {
+			c.steer(wanted)
+			return wanted.ReachedIn(c.keepers[8].Status())
+		})
+		c.run(time.Second)
+		c.stop(leaver)
+	}
+	c.stop(7)
+	c.run(5 * time.Second)
+	c.showRoster(voters, 5)
+	c.sides = nil
+	c.commit(5)
 }

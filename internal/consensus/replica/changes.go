@@ -9,7 +9,7 @@ import (
 // Majorities overlap only if their voters are at most one change apart. In Raft, holding a change tells a keeper that the one
 // before is committed. Here a commit needs proof, so one that holds two uncommitted changes may be further behind, and does not
 // stand. A faulty leader could bar every keeper that way, so the second is taken only on another keeper's word that the first is
-// committed. See journal/bug-96r-two-hidden-changes.md.
+// committed. If all who could give that may be down, a roster of the operator's will do. See journal/bug-96r-two-hidden-changes.md.
 
 // changesVoters reports whether an entry gives or takes a vote, if it is carried out.
 func changesVoters(e *pb.Entry) bool {
@@ -28,10 +28,15 @@ func (n *Node) countTimely(marks []mark) int {
 	early := slices.IndexFunc(marks, func(m mark) bool {
 		return m.changeBefore > n.hard.GetCommit() && !n.reportedCommitted(m.changeBefore)
 	})
-	if early < 0 || n.isSoleVoter(n.following.leader) {
+	if early < 0 || n.isSoleVoter(n.following.leader) || n.needsLeader() && n.expectsChanges() {
 		return len(marks)
 	}
 	return early
+}
+
+// expectsChanges reports whether the operator has signed a roster that this keeper's voters have yet to reach.
+func (n *Node) expectsChanges() bool {
+	return len(n.roster) > 0 && !slices.Equal(n.roster, n.sortedVoters()) || n.cfg.LaterVoters != nil && n.cfg.LaterVoters() != nil
 }
 
 // commitEarlierChange lets a keeper stand that lost its leader just as it caught up, and so may have the only log that can win.

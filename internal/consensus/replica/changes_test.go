@@ -127,9 +127,8 @@ func TestKeepersThatAreTwoChangesBehindWithTheLongestLogsElectALeader(t *testing
 	}
 }
 
-func TestOneFaultyLeadersJunkChangesStopNoElection(t *testing.T) {
-	t.Parallel()
-	c := running(t, 3)
+// sendJunkChanges has keeper 1 send two changes that no roster calls for, and stop.
+func (c *cluster) sendJunkChanges() {
 	liar := c.keepers[1]
 	index, term := liar.chain.last(), liar.hard.GetTerm()
 	var junk []*pb.Entry
@@ -144,35 +143,58 @@ func TestOneFaultyLeadersJunkChangesStopNoElection(t *testing.T) {
 	}
 	c.stop(1)
 	if c.run(TickInterval); c.keepers[2].chain.last() == index {
-		t.Fatal("no junk has arrived")
+		c.Fatal("no junk has arrived")
 	}
+}
+
+func TestOneFaultyLeadersJunkChangesStopNoElection(t *testing.T) {
+	t.Parallel()
+	c := running(t, 3)
+	c.sendJunkChanges()
 	c.commit(2)
 }
 
-// The liar's side is a majority of the roster. The rest have missed the promotion, and are a majority of the voters before it.
+func TestOneFaultyNeededLeadersJunkChangesStopNoElection(t *testing.T) {
+	t.Parallel()
+	c := running(t, 3)
+	c.partition([]uint64{3})
+	c.run(5 * time.Second)
+	c.sendJunkChanges()
+	if !c.keepers[2].awaitsSecondWord() {
+		t.Error("keeper 2 does not say why it waits")
+	}
+	c.sides = nil
+	c.commit(2)
+}
+
+// forksAfterAHiddenPromotion makes the liar's side a majority of the roster. The rest have missed the promotion, and are a majority of the voters before it.
+func (c *cluster) forksAfterAHiddenPromotion(restarts bool) bool {
+	c.halts = map[uint64]error{} // lets the liar apply its own entries
+	c.hideCommits(3, 4, 5)
+	liar, wanted := c.keepers[1], c.roster.order(Members{Voters: []uint64{1, 2, 3, 4, 6}})
+	c.until("the promotion", func() bool {
+		must(liar.ChangeMembers(wanted))
+		return c.keepers[2].isVoter(6)
+	})
+	c.divert = nil
+	c.partition([]uint64{1, 2, 6})
+	if restarts {
+		c.start(2)
+		c.keepers[2].cfg.Members = wanted.Voters
+		must(0, c.keepers[2].Vouch())
+	}
+	liar.feignReplacement(5, 6)
+	shared := c.keepers[3].chain.last()
+	c.until("the rest to commit", func() bool { return c.keepers[3].hard.GetCommit() > shared })
+	c.commit(1)
+	c.run(time.Second)
+	return c.keepers[2].hard.GetCommit() > shared
+}
+
 func TestOneFaultyLeaderThatHidesAPromotionMakesNoFork(t *testing.T) {
 	t.Parallel()
 	for _, restarts := range []bool{false, true} {
-		c := withSuccessor(t, 5)
-		c.halts = map[uint64]error{} // lets the liar apply its own entries
-		c.hideCommits(3, 4, 5)
-		liar, wanted := c.keepers[1], c.roster.order(Members{Voters: []uint64{1, 2, 3, 4, 6}})
-		c.until("the promotion", func() bool {
-			must(liar.ChangeMembers(wanted))
-			return c.keepers[2].isVoter(6)
-		})
-		c.divert = nil
-		c.partition([]uint64{1, 2, 6})
-		if restarts {
-			c.start(2)
-			c.keepers[2].cfg.Members = wanted.Voters
-			must(0, c.keepers[2].Vouch())
-		}
-		liar.feignReplacement(5, 6)
-		shared := c.keepers[3].chain.last()
-		c.until("the rest to commit", func() bool { return c.keepers[3].hard.GetCommit() > shared })
-		c.commit(1)
-		if c.run(time.Second); c.keepers[2].hard.GetCommit() > shared {
+		if withSuccessor(t, 5).forksAfterAHiddenPromotion(restarts) {
 			t.Errorf("keeper 2 has committed what the majority never saw; it had restarted: %v", restarts)
 		}
 	}

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
 )
@@ -36,4 +38,24 @@ func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
 func TestKnownIssueMissedWrongClocksStopABareMajority(t *testing.T) {
 	c := missedWrongClocks(t)
 	knownbug.Want(t, len(c.applied(4)) > 0, "three sound keepers of five have committed nothing in 20 s")
+}
+
+func TestKnownIssueANeededLeadersJunkDuringAChangeStopsElections(t *testing.T) {
+	c := running(t, 3)
+	c.partition([]uint64{3})
+	c.run(5 * time.Second)
+	c.showRoster(idsUpTo(4), 2)
+	c.sendJunkChanges()
+	c.sides = nil
+	c.run(20 * time.Second)
+	knownbug.Want(t, c.leads(2) || c.leads(3), "two sound keepers of three have elected no leader in 20 s")
+}
+
+func TestKnownIssueALeaderThatHidesAPromotionFromEarlierReleasesForks(t *testing.T) {
+	c := withSuccessor(t, 5)
+	isEarlier := func(id uint64) bool { return id >= 3 && id <= 5 }
+	for _, k := range c.keepers {
+		k.attestations = slices.DeleteFunc(k.attestations, func(a *attestation) bool { return isEarlier(a.keeper) })
+	}
+	knownbug.Want(t, !c.forksAfterAHiddenPromotion(false), "keeper 2 has committed what the majority never saw")
 }

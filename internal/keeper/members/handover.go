@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,6 +20,8 @@ const (
 	handoverPath = "/handover/1"
 	// A keeper that has missed a change of roster asks the others every askInterval, and gives them askTimeout to answer.
 	askInterval, askTimeout = time.Second, 3 * time.Second
+	// longestTurn lets the largest handover cross a link of 400 kbit/s.
+	longestTurn = 8 * askTimeout
 )
 
 // HoldsShare reports whether the keeper is in a roster, has its share, has destroyed older ones, and has the roster in its network file.
@@ -116,16 +120,55 @@ func (g *Group) obtainShare(ctx context.Context, roster *pb.Roster) error {
 
 // fetchHandover stores the handover of a roster, from any other keeper whose copy gives this one a share.
 func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
-	handovers, failures := askPeers[pb.Handover](ctx, g, roster.GetKeepers(), fmt.Sprint(handoverPath, "?generation=", roster.GetGeneration()))
-	for _, handover := range handovers {
-		_, err := g.Shares.Identity.OpenFor(roster, handover)
-		if err == nil {
-			return g.Shares.Keys.ReplaceHandover(handover)
+	var live, silent []uint64
+	heard := g.Replica.Status().Live
+	for _, id := range setup.IDs(roster.GetKeepers()) {
+		switch {
+		case id == g.ID:
+		case slices.Contains(heard, id):
+			live = append(live, id)
+		default:
+			silent = append(silent, id)
 		}
-		failures = errors.Join(failures, err)
 	}
-	missing := errors.New("this keeper has no seed share, and no other keeper gave it the deals for one")
-	return errors.Join(missing, failures)
+	handover, path := new(pb.Handover), fmt.Sprint(handoverPath, "?generation=", roster.GetGeneration())
+	err := askInTurn(ctx, slices.Concat(live, silent), func(ctx context.Context, id uint64) error {
+		handover.Reset()
+		err := peer.Get(ctx, g.Peers.Client(), id, path, handover)
+		if err == nil {
+			_, err = g.Shares.Identity.OpenFor(roster, handover)
+		}
+		return err
+	})
+	if err != nil {
+		return errors.Join(errors.New("this keeper has no seed share, and no other keeper gave it the deals for one"), err)
+	}
+	return g.Shares.Keys.ReplaceHandover(handover)
+}
+
+// askInTurn asks one keeper after another until one succeeds, since large answers that come at once can clog a thin link.
+// While any runs out of time, it goes round again with twice as much.
+func askInTurn(ctx context.Context, ids []uint64, ask func(context.Context, uint64) error) error {
+	if len(ids) == 0 {
+		return errors.New("there is no other keeper")
+	}
+	for limit := askTimeout; ; limit *= 2 {
+		var failures error
+		timedOut := false
+		for _, id := range ids {
+			turn, cancel := context.WithTimeout(ctx, limit)
+			err := ask(turn, id)
+			timedOut = timedOut || turn.Err() != nil
+			cancel()
+			if err == nil {
+				return nil
+			}
+			failures = errors.Join(failures, fmt.Errorf("keeper %d: %w", id, err))
+		}
+		if !timedOut || limit >= longestTurn || ctx.Err() != nil {
+			return failures
+		}
+	}
 }
 
 func (g *Group) serveHandover(w http.ResponseWriter, r *http.Request) {
