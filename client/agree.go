@@ -42,8 +42,6 @@ type agreement[T any] struct {
 	lookUp bool
 	// lone, if set, reports whether to take the word of the only keeper that answers.
 	lone func(ctx context.Context, keeper uint64, answer T) bool
-	// unmet, if set, lets one keeper's word stand beside keepers of version 5 that never read the same state, and is told of it.
-	unmet func(keeper uint64)
 }
 
 // confirm makes a look-up until two keepers give answers with the same gist.
@@ -148,14 +146,11 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 			t.align(ctx, news)
 		}
 		news = opinion[T]{}
-		switch one, cannotMeet := t.cannotMeet(); {
+		switch {
 		case found && (firm || t.hasNoThird()):
 			return agreed.answer, agreed.err
 		case found && tiebreakOver == nil:
 			tiebreakOver = time.After(tiebreakWait)
-		case !found && cannotMeet && t.unmet != nil:
-			t.unmet(one.keeper)
-			return one.answer, nil
 		case t.asking == 0 && len(t.aligning) == 0 && ctx.Err() == nil:
 			return none, c.explainWitnesses(t.tooFew(len(listed)))
 		case !found && t.isShort(listed):

@@ -97,25 +97,3 @@ func (o opinion[T]) isDated() bool { return o.date != nil }
 func canAlign[T any](a, b opinion[T]) bool {
 	return a.isDated() && b.isDated() || max(a.date.GetRules(), b.date.GetRules()) >= protocol.Version6
 }
-
-// cannotMeet returns one keeper's answer if the record changes under several, and no two of all that have answered can read the same entry.
-func (t *tally[T]) cannotMeet() (one opinion[T], cannot bool) {
-	var speakers []opinion[T]
-	changing := 0
-	for _, opinions := range t.heard {
-		answers := slices.DeleteFunc(slices.Clone(opinions), func(o opinion[T]) bool { return o.err != nil })
-		if len(answers) == 0 {
-			continue
-		}
-		newest := answers[0]
-		if slices.ContainsFunc(speakers, func(o opinion[T]) bool { return canAlign(o, newest) }) {
-			return one, false
-		}
-		speakers = append(speakers, newest)
-		if len(answers) == keptOpinions && !newest.isLike(answers[1]) && !answers[1].isLike(answers[2]) {
-			one = newest
-			changing++
-		}
-	}
-	return one, changing >= secondOpinion
-}

@@ -275,7 +275,7 @@ func TestOneFaultyKeeperMisstatesNothingThatIsChanging(t *testing.T) {
 	}
 }
 
-func TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning(t *testing.T) {
+func TestALookUpThatChangesAtEveryReadNeedsTwoKeepersOfVersion6(t *testing.T) {
 	t.Parallel()
 	for upgraded := range 3 {
 		synctest.Test(t, func(t *testing.T) {
@@ -285,34 +285,34 @@ func TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning(t *testing.T) {
 			for _, m := range all[upgraded:] {
 				m.old = true
 			}
-			wasGiven, warned := keepBusy(all, twoBalances), false
-			c.options.Unconfirmed = func(uint64) { warned = true }
-			if got, err := c.GetAccounts(t.Context(), new(pb.GetAccountsRequest)); !wasGiven(got) || warned != (upgraded < 2) {
-				t.Errorf("with %d upgraded, the client has %v (%v), and warned: %v", upgraded, got, err, warned)
-			}
-			if _, err := c.Wary().GetAccounts(t.Context(), new(pb.GetAccountsRequest)); Retryable(err) != (upgraded < 2) {
-				t.Errorf("with %d upgraded, a wary client has %v", upgraded, err)
+			wasGiven := keepBusy(all, twoBalances)
+			c.options.Unconfirmed = func(keeper uint64) { t.Errorf("with %d upgraded, it takes the word of keeper %d", upgraded, keeper) }
+			for _, asker := range []*Client{c, c.Wary()} {
+				got, err := asker.GetAccounts(t.Context(), new(pb.GetAccountsRequest))
+				if fails := upgraded < 2; Retryable(err) != fails || wasGiven(got) == fails {
+					t.Errorf("with %d upgraded, the client has %v (%v); it is wary: %v", upgraded, got, err, asker.wary)
+				}
 			}
 		})
 	}
 }
 
-func TestKnownIssueBesideKeepersOfVersion5ABusyLookUpCanShowALie(t *testing.T) {
+func TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, liar, sound := liarFirst(t)
 		for _, m := range sound {
 			m.old = true
 		}
-		wasGiven, lied := keepBusy(sound, twoBalances), false
+		wasGiven := keepBusy(sound, twoBalances)
 		liar.reads(func(*pb.AsOf) proto.Message {
 			truth, _ := scripted[*pb.GetAccountsResponse](sound[0], nil)
 			return &pb.GetAccountsResponse{Accounts: []*pb.Account{truth.GetAccounts()[0], {Balance: 1e12}}}
 		})
-		for try := 0; try < 200 && !lied; try++ { // whose word is shown goes by chance
-			got, err := c.GetAccounts(t.Context(), new(pb.GetAccountsRequest))
-			lied = err == nil && !wasGiven(got)
+		for range 40 {
+			if got, err := c.GetAccounts(t.Context(), new(pb.GetAccountsRequest)); !wasGiven(got) && !Retryable(err) {
+				t.Fatalf("the client has %v (%v)", got, err)
+			}
 		}
-		knownbug.Want(t, !lied, "a look-up has shown a balance that four sound keepers rule out")
 	})
 }
 

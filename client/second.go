@@ -85,7 +85,6 @@ func secondedByAny[T proto.Message](
 		c.noteUnconfirmed(keeper)
 		return true
 	}
-	all.unmet = c.noteUnconfirmed
 	patient := *c
 	patient.options.Patience = max(c.options.Patience, loneWait+secondWait)
 	return all.canvass(ctx, &patient)

@@ -20,8 +20,10 @@ A keeper keeps the ledger's views after the open epoch's last 2,048 entries. Acc
 
 On real processes, with steady credits, ten kinds of look-up had no failure or warning: with keepers 40 to 440 ms away, with two paused, and with two down. With four keepers of version 5, and then a relay of it too, none failed, and 5 of about 4,600 warned.
 
-**What stays.** Keepers of version 5 know no `as_of`. While fewer than two that answer do, an answer that changes between all reads is shown on one keeper's word, with a warning, and a wary client fails. Beside such a keeper, and in `Watch`, a faulty one can give an earlier date or a lower count. Under rules 6, pretending to be of version 5 gains it nothing. Lists for payouts, and `Identify`, still compare only payees and amounts.
+**What stays.** Keepers of version 5 know no `as_of`. While fewer than two that answer do, an answer that changes between all reads fails. Beside such a keeper, and in `Watch`, a faulty one can give an earlier date or a lower count. Under rules 6, pretending to be of version 5 gains it nothing. Lists for payouts, and `Identify`, still compare only payees and amounts.
 
-**A reading of this,** by a model that wrote none of it. Beside keepers of version 5 the fix is a step back. The one word may be the liar's, with any figure: 60 and 63 of 200 look-ups on mocks showed a false balance, and none did at d1f0995a (`TestKnownIssueBesideKeepersOfVersion5ABusyLookUpCanShowALie`). Left to try: fail there, as a wary client does. `Watch` could take `as_of` too (`TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch`), and payouts' lists could now be compared whole.
+**A reading of this,** by a model that wrote none of it. At first such an answer was shown on one keeper's word, with a warning. That word could be the liar's, with any figure: 60 and 63 of 200 look-ups on mocks showed a false balance, and none did at d1f0995a. The reader deleted that fallback. `TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie` fails with it. Beside five real keepers of version 5 and 19 credits a second, none of 851 runs of `status`, `statement` and `orders` then failed.
 
-**Tests.** `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes`, `TestKeepersAnswerAlikeAsOfOneEntry` and `TestAnExactViewShowsNoLaterEntry` fail without the fix. `TestOneFaultyKeeperMisstatesNothingThatIsChanging` has lies about the entry, and `TestBesideKeepersOfVersion5ABusyRecordIsShownWithAWarning` old keepers.
+Left to try: `Watch` could take `as_of` too (`TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch`), and payouts' lists could now be compared whole.
+
+**Tests.** `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes`, `TestKeepersAnswerAlikeAsOfOneEntry` and `TestAnExactViewShowsNoLaterEntry` fail without the fix. `TestOneFaultyKeeperMisstatesNothingThatIsChanging` has lies about the entry, and `TestALookUpThatChangesAtEveryReadNeedsTwoKeepersOfVersion6` old keepers.

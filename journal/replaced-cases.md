@@ -690,12 +690,12 @@ A model that wrote none of it ran that copy once on each release. It passes with
 
 ## A second reading of the changes since d1f0995a
 
-A model that wrote none of them read each change to an existing test, checker, rig or scenario, up to 9311e54a.
+A model that wrote none of them read each change to an existing test, checker, rig or scenario, up to a1841bc3.
 
 | test | verdict | why |
 | --- | --- | --- |
-| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [now shows lies there](bug-96g-answers-as-of-one-entry.md), which is a new known issue. |
-| `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a wary look-up that used to succeed now fails. |
+| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [showed lies there](bug-96g-answers-as-of-one-entry.md). The reader fixed that, so the test that wanted a warning now wants an error. Nobody else has read that change. |
+| `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a look-up that changes at every read used to succeed, and now fails. |
 | `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
 | `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
 | `TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare` | As strict under rules 6. | Its successors play the same dealer. Rules 5 keep the bug, and no test shows that now. |
