@@ -39,4 +39,4 @@ The first and third give up part of the guard. We found no way to keep it: witho
 
 **Tests.** `TestOneFaultyLeaderThatHidesTwoChangesMakesNoFork` was the known issue. `TestAKeeperThatMayBeTwoChangesBehindDoesNotStand`, `TestOneFaultyLeadersJunkChangesStopNoElection`, `TestKeepersThatAreTwoChangesBehindWithTheLongestLogsElectALeader` and `TestOneFaultyLeaderThatHidesAPromotionMakesNoFork` each failed with one of the four parts taken out. No test shows the rule for an empty disk.
 
-**A reading of this,** by a model that wrote none of it. It read the code too. The argument holds while the holder that two majorities share is sound. "Junk changes bar nobody" says too much: the other keeper's word names an index and no hash, so a leader that signs two histories can bar a keeper that lags. Among three, that keeper's longer log could then keep the third from winning. That was not played. Left to try: have that word name the entry's hash.
+**A reading of this,** by a model that wrote none of it. It read the code too, but not that of the three eased rules. The argument holds while the holder that two majorities share is sound. "Junk changes bar nobody" says too much: the other keeper's word names an index and no hash, so a leader that signs two histories can bar a keeper that lags. Among three, that keeper's longer log could then keep the third from winning. That was not played. Left to try: have that word name the entry's hash.

@@ -690,7 +690,7 @@ A model that wrote none of it ran that copy once on each release. It passes with
 
 ## A second reading of the changes since d1f0995a
 
-A model that wrote none of them read each change to an existing test, checker, rig or scenario, up to a1841bc3.
+A model that wrote none of them read each change to an existing test, checker, rig or scenario, up to 91e94b77.
 
 | test | verdict | why |
 | --- | --- | --- |
@@ -698,6 +698,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 | `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a look-up that changes at every read used to succeed, and now fails. |
 | `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
 | `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
+| `TestSchedulesStartOnlyWhenTheirConnectionsFit` | Stricter on files, and looser on load. | It has an outage now, but wants two schedules at once in place of four. A soak plays the same faults on a less busy machine. |
 | `TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare` | As strict under rules 6. | Its successors play the same dealer. Rules 5 keep the bug, and no test shows that now. |
 
 **As strict, or stricter.**
