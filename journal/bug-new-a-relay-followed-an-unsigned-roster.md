@@ -16,4 +16,14 @@
 
 A feed with a frozen or a high revision cost all of a relay's hosts 4 to 20% of each minute's work, since the relay woke them by it. Its probes already bring each keeper's revision and phase. It now takes the next keeper's feed if at least two others serve, and for a second none has the feed's (`TestARelayLeavesAFeedOnlyIfAllOtherKeepersContradictIt`). A liar can so still make news a second late. If all others lag, a sound feed is left too, which costs one new stream.
 
-By reading, a feed can still make a relay's table grow without bound. That was not tried.
+## A feed with no end
+
+A model tester found the first by reading, and a model developer the others. Each was shown by its test, and none on real processes.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A relay kept every row and claim that one keeper sent. | More claims than the rules allow end the feed. No rule bounds the table, so above 2^22 rows the relay copies nothing, and goes on serving. | `TestAFeedEndsAtMoreClaimsThanAnEpochCanHave`, `TestAnEndlessTableIsNotKept` |
+| After one claim too many, every sound feed was taken for damaged until the next seal. | The copy is dropped when a feed does not fit it. | `TestSoundFeedsMendWhatALiarHasOverfilled` |
+| A mark beyond the last claim made a call for that brief panic. | It gives no brief. | `TestAMarkBeyondTheLastClaimGivesNoBrief` |
+
+**Cost.** With a sound table above that size, validators get their briefs from the keepers, 10 s late. A liar can still have a relay keep 168 MiB, beside one message of up to 256 MiB.

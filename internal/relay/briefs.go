@@ -70,7 +70,7 @@ func (s *state) briefs(claims []uint32) *pb.GetBriefsResponse {
 	}
 	briefed, opened := s.marks.Of(marks.Briefed), s.marks.Of(marks.Opened)
 	for _, claim := range claims {
-		if !briefed.Has(claim) {
+		if !briefed.Has(claim) || int(claim) >= len(s.scores) {
 			continue
 		}
 		brief := vote.Brief{Claim: claim, Host: protocol.Key(s.hosts[int(claim)*keySize:]), Score: s.scores[claim]}

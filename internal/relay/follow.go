@@ -114,6 +114,9 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	fed := make(wake.Nudge, 1)
 	go func() { cancel(awaitSilence(feed, fed)) }()
 	now := r.state.Load()
+	if now.tooLarge {
+		r.state.Store(now.withoutCopy()) // that was one keeper's word
+	}
 	stream, err := u.quick.Follow(feed, &pb.FollowRequest{
 		Token: r.identity.Token, Relays: now.relays, TableId: now.tableID, Rows: uint32(len(now.table) / keySize),
 		SealId: now.epoch.GetSeal().GetId(), Claims: uint32(len(now.scores)),
@@ -127,6 +130,10 @@ func (r *Relay) followOne(ctx context.Context, u *uplink) error {
 	for marked := false; stream.Receive(); marked = stream.Msg().GetMarks() != nil {
 		fed.Send()
 		next, err := r.state.Load().after(stream.Msg(), marked)
+		if errors.Is(err, errDamagedFeed) {
+			// The fault may be in what an earlier keeper sent, and then no sound feed could go on from it.
+			r.state.Store(r.state.Load().withoutCopy())
+		}
 		if err != nil {
 			return err
 		}

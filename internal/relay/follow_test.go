@@ -65,3 +65,35 @@ func TestARelayLeavesAFeedOnlyIfAllOtherKeepersContradictIt(t *testing.T) {
 		})
 	}
 }
+
+// oneClaimFeed sends what a relay lacks of a table with one row, and of a seal with one claim.
+type oneClaimFeed struct {
+	api.UnimplementedUplinkServiceHandler
+}
+
+func (oneClaimFeed) Follow(_ context.Context, has *pb.FollowRequest, stream *connect.ServerStream[pb.FollowResponse]) error {
+	message := &pb.FollowResponse{Epoch: &pb.Epoch{Seal: &pb.Seal{Claims: 1}}, Marks: new(pb.MarkChanges)}
+	if has.GetRows() == 0 {
+		message.TableKeys = make([]byte, keySize)
+	}
+	if has.GetClaims() == 0 {
+		message.Steps, message.Scores = []int32{1}, []uint64{1}
+	}
+	return stream.Send(message)
+}
+
+func TestSoundFeedsMendWhatALiarHasOverfilled(t *testing.T) {
+	_, handler := api.NewUplinkServiceHandler(oneClaimFeed{})
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	for what, left := range map[string]*state{"rows": {tooLarge: true}, "claims": {hosts: make([]byte, 2*keySize), scores: []uint64{1, 1}}} {
+		r, u := &Relay{serving: make(chan struct{}), identity: new(keys.Relay)}, &uplink{life: t.Context(), quick: api.NewUplinkServiceClient(server.Client(), server.URL)}
+		u.endCalls(nil)
+		r.keepers.Store(&[]*uplink{u})
+		r.state.Store(left)
+		ends := errors.Join(r.followOne(t.Context(), u), r.followOne(t.Context(), u))
+		if !r.state.Load().has(0) {
+			t.Errorf("after too many %s, the feeds end as: %v", what, ends)
+		}
+	}
+}

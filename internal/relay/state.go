@@ -15,6 +15,9 @@ import (
 
 const keySize = len(protocol.Key{})
 
+// maxTableRows bounds the copy of the weight table, which no rule does, at 128 MiB.
+const maxTableRows = 4 * protocol.MaxClaims
+
 var errDamagedFeed = errors.New("the claims in the feed do not fit its table or its seal")
 
 // relaysNews is how long a new list of relays ends the polls of clients that lack it.
@@ -43,7 +46,9 @@ type state struct {
 	scores         []uint64
 	// marks is nil until all claims have come.
 	marks marks.Marks
-	fedAt time.Time
+	// tooLarge is set if the table has over maxTableRows. It is then not copied, nor are the claims, and validators ask the keepers.
+	tooLarge bool
+	fedAt    time.Time
 	// trouble says why the relay cannot serve, if it cannot.
 	trouble string
 }
@@ -60,7 +65,12 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	next.takeRelays(message.GetRelays())
 	next.announce(s)
 	if !bytes.Equal(message.GetTableId(), s.tableID) {
-		next.tableID, next.table = message.GetTableId(), nil
+		next.tableID, next.table, next.tooLarge = message.GetTableId(), nil, false
+	}
+	if next.tooLarge || len(next.table)+len(message.GetTableKeys()) > maxTableRows*keySize {
+		bare := next.withoutCopy()
+		bare.tooLarge = true
+		return bare, nil
 	}
 	next.table = append(next.table, message.GetTableKeys()...)
 	seal := next.epoch.GetSeal()
@@ -81,6 +91,13 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	}
 	next.marks, err = next.marks.With(message.GetMarks())
 	return &next, err
+}
+
+// withoutCopy returns the state with no table and no claims.
+func (s *state) withoutCopy() *state {
+	next := *s
+	next.table, next.hosts, next.scores, next.marks, next.tooLarge = nil, nil, nil, nil, false
+	return &next
 }
 
 // takeRoster takes a later roster, if the operator has signed it.
@@ -107,6 +124,9 @@ func (s *state) hasNewRelays(known uint64) bool {
 }
 
 func (s *state) addClaims(message *pb.FollowResponse) error {
+	if added := len(message.GetScores()); added != len(message.GetSteps()) || len(s.scores)+added > protocol.MaxClaims {
+		return errDamagedFeed
+	}
 	others, row := message.GetOtherKeys(), -1
 	for _, step := range message.GetSteps() {
 		row += int(step)
@@ -120,9 +140,6 @@ func (s *state) addClaims(message *pb.FollowResponse) error {
 		}
 	}
 	s.scores = append(s.scores, message.GetScores()...)
-	if len(s.hosts) != len(s.scores)*keySize {
-		return errDamagedFeed
-	}
 	return nil
 }
 
