@@ -15,7 +15,7 @@ Model testers stalled a first try on a link, and let it through after its repeat
 
 A token's holder can make any number of keys, so only 16 of an owner's refused enrolments are logged in an epoch. Further ones get an answer that is not final. Barring the token, as an owner's orders are barred, would let one machine with a wrong name keep a fleet out (`TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut`).
 
-`TestEveryKindOfOrderCountsOnceOrNever` stalls, repeats and overtakes 38 commands, and has five refused first. A new field of an order fails it until a command covers it. It also sends their drafts. Making a token and adding a keeper are not in it, and nothing overtakes `upgrade cancel`, by design.
+`TestEveryKindOfOrderCountsOnceOrNever` stalls, repeats and overtakes 40 commands, and has five refused first. A new field of an order fails it until a command covers it. It also sends their drafts. `TestATokenIsMadeOnceOrNever` does the same for a new token, whose tries each have their own secret. Nothing overtakes `upgrade cancel`, by design.
 
 ## Cost
 

@@ -10,4 +10,10 @@
 
 **Tests.** `TestASentDraftEndsAsItsCommandDoes`, `TestADebitTakesNothingIfKeepersFailWhileItIsSigned`. The takeover and the retirement have none.
 
-**Cost.** `draft send` reads the settings first, so like other commands it needs two keepers unless it holds or releases. Each new part of a debit asks the keepers once more. What is judged before the signing, such as a likely slip or readiness for new rules, is judged when the draft is written, and not again.
+**Cost.** `draft send` reads the settings first, so like other commands it needs two keepers unless it holds or releases. Each new part of a debit asks the keepers once more.
+
+## What changed while it was signed
+
+Slips and readiness were judged only when the draft was written. On real processes, a drafted debit met a withdrawal that was asked for in between, with no warning. `send` now judges a credit, debit or activation again, unless it is carried out or its key is at hand. It exits with 1, since the signed order stays valid. `TestADraftThatHasBecomeASlipNeedsForce` and `TestADraftedActivationNeedsForceOnceAKeeperIsDown` fail without that.
+
+A draft does not say that it was forced, so `draft send` needs `--force` again. The forecast of `params`, and whether a retired class has hosts, are still judged only at drafting.

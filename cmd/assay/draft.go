@@ -124,11 +124,14 @@ func sendDraftCommand(network *networkFile) *cobra.Command {
 	cmd := &cobra.Command{Use: "send FILE...", Short: "Send a signed order, from one file or from each signer's copy", Args: cobra.MinimumNArgs(1)}
 	var debitKeepers uint8
 	debitKeepersFlag(cmd, &debitKeepers)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error { return network.sendDraft(cmd, args, debitKeepers) }
+	force := cmd.Flags().Bool("force", false, "send a credit, debit or activation whose own command would now need --force")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return network.sendDraft(cmd, args, debitKeepers, *force)
+	}
 	return cmd
 }
 
-func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers uint8) error {
+func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers uint8, force bool) error {
 	d, words, err := n.readDraft(args[0])
 	if err != nil {
 		return err
@@ -158,7 +161,7 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers 
 		return err
 	}
 	defer c.Close()
-	answer, err := operator.Operator{Client: c}.SendSigned(cmd.Context(), order)
+	answer, err := operator.Operator{Client: c, Cautious: !force}.SendSigned(cmd.Context(), order)
 	if err != nil {
 		return safeToRepeat(err)
 	}

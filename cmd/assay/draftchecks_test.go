@@ -25,3 +25,25 @@ func TestASentDraftEndsAsItsCommandDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftThatHasBecomeASlipNeedsForce(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	send := "draft send " + s.draftOf("debit --id x golf 5")
+	s.do("payouts delay 1h; host withdraw 5")
+	cmd, args := s.parse(send)
+	s.changesNothing("the draft", func() { expectOn(t, s.c, cmd, exitBadAnswer, "has asked to withdraw", args...) })
+	s.do(send + " --force; " + send)
+	expectBalance(t, s.c, "golf", 100_000-5)
+}
+
+func TestADraftedActivationNeedsForceOnceAKeeperIsDown(t *testing.T) {
+	t.Parallel()
+	s := shopOn(t, readyForRules6(t, 5), new(sync.Map))
+	send := "draft send " + s.draftOf("upgrade activate --epoch 9")
+	s.c.Stop(s.c.Leader().GetKeeper()%5 + 1)
+	cmd, args := s.parse(send)
+	s.changesNothing("the draft", func() { expectOn(t, s.c, cmd, exitBadAnswer, "does not answer", args...) })
+	s.do(send + " --force; " + send)
+	s.do("draft send " + s.draftOf("upgrade cancel"))
+}

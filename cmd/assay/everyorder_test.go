@@ -82,6 +82,8 @@ var steeringKinds = []orderKind{
 	{command: "backups open", before: "backups close", later: "backups close"},
 	{command: "backups forget BACKUP", before: "backups close", later: "backups open; " + awaitListing, network: withBackup},
 	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
+	{command: "keepers add INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
+	{command: "keepers replace 3 INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
 	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 }
 
@@ -101,16 +103,17 @@ func withBackup(t *testing.T) *keepertest.Cluster {
 	return c
 }
 
-// underRules5 returns a network whose keeper is ready for rules 6.
-func underRules5(t *testing.T) *keepertest.Cluster {
+func underRules5(t *testing.T) *keepertest.Cluster { return readyForRules6(t, 1) }
+
+func readyForRules6(t *testing.T, keepers int) *keepertest.Cluster {
 	founding := keepertest.New(t, keepertest.Options{})
 	founding.Play()
 	books := backupOf(t, founding)
 	books.Version = protocol.Version5
-	c := keepertest.New(t, keepertest.Options{From: books})
-	c.Until("its keeper is ready", func() bool {
+	c := keepertest.New(t, keepertest.Options{From: books, Keepers: keepers})
+	c.Until("its keepers are ready", func() bool {
 		r, err := operator.SurveyReadiness(t.Context(), c.Client, statusTimeout)
-		return err == nil && r.Obstacle() == nil
+		return err == nil && r.Obstacle() == nil && len(r.Risks()) == 0
 	})
 	return c
 }
@@ -141,6 +144,39 @@ func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each try makes a secret of its own, so a token is not among orderKinds: its file ties a repeat to the first try.
+func TestATokenIsMadeOnceOrNever(t *testing.T) {
+	t.Parallel()
+	const command = "owner token TOKEN 2 5"
+	expect := func(s *shop, code int) {
+		cmd, args := s.parse(command)
+		s.changesNothing("a repeat", func() { expectOn(t, s.c, cmd, code, "", args...) })
+	}
+	for _, stalled := range []bool{true, false} {
+		s := newShop(t, new(sync.Map))
+		s.changesNothing("a stranger's try", func() { s.refuseStranger(command) })
+		tries := []func() error{s.stall(orderKind{command: "owner token " + filepath.Join(t.TempDir(), "overtaken") + " 2 5"})}
+		if cmd, args := s.parse(command); stalled {
+			arrive := s.stall(orderKind{command: command})
+			expect(s, exitBadAnswer)
+			noError(t, arrive())
+			tries = append(tries, arrive)
+		} else {
+			expectLostAnswer(t, s.c, cmd, args...)
+		}
+		for _, step := range []struct {
+			later string
+			code  int
+		}{{"", 0}, {"host join --token TOKEN --name m2 --dir FRESH", 0}, {"owner revoke TOKENKEY", exitBadAnswer}} {
+			s.do(step.later)
+			expect(s, step.code)
+			for _, arrive := range tries {
+				s.changesNothing("an earlier try", func() { _ = arrive() })
+			}
+		}
+	}
 }
 
 func TestRevokingAnEndedTokenBesideAnotherIsNeitherDoneNorRefused(t *testing.T) {
@@ -221,6 +257,7 @@ func (s *shop) do(lines string) (out string) {
 }
 
 func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
+	startNewcomer := s.inviteFor(kind.command)
 	s.do(kind.before)
 	s.changesNothing("a stranger's try", func() { s.refuseStranger(kind.command) })
 	if kind.unlock != "" {
@@ -247,6 +284,7 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 	} else {
 		expectLostAnswer(s.t, s.c, cmd, args...)
 	}
+	startNewcomer()
 	if s.state() == before {
 		s.t.Error("the command has done nothing")
 	}
@@ -266,6 +304,20 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 	}
 	for _, arrive := range late {
 		s.changesNothing("a try that was overtaken", func() { _ = arrive() })
+	}
+}
+
+// inviteFor has a new keeper wait for a command that needs one, and returns the function that then starts it.
+func (s *shop) inviteFor(command string) (start func()) {
+	const newcomer = 4
+	if !strings.Contains(command, "INVITATION") {
+		return func() {}
+	}
+	invitation, await := s.c.Invite(newcomer)
+	s.words["INVITATION"] = invitation.String()
+	return func() {
+		await()
+		s.c.Start(newcomer)
 	}
 }
 
@@ -378,7 +430,11 @@ func (s *shop) stall(kind orderKind) (arrive func() error) {
 		noError(s.t, err)
 		noError(s.t, signing.Complete(draft))
 		request := &pb.PostOrderRequest{Order: orderIn(draft)}
-		signed, arrive, s.draftsAreSent = request.GetOrder(), send("draft send "+path), signing.LoneOrder(draft) != nil
+		line := "draft send " + path
+		if strings.Contains(kind.command, "--force") {
+			line += " --force"
+		}
+		signed, arrive, s.draftsAreSent = request.GetOrder(), send(line), signing.LoneOrder(draft) != nil
 		if !s.draftsAreSent {
 			arrive = func() error { return errorOf(s.c.Client.PostOrder(ctx, request)) }
 		}

@@ -67,9 +67,20 @@ func (m *machine) pause(ctx context.Context, epochs uint64) (string, error) {
 			until, state = was, "is already paused"
 		}
 		_, err = m.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: m.signer.Goodbye(&pb.Goodbye{Epoch: open, PauseUntil: until})})
-		if pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
+		switch {
+		case pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE:
+		case err != nil && exitCode(err) == exitBadInput && mayHaveEnded(absence, epochs, open):
+			return "", exitError{exitBadAnswer, fmt.Errorf("the host is not paused: its last pause, perhaps an earlier try of this one, has ended: %w", err)}
+		default:
 			return describe(state, until), err
 		}
 	}
 	return "", pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "%d epochs have settled with no answer to the pause; see whether `assay status` shows a backup that lags", pauseTries)
+}
+
+// mayHaveEnded reports whether a host's last pause is over, and can have had so many epochs.
+// The record then keeps only when the next may begin, so a repeat looks like a new pause that comes too soon.
+func mayHaveEnded(a *pb.Absence, epochs, open uint64) bool {
+	return a.GetPausedUntil() < open && epochs < open &&
+		protocol.NextPause(1, epochs) <= a.GetNextPause() && a.GetNextPause() <= protocol.NextPause(open-epochs, open-1)
 }

@@ -152,5 +152,5 @@ func TestAKeptTokenEndsWithItsNetwork(t *testing.T) {
 	old.Play()
 	books := backupOf(t, old)
 	endTokens(books)
-	expectOn(t, keepertest.New(t, keepertest.Options{From: books}), ownerCommand(), exitBadInput, "give a new file", token...)
+	expectOn(t, keepertest.New(t, keepertest.Options{From: books}), ownerCommand(), exitBadAnswer, "give a new file", token...)
 }

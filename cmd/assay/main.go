@@ -66,7 +66,7 @@ func exitCode(err error) int {
 	if client.Retryable(err) {
 		return exitUnavailable
 	}
-	for _, neitherDoneNorRefused := range []error{operator.ErrPartlyDone, operator.ErrNotFinal, operator.ErrNotByGrant, operator.ErrNeverGranted} {
+	for _, neitherDoneNorRefused := range []error{operator.ErrPartlyDone, operator.ErrNotFinal, operator.ErrNotSent, operator.ErrNotByGrant, operator.ErrNeverGranted} {
 		if errors.Is(err, neitherDoneNorRefused) {
 			return exitBadAnswer
 		}

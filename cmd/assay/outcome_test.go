@@ -257,3 +257,21 @@ func TestAPayoutSaysThatWithdrawalsLackAnAddress(t *testing.T) {
 	expectOn(t, s.c, payoutsCommand(), exitBadAnswer, "Held back: 100070, until its hosts or owners have an address in force. Accounts: 2",
 		"due", "--out", filepath.Join(t.TempDir(), "due"))
 }
+
+func TestAKeyThatMayOnlyDebitFinishesAFileWithAPartOfNothing(t *testing.T) {
+	t.Parallel()
+	c, receipt := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "paid")
+	keyFile, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "payments", key)
+	before, payer := balanceOf(t, c, "host-1"), "--payments-key="+keyFile
+	zero, five := fmt.Sprintf("%x,0\n", c.Hosts[0].Public()), fmt.Sprintf("%x,5\n", c.Hosts[1].Public())
+	for id, rows := range map[string]string{"all": zero + zero, "last": five + strings.Repeat(zero, protocol.MaxTransfers)} {
+		file := fileHolding(t, "key,amount\n"+rows)
+		for _, signer := range []string{payer, payer, "--operator-key=" + c.Layout.OperatorKey()} {
+			expectOn(t, c, debitCommand(), 0, "", signer, "--id", id, "--csv", file, "--receipt", receipt+id)
+		}
+		expectOn(t, c, debitCommand(), 0, "0 debited now", payer, "--id", id, "--csv", file)
+		expectOn(t, c, debitCommand(), exitBadInput, "different order", payer, "--id", id, "--csv", fileHolding(t, "name,amount\nhost-1,7\n"))
+	}
+	expectBalance(t, c, "host-1", before-5)
+}

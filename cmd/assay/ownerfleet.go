@@ -105,7 +105,11 @@ func errTokenExists(path string, account *pb.Account, mark []byte) error {
 		}
 		return inForce
 	}
-	return fmt.Errorf("%s exists, and has no token that is in force: give a new file", path)
+	taken := fmt.Errorf("%s exists, and has no token that is in force: give a new file", path)
+	if cmp.Or(unread, malformed) == nil && bytes.Equal(token.Owner, account.GetKey()) && bytes.HasPrefix(token.Secret.Seed(), mark) {
+		return exitError{exitBadAnswer, fmt.Errorf("%w. An earlier try wrote it, whose token may have ended, or may yet count", taken)}
+	}
+	return taken
 }
 
 func ownerApplyCommand(f *ownerFlags) *cobra.Command {

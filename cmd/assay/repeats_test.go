@@ -54,3 +54,16 @@ func TestAPauseWhoseEpochSettlesBeforeItsAnswerIsNotRefused(t *testing.T) {
 	})
 	c.Play()
 }
+
+func TestTheRepeatOfAPauseThatHasEndedIsNeitherDoneNorRefused(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	m := &machine{client: c.Client, signer: c.Hosts[0].Signer}
+	noError(t, errorOf(m.pause(t.Context(), 1)))
+	c.Play()
+	for epochs, code := range map[uint64]int{1: exitBadAnswer, 2: exitBadInput} {
+		if _, err := m.pause(t.Context(), epochs); err == nil || exitCode(safeToRepeat(err)) != code {
+			t.Errorf("a pause of %d gives %v, want exit code %d", epochs, err, code)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 
 // ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
 var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
+
+// ErrNotSent marks an objection to an order that is signed already. Whoever has its draft can still have it carried out.
+var ErrNotSent = errors.New("the signed order is not sent, and stays valid")
 
 // SendSigned has an order from a draft carried out. It needs no key.
 func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (_ *pb.PostOrderResponse, err error) {
@@ -41,6 +45,11 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 			return nil, fmt.Errorf("this try has debited nothing, as too few keepers could confirm it; start the others, or give a lower --keepers: %w", err)
 		}
 	}
+	if now.GetOrder() == nil && o.Key().Private == nil {
+		if err := o.judgeAgain(ctx, order, now.GetEpoch()); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+		}
+	}
 	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 	switch reason := pb.ReasonOf(err); {
 	case reason == pb.Reason_REASON_WRONG_KEY && len(order.GetTransfers())+len(order.GetLeases()) > 0:
@@ -51,6 +60,21 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 		return nil, err
 	}
 	return answer, o.checkEffect(ctx, now, order)
+}
+
+// judgeAgain repeats the checks from before the signing, which may have taken days.
+func (o Operator) judgeAgain(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+	switch {
+	case len(order.GetTransfers()) > 0:
+		return o.refuseSlips(ctx, order, open)
+	case order.GetUpgrade().GetVersion() > protocol.RulesOf(open):
+		r, err := SurveyReadiness(ctx, o.Client, surveyWait)
+		if err != nil || r.Rules >= order.GetUpgrade().GetVersion() {
+			return err
+		}
+		return cmp.Or(r.Obstacle(), o.refuseRisks(r))
+	}
+	return nil
 }
 
 // checkEffect fails for an order that the keepers take, though it does not do what its giver must expect.

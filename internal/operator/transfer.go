@@ -52,7 +52,7 @@ type part struct {
 	now *pb.GetSettingsResponse
 	// mayWait is set if its rows are left out when they are over the key's limit.
 	mayWait bool
-	// numbers has the place of each of the order's rows in the file. They count from 1.
+	// numbers has the place of each of the order's rows in the file. They count from 1. It is empty if the order only takes its ID.
 	numbers []int
 }
 
@@ -136,7 +136,11 @@ func (o Operator) lookUpPart(ctx context.Context, p *part, id seriesID, directio
 	p.now, err = o.lookUp(ctx, p.order, id, direction)
 	mayNotName := err == nil && p.now.GetOrder() == nil && o.checkRights(p.now, pb.Right_RIGHT_NAME) != nil
 	differs := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT || pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
-	if len(debits) > 0 && len(debits) < len(p.numbers) && (mayNotName || differs) {
+	if len(debits) == 0 && direction >= DebitCovered {
+		// An order needs a row, and the ID must be taken. This key can have no funds, so the row is left out.
+		debits = []*pb.Transfer{{Host: make([]byte, len(protocol.Key{})), Debit: 1}}
+	}
+	if len(debits) > 0 && len(numbers) < len(p.numbers) && (mayNotName || differs) {
 		p.order.Transfers, p.numbers = debits, numbers
 		p.now, err = o.lookUp(ctx, p.order, id, direction)
 	}
@@ -262,7 +266,7 @@ func amountOf(t *pb.Transfer) weights.Amount {
 
 // add counts the rows of the next order.
 func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse) {
-	for i, row := range part {
+	for i, row := range part[:len(numbers)] {
 		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
 			t.Short = append(t.Short, numbers[i])
 			continue

@@ -16,6 +16,9 @@ import (
 // leastReadyShare of the weight gives all but 3 committees in 10,000 their quorum.
 const leastReadyShare = 0.8
 
+// surveyWait is how long each server has to answer before a drafted activation is sent.
+const surveyWait = 5 * time.Second
+
 // Readiness says who knows the rules that follow those in force.
 type Readiness struct {
 	// Epoch is the open one, and Rules are in force in it.
@@ -163,12 +166,20 @@ func (o Operator) Activate(ctx context.Context, epoch uint64, timeout time.Durat
 		return nil, r.Obstacle()
 	case epoch != 0 && epoch <= r.Epoch:
 		return nil, fmt.Errorf("epoch %d is open, so the first that can have other rules is %d", r.Epoch, r.Epoch+1)
-	case o.Cautious && len(r.Risks()) > 0:
-		return nil, fmt.Errorf("%s; %w", strings.Join(r.Risks(), "; "), ErrNeedsForce)
+	}
+	if err := o.refuseRisks(r); err != nil {
+		return nil, err
 	}
 	upgrade := &pb.Upgrade{Version: r.Rules + 1, Epoch: max(epoch, r.Epoch+1)}
 	_, err = o.give(ctx, r.settings, &pb.Order{Upgrade: upgrade})
 	return upgrade, err
+}
+
+func (o Operator) refuseRisks(r Readiness) error {
+	if risks := r.Risks(); o.Cautious && len(risks) > 0 {
+		return fmt.Errorf("%s; %w", strings.Join(risks, "; "), ErrNeedsForce)
+	}
+	return nil
 }
 
 // CancelUpgrade keeps the rules in force, and returns their version. It also voids any activation that is signed and not yet logged.
