@@ -87,7 +87,7 @@ func (a *attempt) report(response proto.Message, err error) {
 		response = nil
 	}
 	if observe := a.client.options.Observe; observe != nil {
-		observe(Attempt{Keeper: a.endpoint.keeper(), Request: a.request, Response: response, Err: err, Start: a.start, End: time.Now()})
+		observe(Attempt{Keeper: a.endpoint.keeper(), Request: dated(a.ctx, a.request), Response: response, Err: err, Start: a.start, End: time.Now()})
 	}
 }
 

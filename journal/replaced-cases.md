@@ -708,3 +708,9 @@ A model that wrote none of them read each change to an existing test, checker, r
 - The timer's payouts demand the daily limit after a refounding, and keep every check. The closed list forgets backup 0 to become empty. The verifiers meet three bounds exactly, in place of one.
 - The test of ditto marks has moved, with its sheets. Every kind of order, every lie and the longest wait have more cases. The observer forgives less, and the invented markets have longer chains.
 - Fewer of the upgrade tests' networks run at once, with the same waits and checks. The rest follow changed signatures.
+
+## Look-ups as of an entry, in the fault check
+
+After 5a833787 the first run of `peaks` reported 38 stale counts of orders, and stale statements. The client now asks the earlier of two keepers again, as of the other's entry. Its observer was shown that attempt without the entry, so the judge held it to all that was confirmed when the attempt began.
+
+The observer now gets the request as it was sent. The rig records such an attempt as beginning with a look-up that was given that entry as the latest. The judge is unchanged, and every answer is still judged.

@@ -59,6 +59,7 @@ type watcher struct {
 	operator, payer atomic.Pointer[protocol.Signer]
 	thief           thief
 	view            view
+	entries         entries
 }
 
 func main() {

@@ -66,6 +66,7 @@ func (v *view) seeStatus(s *pb.GetStatusResponse) {
 
 // note records every call but those that are saved in another form, or promise nothing.
 func (w *watcher) note(a client.Attempt) {
+	a = w.entries.asLatest(a)
 	switch r := a.Request.(type) {
 	case *pb.StreamFactsRequest, *pb.ExportRequest, *pb.GetStatusRequest:
 	case *pb.ListStatementRequest:
