@@ -82,9 +82,9 @@ var steeringKinds = []orderKind{
 	{command: "backups open", before: "backups close", later: "backups close"},
 	{command: "backups forget BACKUP", before: "backups close", later: "backups open; " + awaitListing, network: withBackup},
 	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
+	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 	{command: "keepers add INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
 	{command: "keepers replace 3 INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
-	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 }
 
 // otherFields are those that no kind has to set: they go with any message, or their commands take several steps and have tests of their own.
