@@ -165,7 +165,7 @@ func (r *route) moveIfOnTime(from, to *endpoint, limit time.Duration, due time.T
 }
 
 // pollFacts hands take each answer to a question for the facts from a cursor on, which take must move, and the keepers that gave it.
-func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*endpoint, *pb.StreamFactsResponse, []uint64) error) error {
+func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*endpoint, *pb.StreamFactsResponse, *factSender) error) error {
 	for ; e.relay; e = c.route.current() {
 		request := &pb.StreamFactsRequest{Cursor: *cursor}
 		asking, heard := speakers.With(ctx)
@@ -179,7 +179,7 @@ func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, tak
 			return err
 		}
 		c.route.noteAnswer(e)
-		if err := take(e, response, heard.Keepers()); err != nil {
+		if err := take(e, response, &factSender{keepers: heard.Keepers()}); err != nil {
 			return err
 		}
 	}

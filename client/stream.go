@@ -27,8 +27,8 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		cursor, keepUp := cursor, sync.OnceFunc(func() { c.keepUpBeside(ctx) })
-		take := func(e *endpoint, response *pb.StreamFactsResponse, by []uint64) error {
-			err := c.yieldSeconded(ctx, response.GetFacts(), by, &cursor, yield)
+		take := func(e *endpoint, response *pb.StreamFactsResponse, from *factSender) error {
+			err := c.yieldSeconded(ctx, response.GetFacts(), from, &cursor, yield)
 			if errors.Is(err, errOtherFacts) {
 				c.reject(e)
 				return e.unavailable(err)
@@ -43,8 +43,9 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 					return cursor > request.GetCursor(), err
 				}
 				keepUp()
+				from := &factSender{keepers: []uint64{e.keeper()}}
 				err := receive(ctx, c, e, request, recordStreams.StreamFacts, func(response *pb.StreamFactsResponse) error {
-					return take(e, response, []uint64{e.keeper()})
+					return take(e, response, from)
 				})
 				if err == nil {
 					err = e.unavailable(errStreamEnded)
@@ -64,28 +65,26 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 	}
 }
 
-// yieldSeconded yields the facts that some keepers have sent from a cursor on, or the true ones in their place, and moves the cursor.
-func (c *Client) yieldSeconded(ctx context.Context, sent []*pb.Fact, by []uint64, cursor *uint64, yield func(*pb.Fact, error) bool) error {
+// yieldSeconded yields the facts that were sent from a cursor on, or the true ones in their place, and moves the cursor.
+func (c *Client) yieldSeconded(ctx context.Context, sent []*pb.Fact, from *factSender, cursor *uint64, yield func(*pb.Fact, error) bool) error {
 	for i, fact := range sent {
 		if due := *cursor + uint64(i); fact.GetSeq() != due {
 			return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), due)
 		}
 	}
-	for len(sent) > 0 {
-		agreed, err := c.secondFacts(ctx, sent, by)
+	for i, fact := range sent {
+		agreed, err := from.secondNext(ctx, c, sent[i:])
 		if err != nil {
 			return err
 		}
-		for i, fact := range agreed {
-			*cursor++
-			if !yield(fact, nil) {
-				return errStop
-			}
-			if !proto.Equal(fact, sent[i]) {
-				return errOtherFacts
-			}
+		isTrue := proto.Equal(agreed, fact)
+		*cursor++
+		if !yield(agreed, nil) {
+			return errStop
 		}
-		sent = sent[len(agreed):]
+		if !isTrue {
+			return errOtherFacts
+		}
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -14,7 +16,25 @@ import (
 
 var errOtherFacts = errors.New("two keepers have other facts than it sent")
 
-// secondFacts returns the next facts on which two keepers agree, given some that the keepers in by have sent. It returns no more than those.
+// factSender is the source of one stream, or of one answer through a relay.
+type factSender struct {
+	keepers []uint64
+	// ahead has the next facts as another keeper gave them, so that one round trip confirms all the messages that came during the last.
+	ahead []*pb.Fact
+}
+
+// secondNext returns the first of the facts that were sent, or the true one in its place.
+func (s *factSender) secondNext(ctx context.Context, c *Client, sent []*pb.Fact) (agreed *pb.Fact, err error) {
+	if len(s.ahead) == 0 || !proto.Equal(s.ahead[0], sent[0]) {
+		if s.ahead, err = c.secondFacts(ctx, sent, s.keepers); err != nil {
+			return nil, err
+		}
+	}
+	agreed, s.ahead = s.ahead[0], s.ahead[1:]
+	return agreed, nil
+}
+
+// secondFacts returns the next facts, given some that the keepers in by have sent. Two keepers agree on the first, and on any other that by sends too.
 // If they are invented, it waits for the true ones. One keeper's word stands only if no other serves.
 func (c *Client) secondFacts(ctx context.Context, sent []*pb.Fact, by []uint64) ([]*pb.Fact, error) {
 	type message = *pb.StreamFactsResponse
@@ -24,13 +44,21 @@ func (c *Client) secondFacts(ctx context.Context, sent []*pb.Fact, by []uint64) 
 		for pauses := retry.Doubling(firstPause, time.Second); ; sleep(ctx, pauses.NextBackOff()) {
 			next, err := callOne(ctx, keeper, request, 0, func(ctx context.Context, e *endpoint) (message, error) { return nextFacts(ctx, e, request) })
 			if err != nil || len(next.GetFacts()) > 0 {
-				return &pb.StreamFactsResponse{Facts: asMany(next.GetFacts(), sent)}, err
+				return &pb.StreamFactsResponse{Facts: next.GetFacts()}, err
 			}
 		}
 	}
 	first := ruling[message]{answer: &pb.StreamFactsResponse{Facts: sent}, by: by}
-	if agreed, settled := secondedByOne(ctx, c, appeal[message]{ask: ask}, first); settled {
-		return agreed.GetFacts(), nil
+	second := first.answer
+	askOne := func(ctx context.Context, keeper *Client) (message, error) {
+		answer, err := ask(ctx, keeper)
+		if err == nil {
+			second = answer
+		}
+		return answer, err
+	}
+	if _, settled := secondedByOne(ctx, c, appeal[message]{ask: askOne}, first); settled {
+		return second.GetFacts(), nil
 	}
 	// A keeper that lacks a fact is silent, so only its status tells it from one that is down.
 	agreed, err := secondedByAny(ctx, c, ask, c.noOtherServes)
