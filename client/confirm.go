@@ -78,14 +78,13 @@ func (c *Client) leaveSilent(ctx context.Context) {
 	if answered == nil || len(*answered) < protocol.Majority(len(keepers)) {
 		return
 	}
+	var silent []uint64
 	for _, e := range keepers {
 		if !slices.Contains(*answered, e) {
-			e.avoid()
+			silent = append(silent, e.keeper())
 		}
 	}
-	if home := c.route.current(); home.avoided() {
-		c.route.leave(home)
-	}
+	c.Avoid(silent)
 }
 
 // keepConnections has the connection to the client's home outlast askAll. For a while, so do those that a host would dial again at once.

@@ -17,6 +17,23 @@ func (c *Client) Shun(keepers []uint64) {
 	r.followRoster()
 }
 
+// Avoid has the client turn last, for a while, to keepers that the caller has found silent. Their word still counts. Relays make their own choice.
+func (c *Client) Avoid(keepers []uint64) {
+	isSilent := func(e *endpoint) bool { return slices.Contains(keepers, e.keeper()) }
+	for _, e := range c.cluster.members.Load().direct {
+		if isSilent(e) {
+			e.avoid()
+		}
+	}
+	home := c.route.current()
+	if !isSilent(home) {
+		return
+	}
+	if others := slices.DeleteFunc(c.route.others(home), isSilent); len(others) > 0 {
+		c.route.move(home, others[0])
+	}
+}
+
 // Preferred returns the keepers in the order in which the client would turn to them. Through relays that is random.
 func (c *Client) Preferred() (keepers []uint64) {
 	home := c.route.current()

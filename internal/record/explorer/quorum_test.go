@@ -9,9 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -184,4 +187,37 @@ func TestVerdictsOutlastOtherEpochsAndASurveyThatHangs(t *testing.T) {
 	defer surveys.mu.Unlock()
 	s.expectHeld(hosts+"/host-0", http.StatusOK, "✓ passed")
 	s.expectHeld(hosts+"?q=host-2", http.StatusServiceUnavailable, "host-2 ✓ passed")
+}
+
+func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 5})
+	for range 3 {
+		s.Play()
+	}
+	for item, err := range s.Client.PatientlyAt(1).Export(t.Context(), 3) { // which waits for its archive
+		s.must(item, err)
+	}
+	s.Stop(1)
+	archive, err := s.Disk(1).Sub(setup.ArchiveFolder)
+	s.must(archive, err)
+	s.must(nil, mendtest.Verdicts.Apply(archive, 1))
+	s.Start(1)
+	s.Stop(5)
+	s.Until("the liar is level with the leader", func() bool {
+		liar := s.Answer(1)
+		return liar.GetReady() && liar.GetApplied() >= s.Leader().GetApplied()
+	})
+	request := &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"}
+	lie, err := s.Client.PatientlyAt(1).GetVerdict(t.Context(), request)
+	s.must(lie, err)
+	for range 8 {
+		r := newRecord(t.Context(), s.Client)
+		r.client = s.Client.Share(client.Options{Patience: time.Minute})
+		r.chooseSource()
+		said, err := call(t.Context(), r, (*client.Client).GetVerdict, request)
+		if err != nil || said.GetVerdict().GetOutcome() != pb.Outcome_OUTCOME_PASSED {
+			t.Fatalf("the explorer has %v (%v)", said.GetVerdict().GetOutcome(), err)
+		}
+	}
 }

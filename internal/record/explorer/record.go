@@ -74,7 +74,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	r.heads.gap = headGap
-	r.source.Store(newSource(0, false))
+	r.source.Store(newSource(0, nil))
 	r.heldHead.Store(&head{err: errNoQuorum})
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.
@@ -111,11 +111,11 @@ func (r *record) head() head {
 func (r *record) readHead() (h head) {
 	ctx, cancel := context.WithTimeout(r.ctx, headTimeout)
 	defer cancel()
-	if s := r.source.Load(); s.lone {
+	if s := r.source.Load(); s.lone != 0 {
 		r.reconsider(ctx, s)
 	}
 	h.err = r.fromSource(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || r.source.Load().lone {
+		if h.status, err = c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil || r.source.Load().lone != 0 {
 			return err
 		}
 		answer, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))

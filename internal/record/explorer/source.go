@@ -8,24 +8,24 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 var errNoQuorum = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper that answers has a quorum")
 
 // source says whom the explorer asks. A client leaves any keeper that lacks a quorum, even for one that hangs,
-// and takes longer to get past two that hang than a page may. So in such times calls go to one that is known to answer.
+// and takes longer to get past two that hang than a page may. So in such times calls go to those that are known to answer.
 type source struct {
-	// keeper is that one, or 0 if the client chooses. It is lone if no keeper has a quorum.
-	keeper uint64
-	lone   bool
+	// lone is the one keeper that is asked while none has a quorum. Otherwise it is 0, and the client chooses.
+	lone uint64
+	// absent are the keepers that the client is then to avoid.
+	absent []uint64
 	// current ends when another source takes over.
 	current context.Context
 	replace context.CancelFunc
 }
 
-func newSource(keeper uint64, lone bool) *source {
-	s := &source{keeper: keeper, lone: lone}
+func newSource(lone uint64, absent []uint64) *source {
+	s := &source{lone: lone, absent: absent}
 	s.current, s.replace = context.WithCancel(context.Background())
 	return s
 }
@@ -38,9 +38,8 @@ func (r *record) chooseSource() {
 		return
 	}
 	r.unserved.Store(!survey.GetReady())
-	keeper := old.successor(survey)
-	lone := keeper != 0 && !survey.GetReady()
-	if (keeper != old.keeper || lone != old.lone) && r.source.CompareAndSwap(old, newSource(keeper, lone)) {
+	lone, absent := sourceFor(survey)
+	if (lone != old.lone || !slices.Equal(absent, old.absent)) && r.source.CompareAndSwap(old, newSource(lone, absent)) {
 		old.replace()
 	}
 }
@@ -48,10 +47,10 @@ func (r *record) chooseSource() {
 // reconsider looks for a better source. A survey waits for keepers that hang,
 // so no page waits for one while the lone keeper says that nothing has changed.
 func (r *record) reconsider(ctx context.Context, s *source) {
-	if s.lone {
+	if s.lone != 0 {
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		if status, err := r.client.Via(s.keeper).GetStatus(ctx, new(pb.GetStatusRequest)); err == nil && !client.Serves(status) {
+		if status, err := r.client.Via(s.lone).GetStatus(ctx, new(pb.GetStatusRequest)); err == nil && !client.Serves(status) {
 			go r.chooseSource()
 			return
 		}
@@ -59,24 +58,22 @@ func (r *record) reconsider(ctx context.Context, s *source) {
 	r.chooseSource()
 }
 
-// successor returns the keeper to ask next. That is none while all answer and there is a quorum, and
-// the same one while it serves. Otherwise it is the one that has most of the record, with a quorum if any has.
-func (s *source) successor(survey *pb.NetworkStatus) uint64 {
-	silent := func(r *pb.NetworkStatus_Report) bool { return r.GetStatus() == nil }
-	if survey.GetReady() && !slices.ContainsFunc(survey.GetKeepers(), silent) {
-		return 0
-	}
+// sourceFor returns the keepers that do not serve. If none does, it returns only the one that has most of the record.
+func sourceFor(survey *pb.NetworkStatus) (lone uint64, absent []uint64) {
 	var furthest *pb.NetworkStatus_Report
 	for _, report := range survey.GetKeepers() {
-		switch serves := client.Serves(report.GetStatus()); {
-		case silent(report) || survey.GetReady() && !serves:
-		case serves && report.GetKeeper() == s.keeper:
-			return s.keeper
-		case furthest == nil || report.GetStatus().GetApplied() > furthest.GetStatus().GetApplied():
+		status := report.GetStatus()
+		if !client.Serves(status) {
+			absent = append(absent, report.GetKeeper())
+		}
+		if status != nil && (furthest == nil || status.GetApplied() > furthest.GetStatus().GetApplied()) {
 			furthest = report
 		}
 	}
-	return furthest.GetKeeper()
+	if survey.GetReady() {
+		return 0, absent
+	}
+	return furthest.GetKeeper(), nil
 }
 
 // fromSource runs a read, and runs it again if its lateness or its failure leads to another source.
@@ -103,15 +100,10 @@ func (r *record) try(ctx context.Context, s *source, read func(context.Context, 
 		}
 	})
 	defer late.Stop()
-	if s.lone {
-		return read(ctx, r.client.Via(s.keeper))
+	if s.lone != 0 {
+		return read(ctx, r.client.Via(s.lone))
 	}
-	if protocol.FindKeeper(r.client.Keepers(), s.keeper) != nil {
-		// One keeper is asked once, so it takes the client to sit out an election or an overload.
-		if err := read(ctx, r.client.Via(s.keeper)); !client.Retryable(err) {
-			return err
-		}
-	}
+	r.client.Avoid(s.absent)
 	return read(ctx, r.client)
 }
 
