@@ -25,3 +25,5 @@ Outages in a row [needed a rule](bug-103s-outages-in-a-row.md).
 **Yielding in a second outage.** A host with hooks then kept the raise that it made after the first, which lacked the runner's request that was under way. That cost 3% and 6% in two runs. It now raises once more, as soon as those requests are answered, and other copies' requests are sized to end by then (`TestYieldingInASecondOutageCostsNoRequestOfARunner`). An outage so takes two of a quarter's eight raises. If the keepers serve for less time than that request takes, it is still lost. Short requests throughout an outage would save it, but by arithmetic cost a runner with 0.1 s of latency 12% in place of 3%.
 
 [Another page](bug-103c-late-challenges.md) has crowds and the cold start.
+
+**`leave --now` gave up pay for no reason.** A model tester found that the rules do take a claim after a goodbye, though the command said otherwise. Only the host stayed out, if it saw the goodbye before its first post: 5 of 5 got nothing for work of 120 s. Work that has begun now outweighs a goodbye, the sentence is gone, and the same case pays all five in full. Test: `TestAGoodbyeBeforeTheFirstPostCostsNoPay`.

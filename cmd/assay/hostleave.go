@@ -167,9 +167,6 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		return err
 	}
 	l.printDeparture(departure)
-	if now.GetEpoch().GetSeal() == nil && now.GetStanding().GetScore() == 0 {
-		fmt.Fprintln(l.out, "The record had no claim yet, and takes none after a goodbye, so expect no pay for this epoch's work.")
-	}
 	fmt.Fprint(l.out, "Keep the host running until then, to do its duties and open any claim.\n", joinAgain)
 	return nil
 }

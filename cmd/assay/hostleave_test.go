@@ -129,7 +129,7 @@ func TestLeaveNowSaysTheGoodbyeOfAHostAtWork(t *testing.T) {
 		defer lock.Close()
 		expectOn(t, c, hostCommand(), exit, phrase, "leave", "--now", "--dir", dir)
 	}
-	leave(c.Hosts[0], 0, "expect no pay")
+	leave(c.Hosts[0], 0, "are free then.\nKeep the host running")
 	now, err := c.Client.Watch(t.Context(), &pb.WatchRequest{Host: c.Hosts[0].Public(), Rules: protocol.Version})
 	if err != nil || !now.GetStanding().GetLeaving() {
 		t.Errorf("the record has no goodbye: {%v}, %v", now.GetStanding(), err)

@@ -98,7 +98,8 @@ func (t *term) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber(
 
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
-	return (v.leaving && !t.began() || v.lacksClass || v.standing.GetLeaving() || t.rests(v)) && !t.hasClaim(v)
+	leaves := v.leaving || v.standing.GetLeaving()
+	return (leaves && !t.began() || v.lacksClass || t.rests(v)) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.
