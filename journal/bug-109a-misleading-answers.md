@@ -15,3 +15,5 @@ Model testers found these on real processes.
 | An alert on a class's pool named a remedy that was refused. | `assay status` showed only the main pool. It shows each, and the alert names both remedies. | `TestStatusShowsTheRateOfEachClassWithAPool` |
 | Over 100 lines of one epoch could not be proven. | No flag chose among them. `--skip` does. | `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` |
 | A sound granted key was told that it had been replaced. | That was added to every `WRONG_KEY`. It is left out for a key with a grant. | `TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse` |
+
+**`--skip` at an epoch's end.** A model tester found that `--skip N --proof` exited with 2 if the next 100 lines were of two epochs, since it counted only lines. The proof now ends with its epoch, and the command names the next `--skip`. Test: `TestAStatementAddsUpAndItsAmountsAreProvenOffline`.

@@ -52,8 +52,11 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 			var seen uint
 			lines = keepLines(lines, func(*pb.Line) bool {
 				seen++
-				return seen > *skip && (!*asProof || seen-*skip <= proof.MaxLines)
+				return seen > *skip
 			})
+			if *asProof {
+				lines = linesOfOneProof(lines, func(fit uint) { cmd.PrintErrf("More lines follow: prove them with --skip %d.\n", *skip+fit) })
+			}
 		}
 		write := printStatement
 		switch {
@@ -76,6 +79,25 @@ func keepLines(lines results.Statement, keeps func(*pb.Line) bool) results.State
 			if (err != nil || keeps(line)) && !yield(line, err) {
 				return
 			}
+		}
+	}
+}
+
+// linesOfOneProof ends a statement where a proof must end. If that leaves lines out, it tells cut how many fit.
+func linesOfOneProof(lines results.Statement, cut func(fit uint)) results.Statement {
+	return func(yield func(*pb.Line, error) bool) {
+		var fit uint
+		var epoch uint64
+		for line, err := range lines {
+			epoch = cmp.Or(epoch, line.GetEpoch())
+			if err == nil && (fit == proof.MaxLines || line.GetEpoch() != epoch) {
+				cut(fit)
+				return
+			}
+			if !yield(line, err) {
+				return
+			}
+			fit++
 		}
 	}
 }
