@@ -53,6 +53,12 @@ func TestKeepersAnswerAlikeAsOfOneEntry(t *testing.T) {
 	for _, check := range checks {
 		check()
 	}
+	unnamed := &pb.ListStatementRequest{Host: "zed", AsOf: &pb.AsOf{Index: get(c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest))).GetIndex()}}
+	naming := &pb.Order{Id: "naming", Epoch: 1, Transfers: []*pb.Transfer{{Host: c.NewHost("zed").Public(), Credit: 1, Name: "zed"}}}
+	get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(naming)}))
+	if got, err := c.Client.PatientlyAt(2).ListStatement(t.Context(), unnamed); pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		t.Errorf("a later name has the statement %v (%v)", got, err)
+	}
 	if got, err := c.Client.At(2).GetEpoch(t.Context(), &pb.GetEpochRequest{AsOf: &pb.AsOf{Index: 1e6}}); !client.Retryable(err) {
 		t.Errorf("an entry to come gives %v (%v)", got, err)
 	}

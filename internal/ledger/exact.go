@@ -1,6 +1,12 @@
 package ledger
 
-import "kestrelgrid.example/assay/internal/support/undo"
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/support/undo"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
 
 // undoneChanges is how many of the latest changes to accounts a reader can leave out. Each keeps about 350 bytes.
 const undoneChanges = 1 << 16
@@ -28,6 +34,22 @@ func (s *state) endEntry() {
 	if s.court != nil {
 		s.court.Changes().End(s.index)
 	}
+}
+
+// find is the bank's, but for an exact View it misses accounts and names of later entries.
+func (v *View) find(host string) *account {
+	a := v.bank.find(host)
+	_, isKey := protocol.ParseKey(host)
+	if then := v.then(a); then == nil || !isKey && then.read().name == "" {
+		return nil
+	}
+	return a
+}
+
+// isLater reports whether the View is exact, and an order was carried out after its entry.
+func (v *View) isLater(orderID string) bool {
+	hasID := func(o *pb.OrderSummary) bool { return o.GetOrder().GetId() == orderID }
+	return v.pastBank != nil && slices.ContainsFunc(v.bank.orders.all()[v.ordersListed:], hasID)
 }
 
 // then returns an account as an exact View has it, which is nil if it was opened later. It may be a copy.

@@ -65,3 +65,27 @@ func TestAnExactViewShowsNoLaterEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExactViewFindsNoLaterNameOrOrder(t *testing.T) {
+	t.Parallel()
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+	key := inOperatorsName(n, "zed").Public()
+	credit := func(name string) (id string) {
+		order := orderBy(n, n.Operator, &pb.Order{Transfers: []*pb.Transfer{{Host: key, Credit: 5, Name: name}}})
+		accept(t, n.Log(order)[0])
+		return order.GetOrder().GetId()
+	}
+	unopened := n.Open()
+	first, unnamed := credit(""), n.Open()
+	second, named := credit("zed"), n.Open()
+	finds := func(v *ledger.View) [5]bool {
+		v = v.Exact()
+		return [...]bool{
+			v.Owner(hex.EncodeToString(key)) != nil, v.PastOrder(first) != nil,
+			v.Account("zed") != nil, v.Owner("zed") != nil, v.PastOrder(second) != nil,
+		}
+	}
+	equal(t, "what is found before the account", finds(unopened), [5]bool{})
+	equal(t, "what is found before its name", finds(unnamed), [5]bool{true, true})
+	equal(t, "what is found after both", finds(named), [5]bool{true, true, true, true, true})
+}

@@ -95,7 +95,7 @@ func (v *View) listed(a *account) *pb.Account {
 
 // Owner returns the account of an owner as Machines sees it, or nil. It is given by name or by key in hex.
 func (v *View) Owner(owner string) *pb.Account {
-	if a := v.bank.find(owner); a != nil {
+	if a := v.find(owner); a != nil {
 		return v.listed(a)
 	}
 	return nil
@@ -104,7 +104,7 @@ func (v *View) Owner(owner string) *pb.Account {
 // Machines yields an owner's machines in order of key, from a key on. The owner is given by name or by key in hex.
 func (v *View) Machines(owner string, from protocol.Key) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
-		own := v.bank.find(owner)
+		own := v.find(owner)
 		machines := own.readTies().machines
 		first, _ := slices.BinarySearchFunc(machines, from[:], byKey)
 		for _, a := range machines[first:] {

@@ -13,7 +13,12 @@ import (
 func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
 
 // PastOrder returns the order that was carried out under an ID, or nil.
-func (v *View) PastOrder(id string) *pb.PastOrder { return v.ordersByID.get(id) }
+func (v *View) PastOrder(id string) *pb.PastOrder {
+	if past := v.ordersByID.get(id); past != nil && !v.isLater(id) {
+		return past
+	}
+	return nil
+}
 
 func (s *state) planOrder(o *pb.Order) (change, error) {
 	if o.GetRecovery().GetTakeOver() {
@@ -90,8 +95,8 @@ func (s *state) checkParams(o *pb.Order) error {
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.orders = append(l.orders, past)
-	l.ordersByID.add(o.GetId(), past) // guard: remember-order
-	l.bank.orders.add(Summarize(o, past, l.now))
+	l.bank.orders.add(Summarize(o, past, l.now)) // first, so that an exact View can tell whether it is later
+	l.ordersByID.add(o.GetId(), past)            // guard: remember-order
 	l.governPayouts(o)
 	l.transfer(o, past.GetShort())
 	l.lease(o.GetLeases())

@@ -40,7 +40,7 @@ func (v *View) Accounts(hosts []string) []*pb.Account {
 	defer v.bank.transferring.RUnlock()
 	accounts := make([]*pb.Account, len(hosts))
 	for i, host := range hosts {
-		a := v.then(v.bank.find(host))
+		a := v.then(v.find(host))
 		accounts[i] = a.message(a.read())
 	}
 	return accounts

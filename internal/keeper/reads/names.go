@@ -70,7 +70,7 @@ func (s *Service) keyOf(ctx context.Context, host string) (protocol.Key, error) 
 		return protocol.Key(account.GetKey()), nil
 	}
 	found, err := readInTurn(ctx, s, func(reach reach) (statements.Found[[]byte], error) {
-		return s.Statements.KeyOf(host, view.Number(), reach)
+		return s.Statements.KeyOf(host, view.Number()-1, reach)
 	})
 	chargeForFiles(ctx, found.Reads)
 	switch {
