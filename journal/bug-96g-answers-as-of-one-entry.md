@@ -27,3 +27,7 @@ On real processes, with steady credits, ten kinds of look-up had no failure or w
 Left to try: `Watch` could take `as_of` too (`TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch`), and payouts' lists could now be compared whole.
 
 **Tests.** `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes`, `TestKeepersAnswerAlikeAsOfOneEntry` and `TestAnExactViewShowsNoLaterEntry` fail without the fix. `TestOneFaultyKeeperMisstatesNothingThatIsChanging` has lies about the entry, and `TestALookUpThatChangesAtEveryReadNeedsTwoKeepersOfVersion6` old keepers.
+
+**Later names and orders.** A model tester found that an answer as of an entry showed names and orders' IDs that came after it, since their two indexes were not undone. An exact view now checks what those give against its own accounts and orders, and the search for a name that is gone skips the open epoch. Tests: `TestAnExactViewFindsNoLaterNameOrOrder`, `TestKeepersAnswerAlikeAsOfOneEntry`.
+
+**A wary `Watch` stays open** (`TestKnownIssueAKeeperLowersAWaryWatchsTimesAndCounts`). No fix was tried. Its `now` belongs to no entry, and through relays one signed epoch serves all questions of a batch, so `as_of` does not fit it as it is.
