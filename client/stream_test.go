@@ -67,13 +67,15 @@ func TestAStreamTakesOneKeepersFactsOnlyIfNoOtherServes(t *testing.T) {
 	}
 }
 
-// tricklesFacts has a mock make a fact after each pause. A message has all that are made, and they are false from one on.
-func (m *mock) tricklesFacts(pause time.Duration, falseFrom uint64) {
+const tricklePause = 20 * time.Millisecond
+
+// tricklesFacts has a mock make a fact after each tricklePause. A message has all that are made, and they are false from one on.
+func (m *mock) tricklesFacts(falseFrom uint64) {
 	start := time.Now()
 	m.serveFacts = func(ctx context.Context, r *pb.StreamFactsRequest, send func(*pb.StreamFactsResponse) error) error {
-		for seq := r.GetCursor(); ctx.Err() == nil; sleep(ctx, pause) {
+		for seq := r.GetCursor(); ctx.Err() == nil; sleep(ctx, tricklePause) {
 			made := new(pb.StreamFactsResponse)
-			for ; seq < uint64(time.Since(start)/pause); seq++ {
+			for ; seq < uint64(time.Since(start)/tricklePause); seq++ {
 				made.Facts = append(made.Facts, &pb.Fact{Seq: seq, Score: seq / falseFrom})
 			}
 			if err := send(made); err != nil {
@@ -86,14 +88,14 @@ func (m *mock) tricklesFacts(pause time.Duration, falseFrom uint64) {
 
 func TestAFarReaderKeepsUpWithFactsThatTrickleIn(t *testing.T) {
 	t.Parallel()
-	const pause, roundTrip, facts = 20 * time.Millisecond, 200 * time.Millisecond, 300
+	const roundTrip, facts = 200 * time.Millisecond, 300
 	for name, fault := range map[string]func(preferred []*mock){
 		"no fault":         func([]*mock) {},
 		"the second hangs": func(m []*mock) { m[1].paused.Store(true) },
-		"the first lies":   func(m []*mock) { m[0].tricklesFacts(pause, facts/2) },
-		"the second lies":  func(m []*mock) { m[1].tricklesFacts(pause, facts/2) },
+		"the first lies":   func(m []*mock) { m[0].tricklesFacts(facts / 2) },
+		"the second lies":  func(m []*mock) { m[1].tricklesFacts(facts / 2) },
 		"the first lies, and three are further": func(m []*mock) {
-			m[0].tricklesFacts(pause, facts/2)
+			m[0].tricklesFacts(facts / 2)
 			for _, far := range m[2:] {
 				far.delay.Store(int64(10 * roundTrip))
 			}
@@ -107,12 +109,12 @@ func TestAFarReaderKeepsUpWithFactsThatTrickleIn(t *testing.T) {
 				start := time.Now()
 				for _, m := range mocks {
 					m.delay.Store(int64(roundTrip))
-					m.tricklesFacts(pause, 2*facts)
+					m.tricklesFacts(2 * facts)
 				}
 				fault(preferred)
 				var due uint64
 				for fact, err := range c.Facts(t.Context(), 0) {
-					if late := time.Since(start) - time.Duration(due)*pause; err != nil || fact.GetSeq() != due || fact.GetScore() != 0 || late > 25*roundTrip {
+					if late := time.Since(start) - time.Duration(due)*tricklePause; err != nil || fact.GetSeq() != due || fact.GetScore() != 0 || late > 25*roundTrip {
 						t.Fatalf("fact %d is {%v}, after %v of virtual time: %v", due, fact, late, err)
 					}
 					if due++; due == facts {

@@ -30,4 +30,4 @@ Left to try: `Watch` could take `as_of` too (`TestKnownIssueOneKeeperLowersTheCo
 
 **Later names and orders.** A model tester found that an answer as of an entry showed names and orders' IDs that came after it, since their two indexes were not undone. An exact view now checks what those give against its own accounts and orders, and the search for a name that is gone skips the open epoch. Tests: `TestAnExactViewFindsNoLaterNameOrOrder`, `TestKeepersAnswerAlikeAsOfOneEntry`.
 
-**A wary `Watch` stays open** (`TestKnownIssueAKeeperLowersAWaryWatchsTimesAndCounts`). No fix was tried. Its `now` belongs to no entry, and through relays one signed epoch serves all questions of a batch, so `as_of` does not fit it as it is.
+**A wary `Watch` stays open** (`TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch`). No fix was tried. Its `now` belongs to no entry, and through relays one signed epoch serves all questions of a batch, so `as_of` does not fit it as it is.
