@@ -10,7 +10,7 @@ The testers, who are models, listed what they suspected and had no time to show.
 | An invalid module could be ordered. | An order that was logged only to be refused skipped the check, though a credit just before it would have it carried out. | Every order that is logged has its module checked. | `TestAnOrderThatIsLoggedToBeRefusedHasItsModuleChecked` |
 | With two keepers down, a third could use up the key's lists of relays. | A reservation is not signed in the answer, and a bare majority's highest was taken. | One keeper's word skips at most 1,000 generations. | `TestOneKeeperOfABareMajorityUsesUpNoGenerations` |
 | A small class could be wholly cut off with no alert. | The unbacked weight was a mean over classes. | It is the worst class's. `AssayWorkFell` still adds up classes with one puzzle, so that hosts can move between them. | `TestALargeClassHidesNoSmallOneThatIsCutOff` |
-| An `--after-work` of over 15 s was killed once in every epoch. | Its patience began anew. | It is twice the last run. At first it only grew, and a model tester showed that each hang then doubled the customer's next wait. | `TestASlowResumeIsCutShortOnlyOnce`, `TestAResumeThatHungOnceDelaysNoLaterOne` |
+| An `--after-work` of over 15 s was killed once in every epoch. | Its patience began anew. | It starts at twice the longest success. Model testers broke two earlier forms: if it only grew, each hang doubled the customer's next wait, and if it followed the last run, one quick run undid it. | `TestAQuickResumeCutsNoLaterSlowOneShort`, `TestASlowResumeIsCutShortOnlyOnce`, `TestAResumeThatHungOnceDelaysNoLaterOne` |
 | `AWS_PROFILE` hid a bucket's credentials. | The library reads it unless a profile is named. | `default` is named, as the docs say. | `TestAProfileInTheEnvironmentHidesNoCredentials` |
 | After an outage of over twice the validation and escalation windows, the epoch did not wait for the crowd that came back. | Outages counted against what overload may add. | A keeper counts only the delay that came while it worked. One that restarts counts anew. | `TestAnOutageUsesUpNoneOfTheTimeThatOverloadMayAdd` |
 | A quick rolling restart moved the seal, as an outage. | Each keeper forgot up to 15 s of service that it had not reported. | On a signal it first logs a heartbeat, for at most 1 s. The election after a leader's stop is still a real gap. | `TestARollingRestartIsNoOutage` |

@@ -21,7 +21,8 @@ const (
 const (
 	// longestSilence is how long a pause outlasts the host's last word, as when the host is frozen.
 	longestSilence = 10 * time.Second
-	// The hook after the work is ended and run again if it takes longer than its patience: twice its last run that succeeded or was ended.
+	// The hook after the work is ended and run again if it takes longer than its patience.
+	// That starts at twice its longest success, and doubles with each try.
 	firstPatience, longestPatience = 15 * time.Second, 8 * time.Minute
 	// If it fails, it is run again after a gap that doubles.
 	firstGap, longestGap = time.Second, time.Minute
@@ -161,14 +162,14 @@ func (g *guard) keepPaused() {
 
 // resume runs the hook after the work until it has succeeded for good or another guard has taken over, unless a pause interrupts that.
 func (g *guard) resume() (interrupted bool) {
-	for gap := firstGap; ; gap = min(2*gap, longestGap) {
-		ctx, cancel := context.WithTimeout(context.Background(), g.patience)
+	for gap, patience := firstGap, g.patience; ; gap = min(2*gap, longestGap) {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		began := time.Now()
 		succeeded := g.run(ctx, g.after, 0)
 		if succeeded {
-			g.patience = min(max(2*time.Since(began), firstPatience), longestPatience)
+			g.patience = min(max(2*time.Since(began), g.patience), longestPatience)
 		} else if ctx.Err() != nil {
-			g.patience = min(2*g.patience, longestPatience)
+			patience = min(2*patience, longestPatience)
 		}
 		cancel()
 		g.jobRuns.Store(succeeded)

@@ -218,6 +218,23 @@ func TestASlowResumeIsCutShortOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestAQuickResumeCutsNoLaterSlowOneShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = firstPatience + time.Second
+		r := startRig(t)
+		for number, c := range []struct{ takes, within time.Duration }{{slow, time.Hour}, {0, 0}, {slow, slow}} {
+			r.suffer(forTries(0, fail))
+			r.pause(number + 1)
+			r.suffer(func(ctx context.Context) error {
+				wake.Sleep(ctx, c.takes, nil)
+				return ctx.Err()
+			})
+			fmt.Fprintln(r.requests)
+			r.want("after the work", c.within, false)
+		}
+	})
+}
+
 func TestAResumeThatHungOnceDelaysNoLaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := startRig(t)
