@@ -6,8 +6,10 @@
 
 **Cause.** Rules 6 counted a second goodbye after an allowance. All goodbyes of a key in an epoch have the same bytes, so any copy counted.
 
-**Fix.** A repeat changes nothing, as under rules 5. A date in the goodbye would tell the two apart, but needs new fields in it and in the host's look-up. It was not built.
+**Fix.** A repeat changes nothing, as under rules 5.
 
-**Cost.** A machine that leaves, is funded and leaves again in one epoch keeps that allowance until it says goodbye in a later one, or its owner takes it back. Its locked funds come free as before.
+Another model tester then left, funded and left again in one epoch. `assay host leave --now` said that the key leaves, and the machine kept 600,000. So a goodbye can now name the entry of the allowance that it ends, which the host's standing gives. No earlier copy has that.
 
-**Test.** `TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` fails without the fix.
+**Cost.** Two fields. After a second goodbye from a program that lacks them, a machine keeps the allowance until it says goodbye in a later epoch, or its owner takes it back.
+
+**Test.** `TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` fails without the first part, and `TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce` without the second. `TestBothVerifiersLetAGoodbyeEndOnlyTheAllowanceThatItNames`.

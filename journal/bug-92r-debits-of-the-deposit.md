@@ -18,6 +18,8 @@ It also let a `deposit` debit serve a withdrawal, unless it was of just the last
 
 Amounts cannot tell the two apart, so the order's mark now does. `deposit` undoes a credit, as the manual has always said, and serves nothing (`TestUndoingAnyCreditLeavesAWithdrawalOpen`, which fails without that). A refund by hand is a plain debit (`TestARefundOfTheLastCreditServesAWithdrawal`). While a withdrawal is open, the command says which of the two a debit would be, and needs `--force`.
 
+A third model tester found that such a refund was refused if the account had earnings too. The refusal named `deposit`, and with that the withdrawal was paid again. So a plain debit needs no mark while a withdrawal is open (`TestARefundOfTheLastCreditIsPaidOnceBesideEarnings`, which fails without that). A program that then undoes a credit with no mark takes earnings first, as under rules 5, and lowers the withdrawal. Those funds stay in the account.
+
 ## Cost and limits
 
 Every credited account has a payee in checkpoints, and one with an address is kept for good. A program that pays earnings by unmarked debits is refused when the amount happens to be the last credit's. A program that marks a refund as `deposit` leaves the withdrawal open, as under rules 5. An unmarked debit of another amount still takes earnings first, and a granted key's undoing leaves the hold.

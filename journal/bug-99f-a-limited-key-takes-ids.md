@@ -22,6 +22,6 @@ No rule can mend it. Take two histories in which a deposit key credits 1 under `
 
 ## Two leads of a later tester
 
-**An ID that was taken under rules 5 blocked its debit under rules 6.** Such an order has no `could_not_debit`, and a checkpoint lacks its signer. So `assay debit` reads the order in its epoch's log, and goes past it if a granted key gave it and it has no debit. The content's hash proves the latter, so no keeper's lie can cause a second debit. A repeat finds itself under the spare ID with no log, as a refounding keeps none. It costs a download of that epoch, and a network that is refounded before the first try still needs another ID. `TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6` fails without the fix.
+**An ID that was taken under rules 5 blocked its debit under rules 6.** Such an order has no `could_not_debit`, and a checkpoint lacks its signer. So `assay debit` reads the order in its epoch's log, and goes past it if a granted key gave it and it has no debit. The content's hash proves the latter, so no keeper's lie can cause a second debit. A repeat finds itself under the spare ID with no log, as a refounding keeps none. It costs a download of that epoch, and a network that is refounded before the first try still needs another ID (`TestKnownIssueAnIDTakenUnderRules5BlocksADebitAfterARefounding`). A refounding could mark such orders from the backup's logs, which was not built. `TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6` fails without the fix.
 
 **A refusal advised a larger quota, which did not help until the next epoch or hour.** The key's bar outlasted its grant. An order that sets a key's grant now ends the bar, and what the key signed before stays void. `TestALargerQuotaEndsTheBarAtOnce` fails without that.

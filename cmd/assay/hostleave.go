@@ -158,7 +158,7 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		l.printGone(now)
 		return nil
 	}
-	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch})
+	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch, FundedIn: now.GetStanding().GetFundedIn()})
 	_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
 		return l.leaveAtOnce(ctx)

@@ -193,3 +193,19 @@ func TestLeaveWaitsForTheGoodbyeOfAKeyWithWeightAndNoBond(t *testing.T) {
 	c.RunTo(3, pb.Phase_PHASE_WORK)
 	leave.await(t, c, "can be stopped")
 }
+
+func TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	c, keyFile := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "owner.key")
+	dir, _ := initHost(t)
+	asOwner := func(args ...string) string {
+		return strings.TrimSpace(expectOn(t, c, ownerCommand(), 0, "", append(args, "--owner-key", keyFile)...))
+	}
+	expectOn(t, c, creditCommand(), 0, "", "--id", "a", "--name", "acme", asOwner("init"), "100000")
+	asOwner("add", "--name", "1", strings.TrimSpace(expectOn(t, c, hostCommand(), 0, "", "consent", "acme", "--dir", dir)), "30000")
+	expectOn(t, c, hostCommand(), 0, "leaves when epoch 1 settles", "leave", "--now", "--dir", dir)
+	asOwner("fund", "acme/1", "20000")
+	expectOn(t, c, hostCommand(), 0, "leaves when epoch 1 settles", "leave", "--now", "--dir", dir)
+	c.Play()
+	expectOn(t, c, hostCommand(), 0, "its owner has its funds", "leave", "--now", "--dir", dir)
+}

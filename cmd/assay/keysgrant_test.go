@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -93,11 +94,7 @@ func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
 	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)
 	expectOn(t, c, debitCommand(), 0, "", "--id", "paid", "host-0", "2", "--earnings", "--operator-key", file)
 	expectOn(t, c, creditCommand(), 0, "", "--id", "invoice", "host-0", "1")
-	c.Until("rules 6 are ordered", func() bool {
-		_, err := c.AsOperator().Activate(t.Context(), 0, time.Minute)
-		return err == nil
-	})
-	c.Play()
+	activateRules6(t, c)
 
 	debit := func(id, amount string) []string { return []string{"--id", id, "host-1", amount, "--earnings"} }
 	expectOn(t, c, debitCommand(), 0, "1 debited now", debit("week-1", "7")...)
@@ -110,6 +107,32 @@ func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
 	check(c)
 	c.Play()
 	check(keepertest.New(t, keepertest.Options{From: backupOf(t, c)}))
+}
+
+func activateRules6(t *testing.T, c *keepertest.Cluster) {
+	c.Until("rules 6 are ordered", func() bool {
+		_, err := c.AsOperator().Activate(t.Context(), 0, time.Minute)
+		return err == nil
+	})
+	c.Play()
+}
+
+func TestKnownIssueAnIDTakenUnderRules5BlocksADebitAfterARefounding(t *testing.T) {
+	t.Parallel()
+	c := underRules5(t)
+	file, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit", "--limit", "9")
+	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)
+	activateRules6(t, c)
+	debit, refounded := debitCommand(), keepertest.New(t, keepertest.Options{From: backupOf(t, c)})
+	debit.SetArgs([]string{"--network", refounded.Layout.Network(), "--id", "week-1", "host-1", "7"})
+	debit.SetOut(t.Output())
+	debit.SetErr(t.Output())
+	err := debit.ExecuteContext(t.Context())
+	if err != nil && !strings.Contains(err.Error(), "before this network was founded") {
+		t.Fatal(err)
+	}
+	knownbug.Want(t, err == nil, "the debit is refused: %v", err)
 }
 
 func TestTheLongestIDHasASpare(t *testing.T) {

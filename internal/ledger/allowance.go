@@ -36,14 +36,19 @@ func (l *Ledger) setAllowance(owner, machine *account, allowance uint64) {
 
 	amount := surplus(now)
 	out, in = linesBetween(pb.LineKind_LINE_KIND_SWEEP, machine.key[:], owner.key[:], amount)
-	machine.change(func(h *holding) { h.earnings, h.fundedAgain = 0, l.hasRules6() })
+	machine.change(func(h *holding) {
+		h.earnings = 0
+		if l.hasRules6() {
+			h.fundedIn = l.index
+		}
+	})
 	l.move(machine, out)
 	l.move(owner, in)
 	owner.change(func(h *holding) { h.earnings = l.sweptEarnings(h.earnings, now) })
 }
 
 // keepsAllowance reports whether a machine that leaves is to keep its funds.
-func (h holding) keepsAllowance() bool { return h.moving || h.fundedAgain }
+func (h holding) keepsAllowance() bool { return h.moving || h.fundedIn > 0 }
 
 // sweepMachines gives each machine's surplus to its owner. It takes the next checkpoint's accounts, in order of key.
 func (l *Ledger) sweepMachines(accounts []*pb.Account) {

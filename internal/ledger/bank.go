@@ -60,8 +60,8 @@ type holding struct {
 	claimedAt int64
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
 	posts, postsQuarter int32
-	// fundedAgain is set if its owner has given it an allowance since any goodbye, which then does not end that.
-	fundedAgain bool
+	// fundedIn is the entry in which its owner last gave it an allowance, unless a goodbye has counted since.
+	fundedIn uint64
 	// payee is replaced whole. instructions counts those of this epoch.
 	payee        *pb.Payee
 	instructions int32

@@ -19,11 +19,12 @@ func matchesLastCredit(p *pb.Payee, t *pb.Transfer) bool {
 }
 
 // checkMarked refuses a debit that would take earnings, though it may be meant to undo a credit.
+// It lets one pass while a withdrawal is open, since no marked debit could serve that.
 func (s *state) checkMarked(o *pb.Order, t *pb.Transfer) error {
 	a := s.bank.of(t.GetHost())
 	h := a.read()
 	if o.GetEarnings() || o.GetDeposit() || o.GetSkipShort() || h.earnings == 0 || !matchesLastCredit(h.payee, t) ||
-		beyond(protocol.Total(a.message(h)), h.earnings) < t.GetDebit() {
+		h.payee.GetWithdrawal() > 0 || beyond(protocol.Total(a.message(h)), h.earnings) < t.GetDebit() {
 		return nil
 	}
 	return pb.Refuse(pb.Reason_REASON_CONFLICT, "the last credit of key %x was %d too, and this debit would take its earnings first; "+

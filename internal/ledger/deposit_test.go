@@ -33,6 +33,23 @@ func TestARefundOfTheLastCreditServesAWithdrawal(t *testing.T) {
 	equal(t, "the withdrawal", b.AccountOf(h.Public()).GetPayee().GetWithdrawal(), 0)
 }
 
+func TestARefundOfTheLastCreditIsPaidOnceBesideEarnings(t *testing.T) {
+	for _, asked := range []uint64{5000, 4000} {
+		b := newBazaar(t)
+		h := b.homed()
+		b.credit(h.Public(), 5000)
+		accept(t, h.Instruct(&pb.Instruction{Withdrawal: &asked}))
+		owed := func() uint64 {
+			a := b.AccountOf(h.Public())
+			return a.GetEarnings() + a.GetPayee().GetWithdrawal()
+		}
+		before := owed()
+		equal(t, "it has earnings", before > 5000, true)
+		must(t, b.debit(new(pb.Order), h.Public(), 5000))
+		equal(t, "what is still owed", owed(), before-5000)
+	}
+}
+
 func TestUndoingAnyCreditLeavesAWithdrawalOpen(t *testing.T) {
 	b := newBazaar(t)
 	h := b.homed()

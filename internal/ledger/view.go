@@ -68,6 +68,9 @@ func (v *View) Standing(key []byte) *pb.Standing {
 	a := v.bank.of(key)
 	h := a.read()
 	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score}
+	if h.leaving {
+		s.FundedIn = h.fundedIn
+	}
 	if owner := a.readTies().owner; len(owner) > 0 {
 		r := v.bank.of(owner).readTies().recovery
 		s.OwnerChanging = r.GetTakeoverAt() != 0 || r.GetNextAt() != 0

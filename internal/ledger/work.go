@@ -168,11 +168,11 @@ func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
 			return nil, err
 		}
 	}
-	endsMove := h.moving && !g.GetMoves() && s.hasRules6()
-	if a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving && !endsMove {
+	endsAllowance := (h.moving || h.fundedIn > 0 && g.GetFundedIn() == h.fundedIn) && !g.GetMoves() && s.hasRules6()
+	if a == nil || a.weight == 0 && h.score == 0 && a.readTies().allowance == 0 || h.leaving && !endsAllowance {
 		return nil, nil
 	}
 	return func(*Ledger) {
-		a.change(func(h *holding) { h.leaving, h.moving, h.fundedAgain = true, g.GetMoves(), false })
+		a.change(func(h *holding) { h.leaving, h.moving, h.fundedIn = true, g.GetMoves(), 0 })
 	}, nil
 }

@@ -159,7 +159,8 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 	named := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetName() != "" })
 	if past.GetEpoch() == 0 {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "an order with the ID %q WAS carried out before this network was founded, so do not give it under "+
-			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give each with both the key that it had and its name", past.GetId())
+			"another ID. These rows cannot be matched with it, as a name may have closed or passed on: give each with both the key that it had and its name. "+
+			"If they do not match even so, it may be another order, as the old network's statements would show", past.GetId())
 	}
 	// The epoch is read after the names, since a settlement may have come between.
 	now, err := o.settings(ctx)

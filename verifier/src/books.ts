@@ -58,8 +58,8 @@ export class Books {
   readonly facts: pb.Fact[] = [];
   /** The goodbyes that count, by key in hex. */
   readonly leaving = new Map<string, pb.Goodbye>();
-  /** The machines that got an allowance in this epoch, and have said no goodbye since, by key in hex. */
-  readonly funded = new Set<string>();
+  /** The entry of each machine's last allowance in this epoch, unless a goodbye has counted since, by key in hex. */
+  readonly funded = new Map<string, bigint>();
   /** What an upgrade to rules 3 has paid each account, by key in hex. */
   readonly backPay = new Map<string, bigint>();
   /** What owners' earnings did not cover of their fees in this epoch. The owner is a key in hex. */

@@ -31,7 +31,7 @@ const NUMBERS: Record<string, string> = {
   Epoch: "1-34 80 140 150-152 200-201 210",
   Fact: "1-11 140",
   Finding: "1-3",
-  Goodbye: "1-3 60 140-141 150",
+  Goodbye: "1-3 60 140-141 150 60001",
   Grant: "1-5 60001",
   Heartbeat: "1-4",
   Held: "1-2",

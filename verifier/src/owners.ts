@@ -245,7 +245,7 @@ export class Owners {
       owner.balance -= lack;
       machine.balance += lack;
       machine.allowance = change.allowance;
-      if (books.rules >= 6) books.funded.add(hex(machine.key));
+      if (books.rules >= 6) books.funded.set(hex(machine.key), books.index);
       sweep(books, machine);
     }
     if (books.rules >= 4 && fee > owner.earnings) {

@@ -52,7 +52,7 @@ function matches(account: pb.Account, { credit, debit, address }: pb.Transfer): 
 
 /** Whether a debit must say if it undoes a credit or pays earnings. */
 export function needsMark(account: pb.Account | undefined, transfer: pb.Transfer): boolean {
-  if (!account?.earnings || !matches(account, transfer)) return false;
+  if (!account?.earnings || !matches(account, transfer) || payeeOf(account).withdrawal > 0n) return false;
   return account.balance + account.bond + account.staked - account.earnings >= transfer.debit;
 }
 

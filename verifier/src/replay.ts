@@ -354,14 +354,15 @@ export class Replay {
     const account = books.accounts.get(hex(host));
     const claim = this.pool.claimOf(host);
     const takesPart = account?.weight || account?.allowance || claim;
-    const endsMove = books.rules >= 6 && books.leaving.get(hex(host))?.moves && !goodbye.moves;
+    const namesAllowance = books.funded.get(hex(host)) === goodbye.fundedIn;
+    const replaces = books.rules >= 6 && (books.leaving.get(hex(host))?.moves || namesAllowance) && !goodbye.moves;
     demand(goodbye.moves || goodbye.to === "", "it names a class, and does not move");
     checkPause(goodbye);
     if (epoch !== books.epoch || this.outdated || !mayPost(books, host, goodbye)) return;
     if (goodbye.pauseUntil > 0n) pause(books, goodbye);
     else if (
       takesPart &&
-      (!books.leaving.has(hex(host)) || endsMove) &&
+      (!books.leaving.has(hex(host)) || replaces) &&
       (!goodbye.moves || mayMove(books, claim ?? account, goodbye.to))
     ) {
       books.leaving.set(hex(host), goodbye);

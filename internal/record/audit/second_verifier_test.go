@@ -104,3 +104,35 @@ func TestBothVerifiersMoveTheSealAlikeAfterAnOutageAroundIt(t *testing.T) {
 		}
 	}
 }
+
+func TestBothVerifiersLetAGoodbyeEndOnlyTheAllowanceThatItNames(t *testing.T) {
+	for _, want := range []uint64{0, 800} {
+		w := newWorld(t, ledger.CombineBLS)
+		owner, h := w.NewOwner("acme", ledgertest.Funds), w.NewHost("machine")
+		must(0, owner.Give(owner.Adoption(h, 600)).Err)
+		must(0, h.Leave().Err)
+		must(0, owner.Give(&pb.OwnerOrder{Machine: h.Public(), Allowance: new(uint64(700))}).Err)
+		again := h.Goodbye(&pb.Goodbye{Epoch: 1, FundedIn: w.Open().Standing(h.Public()).GetFundedIn()})
+		if want > 0 {
+			must(0, owner.Give(&pb.OwnerOrder{Machine: h.Public(), Allowance: &want}).Err)
+		}
+		must(0, w.Log(&pb.Command{Kind: &pb.Command_Goodbye{Goodbye: again}})[0].Err)
+		differ := runSecondVerifier(t, Options{}, []*file{w.play()})
+		if funds := protocol.Total(w.AccountOf(h.Public())); differ || funds != want {
+			t.Errorf("the machine has %d, and should have %d; they differ: %v", funds, want, differ)
+		}
+	}
+}
+
+func TestBothVerifiersLetARefundOfTheLastCreditPassBesideEarnings(t *testing.T) {
+	w := newWorld(t, ledger.CombineBLS)
+	h := w.Hosts[0]
+	must(0, w.Order(&pb.Order{Id: "delay", PayoutDelayMs: 1000}).Err)
+	must(0, w.Order(&pb.Order{Id: "reward", Earnings: true, Transfers: []*pb.Transfer{{Host: h.Public(), Credit: 700}}}).Err)
+	must(0, w.Order(&pb.Order{Id: "top-up", Transfers: []*pb.Transfer{{Host: h.Public(), Credit: 5000}}}).Err)
+	must(0, h.Instruct(&pb.Instruction{Withdrawal: new(uint64(5000))}).Err)
+	must(0, w.Order(&pb.Order{Id: "refund", Transfers: []*pb.Transfer{{Host: h.Public(), Debit: 5000}}}).Err)
+	if runSecondVerifier(t, Options{}, []*file{w.play()}) {
+		t.Error("they differ")
+	}
+}

@@ -131,6 +131,8 @@ type Standing struct {
 	Pace uint64 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
 	// A takeover of its owner waits for its delay, or a change of that owner's recovery key does.
 	OwnerChanging bool `protobuf:"varint,60,opt,name=owner_changing,json=ownerChanging,proto3" json:"owner_changing,omitempty"`
+	// The log entry in which its owner last gave it an allowance, if that came after its goodbye and so outlasts it.
+	FundedIn      uint64 `protobuf:"varint,60001,opt,name=funded_in,json=fundedIn,proto3" json:"funded_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Standing) GetOwnerChanging() bool {
 		return x.OwnerChanging
 	}
 	return false
+}
+
+func (x *Standing) GetFundedIn() uint64 {
+	if x != nil {
+		return x.FundedIn
+	}
+	return 0
 }
 
 type WatchResponse struct {
@@ -3878,7 +3887,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
-	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\x93\x02\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xb2\x02\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -3889,7 +3898,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04seat\x18\x06 \x01(\v2\x0e.assay.v1.SeatR\x04seat\x12\x18\n" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
 	"\x04pace\x18\b \x01(\x04R\x04pace\x12%\n" +
-	"\x0eowner_changing\x18< \x01(\bR\rownerChanging\"\xaf\x02\n" +
+	"\x0eowner_changing\x18< \x01(\bR\rownerChanging\x12\x1d\n" +
+	"\tfunded_in\x18\xe1\xd4\x03 \x01(\x04R\bfundedIn\"\xaf\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +

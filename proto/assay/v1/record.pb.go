@@ -2960,7 +2960,9 @@ type Goodbye struct {
 	// The key leaves its class only to join another, and keeps its allowance.
 	Moves bool `protobuf:"varint,140,opt,name=moves,proto3" json:"moves,omitempty"`
 	// The class that it moves to, which the next epoch must have. Empty for the main one.
-	To            string `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
+	To string `protobuf:"bytes,141,opt,name=to,proto3" json:"to,omitempty"`
+	// From rules 6: Standing.funded_in. With it, a second goodbye of an epoch ends the allowance that came after the first.
+	FundedIn      uint64 `protobuf:"varint,60001,opt,name=funded_in,json=fundedIn,proto3" json:"funded_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3042,6 +3044,13 @@ func (x *Goodbye) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *Goodbye) GetFundedIn() uint64 {
+	if x != nil {
+		return x.FundedIn
+	}
+	return 0
 }
 
 // A keeper's signed word on a ballot.
@@ -8102,7 +8111,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vbriefs_hash\x18\n" +
 	" \x01(\fR\n" +
 	"briefsHash\x12\x16\n" +
-	"\x06signer\x18< \x01(\fR\x06signer\"\xb3\x01\n" +
+	"\x06signer\x18< \x01(\fR\x06signer\"\xd2\x01\n" +
 	"\aGoodbye\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12 \n" +
@@ -8111,7 +8120,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
 	"\x06signer\x18< \x01(\fR\x06signer\x12\x15\n" +
 	"\x05moves\x18\x8c\x01 \x01(\bR\x05moves\x12\x0f\n" +
-	"\x02to\x18\x8d\x01 \x01(\tR\x02to\"\xc8\x01\n" +
+	"\x02to\x18\x8d\x01 \x01(\tR\x02to\x12\x1d\n" +
+	"\tfunded_in\x18\xe1\xd4\x03 \x01(\x04R\bfundedIn\"\xc8\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vballot_hash\x18\x02 \x01(\fR\n" +
