@@ -18,8 +18,17 @@ Every tester was a model that had written none of the code, and showed its finds
 | the later fixes of keepers and look-ups | 180,000 checks, with 212 faults and 42 changes of keepers. Seven notes of lost pay are not traced. It did not reach the passing of the lead, proofs' quotas, drift, complaints of deals or `vouch --snapshot`. | Three regressions, all fixed. In one, a look-up showed part of an order. |
 | the later fixes of hosts | 14 freezes near the seal, and six faults under the explorer | Seven. Five were regressions. Six are fixed, and hooks in several outages partly. |
 | the later fixes of backups, orders and keys | A rotten ID, a lost epoch, a forgotten backup, overtaken orders and 30 instructions, mostly once. It did not reach the donor's large files, the lagging auditor, pages of orders, ballots in the bucket or stray commands in audits. | Three regressions, all fixed. Two more suspicions about survivors' disks did not reproduce. |
+| the core, at d1f0995a | 278,539 checks, with 491 faults and 47 changes of keepers. Three runs rolled from 42241152, and two had a lying keeper. 104 more changes outlived 153 power cuts. Five losses of 15 to 19% of a short phase are not traced. | Three, all fixed: old news discarded hosts' work, a relay stored one keeper's roster, and hosts made no raise after an outage, which was a regression. |
+| clients, at d1f0995a | 626 payments and 64 bounces agreed with the bank through 260 faults. 365 leaves, moves and kills left no sealed claim unpaid. | Nine, all fixed. One paid a withdrawal twice, and three were regressions. |
+| the operator's tools, at d1f0995a | 232 random procedures from all five releases, on a mock store. Twelve alerts fired and cleared in Prometheus. | Five, with no loss. All are fixed, but a hung bucket still delays some refills. |
+| the next fixes of orders and backups | Six refoundings, and 29 exports in both verifiers | Seven, with no loss of data. Their pages say what is left. |
+| the next fixes of look-ups, and those of bugs 106, 107 and 109 | 5,006 confirmed look-ups through 117 faults; 62 epochs in both verifiers; 500 pages in a browser, with 18 kills or freezes | Four, all fixed. One was a regression. |
+| the next fixes of hosts and relays | All keepers, relays and the operator's key replaced; three lies; seven epochs with hooks | Two, both fixed. One was a regression. |
+| the next fixes of consensus | 45 changes with 81 power cuts, and 89 faults under load. It read the escrows, and found no flaw. | Five. Four were regressions, and are fixed. In the fifth, a needed keeper that catches up over a thin link stalls the record. |
+| the fixes of raises, polls and hedges | 71 epochs with outages, freezes or a liar, and 102 replays | One regression, which is fixed. |
+| the repair of those four regressions | | A fork that 42241152 does not have. It takes a liar, a partition and two changes of keepers. |
 
-The fixes of the last three testers' finds have had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
+The fixes of the last six testers' finds have mostly had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
 
 ## Cost
 
@@ -37,10 +46,16 @@ All the ranges overlap. At de10107a keepers had run 2,635 to 5,564 of the module
 
 Look-ups are not in those figures. The Go client now makes each at two keepers, and one can take 0.6 s on a busy record, where it took 0.02.
 
+## First runs at d1f0995a
+
+These had 32 cores at a load of 90 to 150.
+
+- `assay soak --runs 100 --parallel 3` passed 96 schedules. Seeds 10, 26 and 99 lost 2, 16 and 20 honest claims, and seed 34 ran out of files. The causes of 34 and 99 are fixed, 26 was not played again, and 10 is a known issue.
+- 24 of the 27 earlier reproductions passed. One more needed a newer OpenSSL, and passed with it. The flood of briefs failed in both releases on those cores, and passed three times in each on idle ones. [`overload_collapse`](bug-105f-overload-got-worse.md) fails in both.
+
 ## Left unexplained
 
 - One of the three tests of the first keeper's old disk failed once on a busy machine, and its log is lost. Each then passed 92 runs on busy cores, 60 of them with the process paused at random. It failed again while other tests' keepers logged that they got too little processor time: the refilled keeper heard no leader for 0.4 s, just as the test asked it once. A guess that a slow replay makes the old disk miss its one introduction was tried, and is wrong.
 - The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. [A test of the project's](bug-108-loosened-tests.md) now reaches its trigger.
-- The case `thin_uplink` stops at `init`, which asks for `--total`. It passes with that.
 - On overloaded cores, `assay soak` once lost 108 claims, and with `--majorities` 3. `TestAnOpenEpochFinishesAfterAnUpgrade` ran out of time with starved keepers.
 - On links of 800 kbit/s, orders of 10,000 rows cause elections in both releases. A sound leader was deposed in one of five runs, and in none of four at 42241152.
