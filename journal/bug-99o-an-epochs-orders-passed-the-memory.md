@@ -29,7 +29,11 @@ We had thought that a row took 700 bytes. It took 513 for a debit, 571 for a lea
 
 **Cost.** The operator can no longer give over 800,000 rows, and 16 for each account, in one epoch. Two stolen keys with large quotas can stop the other granted keys' transfers until the epoch ends, and so can the operator's own orders. A model tester's list of 10,000 accounts, over a link with 0.8 s of delay, took 102 s under bulk credits, where version 5 takes 20. That is open.
 
-**Tests.** `TestARowOfAnOrderKeepsLittleMemory`, `TestAListIsExactUntilItSaysThatItIsOvertaken` and `TestAllKeysTogetherCannotFillOneEpoch` fail without the fix. `TestBothVerifiersBoundTheRowsOfAnEpochAlike` meets each bound exactly.
+**Tests.** `TestARowOfAnOrderKeepsLittleMemory`, `TestAListIsExactUntilItSaysThatItIsOvertaken` and `TestGrantedKeysTogetherCannotFillOneEpoch` fail without the fix. `TestBothVerifiersBoundTheRowsOfAnEpochAlike` meets each bound exactly.
+
+## The operator's bound was undone
+
+It refused programs that work under version 5, such as the load of two fault cases. The operator's orders are now in no sum, so they also stop no granted key. Granted keys keep their bounds, and all rows their smaller size. The operator can again take keepers past their memory (`TestKnownIssueTheOperatorsRowsOfAnEpochHaveNoBound`). Lines on disk would mend that, and were not built.
 
 ## What still grows
 

@@ -203,7 +203,7 @@ func (s *state) errVoid(o dated, c *pb.Cutoff) error {
 		cause = "a new keeper joined"
 	case c.GetSubject() == someParamsSubject, strings.HasPrefix(c.GetSubject(), paramPrefix):
 		cause = "another order set one of its settings"
-	case c.GetSubject() == grantedQuotaSubject, c.GetSubject() == operatorsQuotaSubject:
+	case c.GetSubject() == grantedQuotaSubject:
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as all keys together had ordered an epoch's most rows; %s", remedy)
 	case strings.HasPrefix(c.GetSubject(), quotaPrefix):
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the order is void for good, as its key has run out of its quota of rows; %s", remedy)

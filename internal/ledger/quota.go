@@ -17,11 +17,8 @@ func (v *View) Usage() []*pb.Usage { return v.usage }
 // quotaSubject is apart from keySubject, which would also void the operator's revocation of the key.
 func quotaSubject(key []byte) string { return fmt.Sprintf("%s%x", quotaPrefix, key) }
 
-// These are barred once all keys together have ordered as much in the epoch as granted keys may, or as the operator may.
-const (
-	grantedQuotaSubject   = quotaPrefix + "granted"
-	operatorsQuotaSubject = quotaPrefix + "operator"
-)
+// grantedQuotaSubject is barred once all granted keys together have ordered as much in the epoch as they may.
+const grantedQuotaSubject = quotaPrefix + "granted"
 
 // allKeys stands for their sum in epochUses.
 const allKeys = ""
@@ -107,29 +104,23 @@ func (s *state) planKeysQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 
 // sharedQuotaSubjects returns none for an order without transfers or leases, so that nothing keeps out a revocation, hold or freeze.
 func (s *state) sharedQuotaSubjects(grant *pb.Grant, o *pb.Order) []string {
-	switch {
-	case !s.hasRules6() || len(o.GetTransfers())+len(o.GetLeases()) == 0:
+	if !s.hasRules6() || grant == nil || len(o.GetTransfers())+len(o.GetLeases()) == 0 {
 		return nil
-	case grant == nil:
-		return []string{operatorsQuotaSubject}
 	}
 	return []string{grantedQuotaSubject}
 }
 
-// planSharedQuota bounds the rows of all keys together. One granted key leaves room for the others, and all leave some for the operator.
+// planSharedQuota bounds the rows of all granted keys together. One leaves room for the others.
 func (s *state) planSharedQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	subjects := s.sharedQuotaSubjects(grant, o)
 	if len(subjects) == 0 {
 		return noChange, nil
 	}
 	use, oneKeys := s.epochUseAfter(allKeys, o)
-	most := 2 * oneKeys
-	if grant != nil {
-		most -= oneKeys / 2
-	}
+	most := oneKeys + oneKeys/2
 	if use.rows > most {
 		return func(l *Ledger) { l.bar(subjects[0]) }, pb.Refuse(pb.Reason_REASON_LIMIT,
-			"this key may bring the rows that all keys order in this epoch to %d, not to %d; use a later epoch", most, use.rows)
+			"this key may bring the rows that all granted keys order in this epoch to %d, not to %d; use a later epoch", most, use.rows)
 	}
 	return func(l *Ledger) { l.epochUses.add(allKeys, use) }, nil
 }

@@ -68,7 +68,7 @@ func TestAListIsExactUntilItSaysThatItIsOvertaken(t *testing.T) {
 	}
 }
 
-func TestAllKeysTogetherCannotFillOneEpoch(t *testing.T) {
+func TestGrantedKeysTogetherCannotFillOneEpoch(t *testing.T) {
 	t.Parallel()
 	for _, rules := range []uint32{protocol.Version5, protocol.Version6} {
 		n := ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: []uint64{score}})
@@ -90,13 +90,13 @@ func TestAllKeysTogetherCannotFillOneEpoch(t *testing.T) {
 			clerks = append(clerks, inOperatorsName(n, fmt.Sprint("clerk ", i)))
 			grantTo(t, n, clerks[i], protocol.NoLimit, pb.Right_RIGHT_DEBIT, pb.Right_RIGHT_FREEZE)
 		}
-		want := map[uint32][3]int{protocol.Version5: {40, 21, 21}, protocol.Version6: {40, 20, 20}}[rules]
+		want := map[uint32][3]int{protocol.Version5: {40, 21, 21}, protocol.Version6: {40, 20, 21}}[rules]
 		equal(t, "the orders that fit", [3]int{ordersThatFit(clerks[0], 40), ordersThatFit(clerks[1], 21), ordersThatFit(n.Operator, 21)}, want)
 		if rules == protocol.Version5 {
 			continue
 		}
 
-		unlogged := []*pb.Command{orderBy(n, clerks[2], debitsOf(host, 1)), orderBy(n, n.Operator, debitsOf(host, 1))}
+		unlogged := []*pb.Command{orderBy(n, clerks[2], debitsOf(host, 1)), orderBy(n, clerks[1], debitsOf(host, 1))}
 		for _, order := range unlogged {
 			refused := n.Post(order)
 			equal(t, "it is refused with no entry", refused.Err != nil && !refused.NeedsEntry(), true)

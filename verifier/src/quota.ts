@@ -12,10 +12,10 @@ const [EPOCH_ROWS, EPOCH_ROWS_AN_ACCOUNT, EPOCH_ROWS_AN_HOUR] = [400_000, 8, 10_
 const LEAST_LOAD = 4;
 const ALL_KEYS = "";
 
-/** The subject of the bound on all keys together, if an order falls under that. */
+/** The subject of the bound on all granted keys together, if an order falls under that. */
 export function sharedSubject(books: Books, byOperator: boolean, { transfers, leases }: pb.Order): string | undefined {
-  if (books.rules < 6 || transfers.length + leases.length === 0) return undefined;
-  return byOperator ? "quota operator" : "quota granted";
+  if (books.rules < 6 || byOperator || transfers.length + leases.length === 0) return undefined;
+  return "quota granted";
 }
 
 /** A sum of loads once it has an order's, and its bound. */
@@ -52,7 +52,7 @@ export function useQuota(books: Books, key: Uint8Array, byOperator: boolean, ord
   const [own, all] = [loadAfter(books, hex(key), order), loadAfter(books, ALL_KEYS, order)];
   const shared = sharedSubject(books, byOperator, order);
   if (!usage || (!byOperator && books.rules >= 6 && own.rows > own.bound)) return bar(quotaSubject(key));
-  if (shared && all.rows > all.bound * (byOperator ? 2 : 1.5)) return bar(shared);
+  if (shared && all.rows > all.bound * 1.5) return bar(shared);
   if (shared) books.epochUses.set(ALL_KEYS, all);
   if (!byOperator) books.epochUses.set(hex(key), own);
   books.usage = usage;

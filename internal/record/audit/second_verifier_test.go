@@ -61,7 +61,7 @@ func TestBothVerifiersBoundTheRowsOfAnEpochAlike(t *testing.T) {
 		return protocol.Signer{Network: w.Operator.Network, Key: ledgertest.Key(label), For: w.Network.GetOperatorKey()}
 	}
 	clerk, other := signer("clerk"), signer("other")
-	grant := &pb.Grant{Key: other.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_DEBIT}, Limit: protocol.NoLimit}
+	grant := &pb.Grant{Key: other.SigningKey(), Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_DEBIT}, Limit: protocol.NoLimit}
 	must(0, w.Order(&pb.Order{Id: "keys", PaymentsKey: clerk.SigningKey(), Grants: []*pb.Grant{grant}}).Err)
 	give := func(key protocol.Signer, o *pb.Order) error {
 		o.Id, o.Epoch, o.SeenIndex = fmt.Sprint(w.Open().Index()), 1, w.Open().Index()
@@ -80,9 +80,11 @@ func TestBothVerifiersBoundTheRowsOfAnEpochAlike(t *testing.T) {
 		}
 	}
 	fill(clerk, oneKeys)
-	fill(other, oneKeys/2)
-	must(0, give(w.Operator, &pb.Order{Transfers: slices.Repeat([]*pb.Transfer{{Host: host, Credit: 2, Debit: 1}}, 50)}))
-	fill(w.Operator, oneKeys/2-100)
+	twofold := slices.Repeat([]*pb.Transfer{{Host: host, Credit: 2, Debit: 1}}, 50)
+	must(0, give(w.Operator, &pb.Order{Transfers: twofold}))
+	must(0, give(other, &pb.Order{Transfers: twofold}))
+	fill(other, oneKeys/2-100)
+	must(0, give(w.Operator, &pb.Order{Transfers: twofold}))
 	must(0, give(w.Operator, &pb.Order{PaymentsKey: clerk.SigningKey()})) // this ends that key's bar
 	if runSecondVerifier(t, Options{Network: w.Network}, []*file{w.play()}) {
 		t.Error("the second verifier fails an honest epoch")

@@ -96,7 +96,8 @@ export class Market {
     if (kind.case === "goodbye") {
       const pauseUntil = dice.oneIn(2) ? books.epoch + dice.pick([0n, 1n, 47n]) : 0n;
       const move = !pauseUntil && dice.oneIn(2) && { moves: true, to: dice.pick([MAIN, ...CLASSES]) };
-      return { ...kind, value: { ...kind.value, pauseUntil, ...move } };
+      const fundedIn = books.rules >= 6 ? ([...books.funded.values()].at(-1) ?? books.index) : 0n;
+      return { ...kind, value: { ...kind.value, pauseUntil, fundedIn, ...move } };
     }
     if (kind.case !== "order" || !kind.value.params || kind.value.params === books.params) return kind;
     return { ...kind, value: { ...kind.value, params: withMarketSettings(dice, kind.value.params) } };
