@@ -129,6 +129,11 @@ func (n *Node) needsLeader() bool {
 	return !n.quorumLiveBut(func(l *link) bool { return l.id == n.following.leader })
 }
 
+// quorumNeeds reports whether the live keepers are a quorum, but only with some of those given.
+func (n *Node) quorumNeeds(some func(*link) bool) bool {
+	return n.quorumLive() && !n.quorumLiveBut(some)
+}
+
 func (n *Node) quorumLiveBut(leftOut func(*link) bool) bool {
 	return n.quorate(func(l *link) standing {
 		if !n.live(l) || leftOut(l) {

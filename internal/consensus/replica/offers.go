@@ -176,11 +176,17 @@ func (n *Node) tickOffers() {
 
 // anotherLeaderCouldHelp is false if any leader would be as late, for a reason that none can feign.
 func (n *Node) anotherLeaderCouldHelp() bool {
-	installs := func(l *link) bool {
-		return l.installing && l.id != n.leader || l == n.self && n.snapshots.installing > 0
+	return !n.reach.cutOff && !n.awaitsSecondWord() && !n.quorumNeeds(n.takesSnapshot)
+}
+
+// takesSnapshot reports whether a follower is busy with a snapshot, or is owed one. A leader
+// could withhold that, so it counts only under one that could stop the record in any case.
+func (n *Node) takesSnapshot(l *link) bool {
+	if l == n.self {
+		return n.snapshots.installing > 0
 	}
-	awaitsSnapshot := n.quorumLive() && !n.quorumLiveBut(installs)
-	return !n.reach.cutOff && !n.awaitsSecondWord() && !awaitsSnapshot
+	isOwed := l.report.commit.index < n.chain.base
+	return l.id != n.leader && (l.installing || isOwed && n.needsLeader())
 }
 
 // mostHold reports whether an entry has reached most voters, going by their beats. One that lacks a copy may hold less than its head.

@@ -66,15 +66,16 @@ func (n *Node) tickTenure() {
 
 // awaitsSnapshot reports whether too few followers keep up until one has taken a snapshot. A new term would start that again.
 func (n *Node) awaitsSnapshot() bool {
+	wasSentOne := func(l *link) bool { return l.resendTick != 0 }
 	keepingUp, installing := 1, false
 	for _, l := range n.workingVoters() {
-		if l.resendTick != 0 {
+		if wasSentOne(l) {
 			installing = true
 		} else if n.keepsUp(l) {
 			keepingUp++
 		}
 	}
-	return installing && keepingUp < n.majority()
+	return installing && keepingUp < n.majority() || n.quorumNeeds(wasSentOne)
 }
 
 // fruitlessFor reports whether this node leads, and has for that long lacked the time or waited for its entries to commit.

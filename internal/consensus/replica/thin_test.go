@@ -2,7 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
 )
@@ -90,4 +95,76 @@ func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
 	t.Parallel()
 	elections := playThinLinks(t, 2)
 	knownbug.Want(t, elections == 0, "%d elections in a minute, with no fault", elections)
+}
+
+// owingASnapshot returns five keepers, of which some have missed a snapshot of that many bytes.
+func owingASnapshot(t *testing.T, size int, behind, down []uint64) *cluster {
+	c := running(t, 5)
+	c.partition(behind)
+	c.run(5 * time.Second)
+	c.compact(c.commit(1).Index, []byte(strings.Repeat("x", size)+"\n"))
+	c.run(time.Second)
+	c.stop(down...)
+	c.sides = nil
+	return c
+}
+
+// awaitSlowSnapshot has a majority of five need one of some vouched keepers, which are a snapshot of 30 s behind.
+// It returns the elections until a commit, or for two minutes.
+func awaitSlowSnapshot(t *testing.T, behind, down []uint64) (elections uint64, committed bool) {
+	c := owingASnapshot(t, 3<<20, behind, down)
+	links, firstTerm := c.thinLinks(), c.keepers[1].hard.GetTerm()
+	c.start(behind...)
+	for _, id := range behind {
+		must(0, c.keepers[id].Vouch())
+	}
+	c.ids = slices.DeleteFunc(slices.Clone(c.ids), func(id uint64) bool { return slices.Contains(down, id) })
+	for tick := int64(0); tick < 120*ticksASecond && !committed; tick++ {
+		for _, id := range c.ids {
+			if tick%ticksASecond == 0 {
+				_ = c.keepers[id].Propose([]byte(fmt.Sprint("from ", id))) // it fails while there is no leader
+			}
+			links.sendForATick(id)
+		}
+		c.run(TickInterval)
+		committed = c.keepers[2].journal.has("from 2")
+	}
+	c.expectNoAccusation()
+	return c.keepers[1].hard.GetTerm() - firstTerm, committed
+}
+
+func TestALeaderStaysWhileItsSnapshotTravelsToANeededKeeper(t *testing.T) {
+	t.Parallel()
+	if elections, committed := awaitSlowSnapshot(t, []uint64{5}, []uint64{3, 4}); elections > 0 || !committed {
+		t.Errorf("%d elections; committed: %t", elections, committed)
+	}
+}
+
+func TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections(t *testing.T) {
+	t.Parallel()
+	elections, committed := awaitSlowSnapshot(t, []uint64{4, 5}, []uint64{3})
+	knownbug.Want(t, elections == 0 && committed, "%d elections; committed: %t", elections, committed)
+}
+
+func TestOneFaultyLeaderThatWithholdsANeededSnapshotIsRelieved(t *testing.T) {
+	t.Parallel()
+	c := owingASnapshot(t, 1, []uint64{4, 5}, []uint64{3})
+	c.divert = func(m Message) bool {
+		c.keepers[1].tenure.fruitfulTick = c.keepers[1].ticks
+		return m.From == 1 && m.raft.GetType() == pb.MsgSnap
+	}
+	if c.keepProposing(15*time.Second, 2, 4); !c.keepers[2].journal.has("2 makes 0") {
+		t.Error("nothing is committed")
+	}
+}
+
+func TestALeaderWhoseSnapshotCannotReachANeededKeeperResigns(t *testing.T) {
+	t.Parallel()
+	c := owingASnapshot(t, 1, []uint64{5}, []uint64{3, 4})
+	c.divert = func(m Message) bool { return m.From == 1 && m.To == 5 && !m.Urgent() }
+	c.start(5)
+	must(0, c.keepers[5].Vouch())
+	if c.keepProposing(15*time.Second, 2); !c.keepers[2].journal.has("2 makes 0") {
+		t.Error("nothing is committed")
+	}
 }
