@@ -16,6 +16,25 @@
 
 Another model tester left two keepers needing a snapshot beside a hung bucket, and restarted a third. The followers deposed the leader that waited for those two, and each election made them start again. Lateness now does not count while there is no quorum without keepers that say they are taking a snapshot. `TestALeaderStaysWhileNeededKeepersTakeASnapshot` failed before.
 
+## A snapshot on its way did too
+
+A third model tester left four of seven keepers, one of them vouched for, on 1 Mbit/s, and two epochs and 30,000 accounts behind. Nothing was committed in 150 s.
+
+**Cause.** The leader waited for a snapshot only if its receiver had caught up since its start, so it resigned. Followers knew of a snapshot only once it had arrived, so they passed the lead on. Each new term sends it again, and one of an earlier term is dropped.
+
+**Fix, in part.** The leader waits for any keeper that its quorum needs. Followers wait for one whose commits end before their logs begin, but only under a leader that the quorum needs too. Any other could stop the record by withholding the snapshot. `TestALeaderStaysWhileItsSnapshotTravelsToANeededKeeper` failed before, with six elections and no commit.
+
+**Cost.** A bare majority keeps a leader with sound links whose snapshot is never taken, until another keeper returns or that leader stops.
+
+The time to a credit, on real processes and busy cores:
+
+| link | before | after |
+| --- | --- | --- |
+| 2 Mbit/s | 189 s, with a deposal | 86 s, with one resignation |
+| 1 Mbit/s | none in 300 s | none in 150 s, under one leader; none in 300 s and none in 290 s, with resignations |
+
+**What stays.** The snapshot had 3.2 MB and the epochs' files 5 MB. In the run under one leader, its lane got about half of the link, at which rate those take 150 s. It carried 7 MB before the snapshot was taken, probably as the term before the vouch had sent one too. In the other runs, leaders resigned for unsound links or a silent quorum, as below. And if either of two such keepers would do, followers still pass the lead on: `TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections`. Left to try: taking a cosigned snapshot of an earlier term, and fetching its state as a file that resumes.
+
 ## The elections stay
 
 `TestKnownIssueLargeEntriesOnThinLinksCauseElections` shows them. Four copies of such an order take about 17 s, and a leader resigns after 5. Each new term sends them again.

@@ -99,3 +99,5 @@ Other journal files have those that led to a numbered bug.
 - **Backups and stores.** Files over 1 GB; NFS.
 - **Clients.** `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
 - **Hosts.** `AssayWorkFell` for leased newcomers.
+- **Handovers, by reading.** `Finish` ignores deals past the threshold and `store` keeps the first handover, so a liar might pad one past `peer.MaxAnswerBytes`. A liar might strip others' escrows from the copy that `fetchHandover` stores. `ReplaceHandover` destroys before it writes, though power cuts did no harm.
+- **Changes of keepers.** With lying keepers, buckets or offline keys; a backlog over the ration; a resigned leader's late appends on real processes; nine untraced losses of pay in phases of 5 s on overloaded cores.
