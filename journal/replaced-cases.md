@@ -694,7 +694,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 
 | test | verdict | why |
 | --- | --- | --- |
-| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [showed lies there](bug-96g-answers-as-of-one-entry.md). The reader fixed that, so the test that wanted a warning now wants an error. Nobody else has read that change. |
+| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [showed lies there](bug-96g-answers-as-of-one-entry.md). The reader fixed that, so the test that wanted a warning now wants an error. |
 | `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a look-up that changes at every read used to succeed, and now fails. |
 | `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
 | `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
@@ -714,3 +714,22 @@ A model that wrote none of them read each change to an existing test, checker, r
 After 5a833787 the first run of `peaks` reported 38 stale counts of orders, and stale statements. The client now asks the earlier of two keepers again, as of the other's entry. Its observer was shown that attempt without the entry, so the judge held it to all that was confirmed when the attempt began.
 
 The observer now gets the request as it was sent. The rig records such an attempt as beginning with a look-up that was given that entry as the latest. The judge is unchanged, and every answer is still judged.
+
+## A second reading of the changes since 91e94b77
+
+A model that wrote none of them read each change to an existing test, checker or rig. It did not see the record of the failed run of `peaks`.
+
+**The fault check's `entries.go`: the rig was wrong. It is now as strict on keepers, but trusts the client's choice of entry.**
+
+- A keeper that is asked as of an entry must leave out what came later, and the old rig called that stale. The client returns the later keeper's answer, which was read as the latest within the same call. The reader found no way for that to be stale unless both keepers are.
+- Every request for the latest state keeps its own start, so a stale keeper is judged as before. So does one for an entry that nobody was given.
+- The rig remembers entries across all calls and clients, and judges attempts, not what a call returns. A client that took a keeper back, or reused an earlier call's entry, would pass. With the order of the two keepers reversed, in `align` or in `secondedByOne`, `TestOneFaultyKeeperMisstatesNothingThatIsChanging` fails. Reuse was not tried. Left to do: record what each look-up returns, with the call's own start.
+
+| test | verdict | why |
+| --- | --- | --- |
+| `TestALookUpThatChangesAtEveryReadNeedsTwoKeepersOfVersion6` (f1496f72) | Stricter on truth, and looser on service, as the design has changed. | With the same mocks, it wants an error where the old test wanted an answer with a warning. It also checks a wary client's answer. |
+| `TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie` (f1496f72) | As strict, in effect. | It has the same liar, and 40 tries in place of 200. About three in ten showed the lie. |
+| `TestAKeptTokenEndsWithItsNetwork` | As strict, for a changed rule. | It wants exit 1 in place of 2, as the changelog says, and the same text. |
+| `TestEveryKindOfOrderCountsOnceOrNever` | Stricter. | It has two more kinds, and the others keep their seeds. Only the kind that has `--force` gives it to `draft send`. Its network under rules 5 also waits until no risk is listed. |
+
+The other changes only add tests. The reader found no fault in the product code of f1496f72. It deletes a fallback, and the look-up still ends with the client's patience.
