@@ -26,7 +26,7 @@ Every tester was a model that had written none of the code, and showed its finds
 | the next fixes of hosts and relays | All keepers, relays and the operator's key replaced; three lies; seven epochs with hooks | Two, both fixed. One was a regression. |
 | the next fixes of consensus | 45 changes with 81 power cuts, and 89 faults under load. It read the escrows, and found no flaw. | Five. Four were regressions, and are fixed. In the fifth, a needed keeper that catches up over a thin link stalls the record. |
 | the fixes of raises, polls and hedges | 71 epochs with outages, freezes or a liar, and 102 replays | One regression, which is fixed. |
-| the repair of those four regressions | | A fork that 42241152 does not have. It takes a liar, a partition and two changes of keepers. |
+| the repair of those four regressions | Their four cases, and four more stories with mixed releases. It found no fork without a liar. | Two. One is a fork that 42241152 does not have, which takes a liar, a partition and two changes of keepers. In the other, two sound keepers of three elect nobody after a missed replacement. |
 
 The fixes of the last six testers' finds have mostly had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
 
