@@ -717,12 +717,12 @@ The observer now gets the request as it was sent. The rig records such an attemp
 
 ## A second reading of the changes since 91e94b77
 
-A model that wrote none of them read each change to an existing test, checker or rig. It did not see the record of the failed run of `peaks`.
+A model that wrote none of them read each change to an existing test, checker or rig, up to b5a31e7c. It did not see the record of the failed run of `peaks`.
 
 **The fault check's `entries.go`: the rig was wrong. It is now as strict on keepers, but trusts the client's choice of entry.**
 
 - A keeper that is asked as of an entry must leave out what came later, and the old rig called that stale. The client returns the later keeper's answer, which was read as the latest within the same call. The reader found no way for that to be stale unless both keepers are.
-- Every request for the latest state keeps its own start, so a stale keeper is judged as before. So does one for an entry that nobody was given.
+- Every request for the latest state keeps its own start, so a stale keeper is judged as before. So does one for an entry that nobody was given. One run of `catch stale-reads` broke P7, `orders` and five more promises, as it should.
 - The rig remembers entries across all calls and clients, and judges attempts, not what a call returns. A client that took a keeper back, or reused an earlier call's entry, would pass. With the order of the two keepers reversed, in `align` or in `secondedByOne`, `TestOneFaultyKeeperMisstatesNothingThatIsChanging` fails. Reuse was not tried. Left to do: record what each look-up returns, with the call's own start.
 
 | test | verdict | why |
@@ -731,5 +731,8 @@ A model that wrote none of them read each change to an existing test, checker or
 | `TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie` (f1496f72) | As strict, in effect. | It has the same liar, and 40 tries in place of 200. About three in ten showed the lie. |
 | `TestAKeptTokenEndsWithItsNetwork` | As strict, for a changed rule. | It wants exit 1 in place of 2, as the changelog says, and the same text. |
 | `TestEveryKindOfOrderCountsOnceOrNever` | Stricter. | It has two more kinds, and the others keep their seeds. Only the kind that has `--force` gives it to `draft send`. Its network under rules 5 also waits until no risk is listed. |
+| `TestGrantedKeysTogetherCannotFillOneEpoch`, `TestBothVerifiersBoundTheRowsOfAnEpochAlike` | Looser, as the rule has changed. | The operator's own rows have no bound again. Granted keys have the same bounds and checks. |
+| `TestLeaveNowSaysTheGoodbyeOfAHostAtWork` | As strict, for a changed design. | It wants the new advice, and the same goodbye on the record. |
+| The verifier's invented markets | As strict, but they play another input. | Under rules 6 their goodbyes all name an allowance's entry. |
 
 The other changes only add tests. The reader found no fault in the product code of f1496f72. It deletes a fallback, and the look-up still ends with the client's patience.
