@@ -26,3 +26,17 @@ The same rule mends two more cases, which the new tests found:
 **What stays.** Once promoted, a successor can do what any faulty voter can. Not tried: a liar might keep a removal that was never logged, while the others make a different change that its victim misses too.
 
 **Tests.** `TestAKeeperThatMissedARemovalFollowsTheLeaderThatItElects`, `TestOneFaultyKeeperGainsNoQuorumByARosterThatWasNeverLogged`, `TestKeepersThatMissedAReplacementFollowTheSuccessor`, `TestOneFaultyLeaderGainsNoQuorumByASuccessorThatHasNoVote`, `TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects`. `TestOneFaultySuccessorForksNoKeeperThatIsCutOff` and `TestASuccessorThatMissedItsOwnPromotionCountsInABareMajority` fail under the earlier counting, and `TestARestartedSuccessorStillShowsThatItVotes` without the file.
+
+## Open: a superseded roster forks the record
+
+**Found by** a model tester, on real keepers, in 2 of 2 runs. 42241152 passes, so this fix caused it.
+
+**How it showed.** Keepers 5 and 6 of six were cut off, 4 was removed, and 6 replaced. Keeper 1 was then vouched for on a copy of its disk from between the changes. It confirmed a credit with 5 and 6, as did the other three, and two confirmed credits were lost.
+
+**Cause.** `isLaterQuorum` allows for a roster that never came into force, but not for one that is superseded. Keepers 1, 5 and 6 are a majority of that.
+
+**Tried.** Without `isLaterQuorum`, sound majorities stop: `TestAKeeperThatMissedARemovalNeedsNoAttestationsOfEarlierReleases` and `TestKeepersThatLeftLongAgoStopNoBareMajority` fail. By reasoning, keepers 5 and 6 see the same as if 2 and 3 had died after the removal, and must then serve.
+
+**Left to try.** End a replacement only once so many keepers hold it that the rest and one liar are no majority of the roster before it. Or undo this fix, which trades the fork for a stop. Test whether `isAttestedQuorum` lets the same liar through, and whether five keepers fork with no removal at all.
+
+**Test.** None yet: two tries in virtual time did not fork.
