@@ -39,4 +39,6 @@ The same rule mends two more cases, which the new tests found:
 
 **Left to try.** End a replacement only once so many keepers hold it that the rest and one liar are no majority of the roster before it. Or undo this fix, which trades the fork for a stop. Test whether `isAttestedQuorum` lets the same liar through, and whether five keepers fork with no removal at all.
 
-**Test.** None yet: two tries in virtual time did not fork.
+**Why the fix stays.** The stop took only ordinary faults. The fork takes a keeper that lies about its log, and such a keeper could have a committed entry replaced at 42241152 too.
+
+**Test.** `TestKnownIssueALiarForksKeepersThatMissedAReplacement`. With the guard `missed-change` taken out, it does not fork.

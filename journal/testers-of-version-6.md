@@ -32,17 +32,20 @@ The fixes of the last six testers' finds have mostly had no new tester. Two more
 
 ## Cost
 
-`bench/one-machine/play.py`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s. Memory and availability were not measured.
+`assay run --report`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s. Availability was not measured.
 
-| | 42241152 | f3bae382 |
+| | 42241152 | ec9662cb |
 | --- | --- | --- |
-| `kestrel.toml`, final p99, s | 0.46, 0.34, 0.34 | 0.38, 0.35, 0.45 |
-| its keepers' ms a host | 1.67, 1.29, 1.23 | 1.46, 1.31, 1.68 |
-| `module-checks.toml`, final p99, s | 5.29, 4.72, 5.14 | 4.88, 4.95, 5.04 |
-| its keepers' ms a host | 45.8, 42.0, 44.5 | 44.7, 44.9, 43.0 |
-| its samples run by keepers | 2,175, 2,287, 2,264 | 2,264, 2,158, 2,414 |
+| `kestrel.toml`, final p99, s | 0.39, 0.33, 0.51 | 0.40, 0.38, 0.38 |
+| its keepers' ms a host | 1.46, 1.20, 1.53 | 1.40, 1.45, 1.40 |
+| its largest keeper, MB | 405, 421, 403 | 488, 483, 485 |
+| its largest process of hosts, MB | 164, 164, 167 | 179, 170, 181 |
+| `module-checks.toml`, final p99, s | 5.44, 5.20, 6.62 | 5.31, 4.95, 5.15 |
+| its keepers' ms a host | 43.6, 42.0, 82.6 | 47.0, 42.0, 44.7 |
+| its samples run by keepers | 2,835, 2,141, 18,443 | 2,288, 1,956, 2,034 |
+| its largest keeper, MB | 308, 210, 211 | 212, 217, 213 |
 
-All the ranges overlap. At de10107a keepers had run 2,635 to 5,564 of the module's samples, at 49 to 60 ms a host. That has gone, and was never traced.
+No run lost pay. The third at 42241152 was short of processor time. Times overlap, and a keeper of `kestrel.toml` takes a fifth more memory. At de10107a keepers had run 2,635 to 5,564 of the module's samples, at 49 to 60 ms a host. That has gone, and was never traced.
 
 Look-ups are not in those figures. The Go client now makes each at two keepers, and one can take 0.6 s on a busy record, where it took 0.02.
 

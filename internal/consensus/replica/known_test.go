@@ -59,3 +59,45 @@ func TestKnownIssueALeaderThatHidesAPromotionFromEarlierReleasesForks(t *testing
 	}
 	knownbug.Want(t, !c.forksAfterAHiddenPromotion(false), "keeper 2 has committed what the majority never saw")
 }
+
+// Keepers 5 and 6 get just the messages that they would if 2 and 3 had died after the removal. See journal/bug-90b-a-missed-removal.md.
+func TestKnownIssueALiarForksKeepersThatMissedAReplacement(t *testing.T) {
+	c := running(t, 6)
+	c.halts = map[uint64]error{}
+	c.partition([]uint64{5, 6})
+	c.changeTo([]uint64{1, 2, 3, 5, 6})
+	c.stop(4)
+	c.commit(1)
+	c.propose(1, "after the removal")
+	c.run(time.Second)
+	c.backUp(1)
+	attestations := slices.Clone(c.keepers[1].stored)
+
+	c.ids, c.keepers[7] = idsUpTo(7), &member{}
+	c.wipe(7)
+	c.partition([]uint64{5, 6})
+	c.changeTo([]uint64{1, 2, 3, 5, 7})
+	c.propose(1, "x")
+	if !c.keepers[1].journal.has("x") {
+		t.Fatal("nothing was committed")
+	}
+
+	c.partition([]uint64{1, 5, 6})
+	c.stop(1)
+	c.commit(2)
+	clear(c.committed) // or a fork would end the test
+	clear(c.leaders)
+	c.stop(2, 3, 7)
+	c.ids, c.keepers[1].stored = []uint64{1, 2, 3, 5, 6}, attestations
+	c.roster.order(Members{Voters: c.ids}) // the roster in force on the old disk
+	c.rollBack(1)
+	c.run(4 * time.Second)
+	must(0, c.keepers[1].Vouch())
+	c.showRoster(c.ids, 1, 5, 6)
+	c.run(20 * time.Second)
+	if c.leads(1) {
+		c.propose(1, "forged")
+	}
+	c.run(time.Second)
+	knownbug.Want(t, !c.keepers[5].journal.has("forged"), "keeper 5 has committed what the majority never saw")
+}
