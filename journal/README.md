@@ -451,7 +451,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 90e | [A refill waited for a hung disk at every file](bug-90e-a-hung-disk-was-asked-again.md) |
 | 90f | [A keeper that missed two replacements knew nobody](bug-90f-two-missed-replacements.md) |
 | 90g | [A removed keeper that still ran stopped a bare majority](bug-90g-a-removed-keeper-stopped-a-majority.md) |
-| 90h | [Two sound keepers of three elect nobody after a missed replacement](bug-90h-no-election-after-a-missed-replacement.md) |
+| 90h | [Two sound keepers of three elected nobody after a missed replacement](bug-90h-no-election-after-a-missed-replacement.md) |
 | 96a | [A faulty leader made look-ups stale](bug-96a-stale-look-ups.md) |
 | 96b | [What one faulty keeper can still do](bug-96b-what-one-liar-can-still-do.md) |
 | 96c | [A leader that feigned slowness held posts](bug-96c-a-slow-leader-is-relieved.md) |

@@ -29,16 +29,33 @@ The same rule mends two more cases, which the new tests found:
 
 ## Open: a superseded roster forks the record
 
-**Found by** a model tester, on real keepers, in 2 of 2 runs. 42241152 passes, so this fix caused it.
+**Found by** a model tester, on real keepers, in 2 of 2 runs. 42241152 passes, so this fix opened that case.
 
 **How it showed.** Keepers 5 and 6 of six were cut off, 4 was removed, and 6 replaced. Keeper 1 was then vouched for on a copy of its disk from between the changes. It confirmed a credit with 5 and 6, as did the other three, and two confirmed credits were lost.
 
 **Cause.** `isLaterQuorum` allows for a roster that never came into force, but not for one that is superseded. Keepers 1, 5 and 6 are a majority of that.
 
-**Tried.** Without `isLaterQuorum`, sound majorities stop: `TestAKeeperThatMissedARemovalNeedsNoAttestationsOfEarlierReleases` and `TestKeepersThatLeftLongAgoStopNoBareMajority` fail. By reasoning, keepers 5 and 6 see the same as if 2 and 3 had died after the removal, and must then serve.
+**It is [the lie about a log](bug-96b-what-one-liar-can-still-do.md) that five keepers cannot bear.** Neither change of keepers is needed. In virtual time, two cut-off keepers and the liar lost a committed entry as follows, alike with and without the replacement:
 
-**Left to try.** End a replacement only once so many keepers hold it that the rest and one liar are no majority of the roster before it. Or undo this fix, which trades the fork for a stop. Test whether `isAttestedQuorum` lets the same liar through, and whether five keepers fork with no removal at all.
+| the two keepers | as it is | without `isLaterQuorum` | also without `isAttestedQuorum` |
+| --- | --- | --- | --- |
+| missed the removal | lost | lost, if the liar shows attestations | kept |
+| saw the removal | lost | not played | lost |
+| are of five from the start | lost | not played | lost |
 
-**Why the fix stays.** The stop took only ordinary faults. The fork takes a keeper that lies about its log, and such a keeper could have a committed entry replaced at 42241152 too.
+Five real keepers of 42241152, with no change at all, also lost a confirmed credit to a vouch for an old disk, in 2 of 2 runs. With the true disk they kept it. So that release passed the tester's case only because its keepers 5 and 6 refused every leader, which was this bug.
 
-**Test.** `TestKnownIssueALiarForksKeepersThatMissedAReplacement`. With the guard `missed-change` taken out, it does not fork.
+**Tried,** each built and then undone:
+
+| attempt | the loss | sound keepers |
+| --- | --- | --- |
+| End a replacement only once those that lack it and one liar are no majority of the roster before. | Stays for all that is committed meanwhile. | No replacement ends with one of three, two of five or three of seven dead. |
+| The same, but the leaver is taken to be dead. | Stays, in the tester's case too. | Seven tests fail, as their replacements do not end while another keeper is cut off. |
+| Hold a removal back while the absent and one liar would be a majority after it. | Stays, if the cut comes just before the removal, or after it. | Two tests fail, as their removals do not end. |
+| Count only by the voters that a keeper knows. | Goes for keepers that missed the removal, and for no others. | Eight tests fail, as a sound majority stops. |
+
+**No guard at keepers 5 and 6 can help.** `TestKeepersThatMissedARemovalServeWhenTwoOthersDie` plays two runs. In one, keepers 2 and 3 die after the removal, and a sound keeper 1 restarts. In the other, keeper 6 is replaced and keeper 1 lies. Keepers 5 and 6 are sent the same bytes in both, and must serve in the first. Nor can keepers 2 and 3 hold back: they see two dead keepers of five. Only quorums of four would prevent the loss, and would stop the record with two down.
+
+**Why the fix stays.** The stop took only ordinary faults. Undoing the fix would protect only keepers that are cut off before a removal, and none that are cut off a second later.
+
+**Tests.** `TestKnownIssueALiarForksKeepersThatMissedAReplacement` shows the fork. `TestAKeeperOfADeadMinorityIsReplaced` plays what the first attempt broke.

@@ -33,7 +33,7 @@ func (n *Node) lacksAttestation(of *link) bool {
 
 // attest signs this node's voters for some keepers.
 func (n *Node) attest(to ...*link) {
-	voters, index := n.sortedVoters(), max(n.attestedIndex, n.members[len(n.members)-1].index)
+	voters, index := n.sortedVoters(), max(n.attestedIndex, n.lastChange())
 	for _, l := range to {
 		if l.report.tellsExtent && len(voters) > 0 {
 			own := n.sign(topicVoters, leadership{}, index, votersHash(voters))
@@ -59,8 +59,11 @@ func (n *Node) showAttestations(to *link, b beat) {
 	if b.lacksAttestation {
 		n.attest(to)
 	}
+	// There may be no leader until a keeper that has missed a change can count the newcomer.
+	missedChange := b.report.commit.index < n.lastChange()
+	shows := n.role == raft.StateLeader || n.leader == raft.None && missedChange
 	for _, a := range n.attestations {
-		if n.role == raft.StateLeader && b.report.tellsExtent && a.index > b.report.commit.index && a.keeper != to.id {
+		if shows && b.report.tellsExtent && a.index > b.report.commit.index && a.keeper != to.id {
 			n.send(to.id, Message{kind: kindAttestation, attestation: a})
 		}
 	}

@@ -158,6 +158,10 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 		c.keepers[id] = &member{}
 		c.wipe(id)
 	}
+	rosters := map[uint64]Members{}
+	for _, k := range c.keepers {
+		k.rosters = rosters
+	}
 	voters, joining := idsUpTo(5), c.ids[5:]
 	filled := c.roster.order(Members{voters, joining})
 	c.until("the successors to join", func() bool { return must(c.keepers[1].ChangeMembers(filled)) })
@@ -180,4 +184,9 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 	c.showRoster(voters, 5)
 	c.sides = nil
 	c.commit(5)
+	c.run(time.Second)
+	c.commit(5)
+	if members := c.keepers[5].Status().Members; !slices.Equal(members, voters) {
+		t.Errorf("keeper 5 counts %v as voters", members)
+	}
 }

@@ -39,20 +39,32 @@ func (n *Node) expectsChanges() bool {
 	return len(n.roster) > 0 && !slices.Equal(n.roster, n.sortedVoters()) || n.cfg.LaterVoters != nil && n.cfg.LaterVoters() != nil
 }
 
-// commitEarlierChange lets a keeper stand that lost its leader just as it caught up, and so may have the only log that can win.
-// It takes two keepers' word. A leader has given its own by sending the later change.
-func (n *Node) commitEarlierChange() {
+// commitChanges lets a keeper stand that lost its leader just as it caught up, and so may have the only log that can win.
+func (n *Node) commitChanges() {
 	last, _ := n.chain.at(n.chain.last())
+	for _, index := range []uint64{last.changeBefore, last.lastChange} {
+		if index > n.hard.GetCommit() && n.isCalledCommitted(index) {
+			// Raft takes a commit only from a leader.
+			n.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(phantom)), Term: n.hard.Term, Commit: &index})
+			n.forgetLeader()
+		}
+	}
+}
+
+// isCalledCommitted reports whether two keepers say that a change in this log is committed. A leader says so by sending the next.
+// One will do if it makes a quorum with this keeper: a liar could then as well be elected by it, and commit the change as its leader.
+// See journal/bug-90h-no-election-after-a-missed-replacement.md.
+func (n *Node) isCalledCommitted(index uint64) bool {
 	matched, _ := n.chain.at(n.following.matched)
-	index, words := last.changeBefore, 0
+	words := 0
 	for _, l := range n.links {
-		if l.history.shared >= index || l.id == n.following.leader && matched.changeBefore == index {
+		hasCommitted := l.history.shared >= index
+		if hasCommitted && n.isQuorum(l.id, func(id uint64) bool { return id == l.id || id == n.cfg.ID }) {
+			return true
+		}
+		if hasCommitted || l.id == n.following.leader && matched.changeBefore == index {
 			words++
 		}
 	}
-	if index > n.hard.GetCommit() && words >= 2 {
-		// Raft takes a commit only from a leader.
-		n.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(phantom)), Term: n.hard.Term, Commit: &index})
-		n.forgetLeader()
-	}
+	return words >= 2
 }

@@ -50,6 +50,8 @@ type member struct {
 	out      Output // the latest
 	// stored has its attestations.
 	stored []byte
+	// rosters, if set, is shared by all keepers, and has the roster under which each entry was first applied. Otherwise they replay under the latest.
+	rosters map[uint64]Members
 
 	// applyMs, if set, says how long an entry takes to apply. The first of unapplied has taken busyMs so far.
 	applyMs   func(Entry) int64
@@ -204,6 +206,11 @@ func (k *member) apply() (applied bool) {
 			break
 		}
 		must(0, b.Run(k.journal))
+		if first, known := k.rosters[b.lastIndex()]; known {
+			*b.wanted = first
+		} else if k.rosters != nil {
+			k.rosters[b.lastIndex()] = *b.wanted
+		}
 		k.Applied(b)
 		k.busyMs, applied = 0, true
 	}

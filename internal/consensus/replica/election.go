@@ -96,11 +96,9 @@ func (n *Node) tickElection() {
 		e.suspect = n.leader
 		n.forgetLeader()
 	}
-	if n.leader == raft.None {
-		n.commitEarlierChange()
-	}
 	if !n.mayCampaign() {
 		if n.leader == raft.None {
+			n.commitChanges()
 			e.idle = min(e.idle, electionTicks-hurryTicks)
 		}
 		return

@@ -60,7 +60,7 @@ func TestKnownIssueALeaderThatHidesAPromotionFromEarlierReleasesForks(t *testing
 	knownbug.Want(t, !c.forksAfterAHiddenPromotion(false), "keeper 2 has committed what the majority never saw")
 }
 
-// Keepers 5 and 6 get just the messages that they would if 2 and 3 had died after the removal. See journal/bug-90b-a-missed-removal.md.
+// TestKeepersThatMissedARemovalServeWhenTwoOthersDie shows why keepers 5 and 6 cannot refuse. See journal/bug-90b-a-missed-removal.md.
 func TestKnownIssueALiarForksKeepersThatMissedAReplacement(t *testing.T) {
 	c := running(t, 6)
 	c.halts = map[uint64]error{}

@@ -42,6 +42,9 @@ func checkMembers(ids []uint64) error {
 func (n *Node) voters() []uint64   { return n.members[len(n.members)-1].conf.GetVoters() }
 func (n *Node) learners() []uint64 { return n.members[len(n.members)-1].conf.GetLearners() }
 
+// lastChange is the index of the last change of members that is applied, or of a later snapshot.
+func (n *Node) lastChange() uint64 { return n.members[len(n.members)-1].index }
+
 func (n *Node) isVoter(id uint64) bool { return slices.Contains(n.voters(), id) }
 
 func (n *Node) isMember(id uint64) bool {
@@ -189,7 +192,7 @@ func (n *Node) steer(wanted Members) {
 
 // lastChangeIsKnown reports whether most voters have committed the last change. The rest take the next only on the word of one of them.
 func (n *Node) lastChangeIsKnown() bool {
-	last := n.members[len(n.members)-1].index
+	last := n.lastChange()
 	return most(n.voters(), func(id uint64) bool { return id == n.cfg.ID || n.link(id).report.commit.index >= last })
 }
 
