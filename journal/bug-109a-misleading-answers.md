@@ -16,4 +16,4 @@ Model testers found these on real processes.
 | Over 100 lines of one epoch could not be proven. | No flag chose among them. `--skip` does. | `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` |
 | A sound granted key was told that it had been replaced. | That was added to every `WRONG_KEY`. It is left out for a key with a grant. | `TestADepositKeyCreditsUpToItsLimitAndDoesNothingElse` |
 
-**`--skip` at an epoch's end.** A model tester found that `--skip N --proof` exited with 2 if the next 100 lines were of two epochs, since it counted only lines. The proof now ends with its epoch, and the command names the next `--skip`. Test: `TestAStatementAddsUpAndItsAmountsAreProvenOffline`.
+**`--skip` at an epoch's end.** A model tester found that `--skip N --proof` exited with 2 if the next 100 lines were of two epochs, since it counted only lines. The first fix was [worse, and is undone](bug-new-paged-proofs-missed-lines.md).

@@ -36,7 +36,7 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	span := spanFlags(cmd)
 	epoch := flags.Uint64("epoch", 0, "list only this `epoch`")
 	order := flags.String("order", "", "list only the lines of the order with this `ID`")
-	skip := flags.Uint("skip", 0, "leave out the first `N` lines; with it, a proof has as many of the rest as fit")
+	skip := flags.Uint("skip", 0, fmt.Sprintf("leave out the first `N` lines; with it, a proof has the next %d", proof.MaxLines))
 	cmd.MarkFlagsMutuallyExclusive("json", "csv", "proof")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
@@ -52,11 +52,8 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 			var seen uint
 			lines = keepLines(lines, func(*pb.Line) bool {
 				seen++
-				return seen > *skip
+				return seen > *skip && (!*asProof || seen-*skip <= proof.MaxLines)
 			})
-			if *asProof {
-				lines = linesOfOneProof(lines, func(fit uint) { cmd.PrintErrf("More lines follow: prove them with --skip %d.\n", *skip+fit) })
-			}
 		}
 		write := printStatement
 		switch {
@@ -79,25 +76,6 @@ func keepLines(lines results.Statement, keeps func(*pb.Line) bool) results.State
 			if (err != nil || keeps(line)) && !yield(line, err) {
 				return
 			}
-		}
-	}
-}
-
-// linesOfOneProof ends a statement where a proof must end. If that leaves lines out, it tells cut how many fit.
-func linesOfOneProof(lines results.Statement, cut func(fit uint)) results.Statement {
-	return func(yield func(*pb.Line, error) bool) {
-		var fit uint
-		var epoch uint64
-		for line, err := range lines {
-			epoch = cmp.Or(epoch, line.GetEpoch())
-			if err == nil && (fit == proof.MaxLines || line.GetEpoch() != epoch) {
-				cut(fit)
-				return
-			}
-			if !yield(line, err) {
-				return
-			}
-			fit++
 		}
 	}
 }
@@ -139,8 +117,11 @@ func proveLines(ctx context.Context, c *client.Client, lines results.Statement) 
 		switch {
 		case err != nil:
 			return nil, err
-		case request.GetEpoch() != 0 && request.GetEpoch() != line.GetEpoch(), len(request.GetLines()) == proof.MaxLines:
-			return nil, fmt.Errorf("a proof holds up to %d lines of one epoch; choose them with --epoch, --order or --skip", proof.MaxLines)
+		case request.GetEpoch() != 0 && request.GetEpoch() != line.GetEpoch():
+			return nil, fmt.Errorf("a proof holds lines of one epoch, and these are of %d and %d: prove each epoch in turn, with --epoch",
+				request.GetEpoch(), line.GetEpoch())
+		case len(request.GetLines()) == proof.MaxLines:
+			return nil, fmt.Errorf("a proof holds up to %d lines of one epoch: give --epoch, with --skip 0, --skip %[1]d and so on", proof.MaxLines)
 		}
 		request.Epoch, request.Host, request.Lines = line.GetEpoch(), line.GetHost(), append(request.Lines, line.GetIndex())
 	}

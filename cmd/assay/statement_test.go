@@ -42,7 +42,9 @@ func TestAStatementAddsUpAndItsAmountsAreProvenOffline(t *testing.T) {
 		t.Errorf("the lines are %s, and come to %d; the account is %v", got, sum, found)
 	}
 	expectOn(t, c, statementCommand(), 0, "+2560", "host-0")
-	expectOn(t, c, statementCommand(), 0, "2560", "host-0", "--skip", "1", "--proof")
+	// A proof that ended with epoch 1 would have a reader who pages miss the debit.
+	expectOn(t, c, statementCommand(), exitBadInput, "of 1 and 2: prove each epoch in turn, with --epoch", "host-0", "--skip", "0", "--proof")
+	expectOn(t, c, statementCommand(), 0, "2560", "host-0", "--epoch", "1", "--skip", "1", "--proof")
 	expectOn(t, c, statementCommand(), 0, "777", "host-0", "--skip", "3", "--proof")
 	expectOn(t, c, statementCommand(), 0, ",'@payout 7,", "host-0", "--csv", "--from", "2")
 	expectOn(t, c, statementCommand(), 0, "no such line", "host-0", "--order", "other")
