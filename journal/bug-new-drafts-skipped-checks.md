@@ -16,4 +16,6 @@
 
 Slips and readiness were judged only when the draft was written. On real processes, a drafted debit met a withdrawal that was asked for in between, with no warning. `send` now judges a credit, debit or activation again, unless it is carried out or its key is at hand. It exits with 1, since the signed order stays valid. `TestADraftThatHasBecomeASlipNeedsForce` and `TestADraftedActivationNeedsForceOnceAKeeperIsDown` fail without that.
 
-A draft does not say that it was forced, so `draft send` needs `--force` again. The forecast of `params`, and whether a retired class has hosts, are still judged only at drafting.
+A draft does not say that it was forced, so `draft send` needs `--force` again.
+
+The forecast of `params` and `class set`, and whether a retired class has hosts, were at first still judged only at drafting. Those checks lived in the commands. They are now the operator's, and `send` repeats them, at the cost of one more list of accounts. `TestDraftedSettingsNeedForceOnceTheyLockHostsOut` and `TestADraftedRetirementIsJudgedAsItIsSent` fail without that.

@@ -125,15 +125,12 @@ func classRetireCommand(f *operating) *cobra.Command {
 	cmd := &cobra.Command{Use: "retire NAME", Short: "End a class with the open epoch, which frees its hosts' bonds", Args: cobra.ExactArgs(1)}
 	force := cmd.Flags().Bool("force", false, "retire a class that has hosts")
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
-		o.Class = args[0]
+		o.Class, o.Cautious = args[0], !*force
 		now, err := o.Client.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
 		if err := cmp.Or(protocol.CheckClassName(o.Class), err); err != nil {
 			return err
 		}
 		retired := protocol.FindClass(now.GetNextClasses(), o.Class) == nil
-		if hosts := protocol.Validators(now.GetEpoch(), o.Class); hosts > 0 && !retired && !*force {
-			return fmt.Errorf("the %d hosts of class %s would lose their weight; add --force if you mean it", hosts, o.Class)
-		}
 		// A repeat is sent too, since only its answer shows that the backup has the first.
 		if err := o.RetireClass(cmd.Context()); err != nil {
 			return err

@@ -124,7 +124,7 @@ func sendDraftCommand(network *networkFile) *cobra.Command {
 	cmd := &cobra.Command{Use: "send FILE...", Short: "Send a signed order, from one file or from each signer's copy", Args: cobra.MinimumNArgs(1)}
 	var debitKeepers uint8
 	debitKeepersFlag(cmd, &debitKeepers)
-	force := cmd.Flags().Bool("force", false, "send a credit, debit or activation whose own command would now need --force")
+	force := cmd.Flags().Bool("force", false, "send an order whose own command would now need --force")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return network.sendDraft(cmd, args, debitKeepers, *force)
 	}

@@ -3,6 +3,8 @@ package main
 import (
 	"sync"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 )
 
 func TestASentDraftEndsAsItsCommandDoes(t *testing.T) {
@@ -46,4 +48,33 @@ func TestADraftedActivationNeedsForceOnceAKeeperIsDown(t *testing.T) {
 	s.changesNothing("the draft", func() { expectOn(t, s.c, cmd, exitBadAnswer, "does not answer", args...) })
 	s.do(send + " --force; " + send)
 	s.do("draft send " + s.draftOf("upgrade cancel"))
+}
+
+func TestDraftedSettingsNeedForceOnceTheyLockHostsOut(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	send := "draft send " + s.draftOf("params --bond-per-unit 100000")
+	s.do("debit --id x host-0 999999000000 --deposit")
+	cmd, args := s.parse(send)
+	s.changesNothing("the draft", func() { expectOn(t, s.c, cmd, exitBadAnswer, "locks out 25.0% of the weight", args...) })
+	s.do(send + " --force; " + send)
+	s.do("draft send " + s.draftOf("class add gpu"))
+	s.do("draft send " + s.draftOf("class set gpu --max-claims 5000"))
+	s.do("draft send " + s.draftOf("class set gpu --puzzle MODULE --cost 1 --min-score 256 --force") + " --force")
+}
+
+func TestADraftedRetirementIsJudgedAsItIsSent(t *testing.T) {
+	t.Parallel()
+	founding := keepertest.New(t, keepertest.Options{})
+	expectOn(t, founding, classCommand(), 0, "", "add", "gpu")
+	founding.Play()
+	books := backupOf(t, founding)
+	books.Accounts[0].Class = "gpu"
+	s := shopOn(t, keepertest.New(t, keepertest.Options{From: books}), new(sync.Map))
+	send := "draft send " + s.draftOf("class retire gpu --force")
+	for line, code := range map[string]int{send: exitBadAnswer, "class retire gpu": exitBadInput} {
+		cmd, args := s.parse(line)
+		s.changesNothing(line, func() { expectOn(t, s.c, cmd, code, "would lose their weight", args...) })
+	}
+	s.do(send + " --force; " + send + "; class retire gpu")
 }

@@ -13,7 +13,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // shownLockouts is how many of the hosts that a change locks out are listed.
@@ -120,33 +119,10 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 			return nil, err
 		}
 	}
-	if err := f.review(cmd, o, p, module); err != nil || o.Class != protocol.MainClass {
-		return module, err
-	}
-	return module, f.reviewClasses(cmd, o, p)
+	return module, o.ReviewClasses(cmd.Context(), p, module, func(review *operator.Review) error { return f.judge(cmd, review) })
 }
 
-// reviewClasses does for each other class what review does, if the main class's settings change the timetable that all share.
-func (f *paramsFlags) reviewClasses(cmd *cobra.Command, o operator.Operator, main *pb.Params) error {
-	now, err := o.ClassSettings(cmd.Context())
-	for _, class := range now.GetNextClasses() {
-		p := protocol.WithTimetable(class.GetParams(), main)
-		if proto.Equal(p, class.GetParams()) {
-			continue
-		}
-		o.Class = class.GetName()
-		if err := f.review(cmd, o, p, nil); err != nil {
-			return fmt.Errorf("in class %s: %w", o.Class, err)
-		}
-	}
-	return err
-}
-
-func (f *paramsFlags) review(cmd *cobra.Command, o operator.Operator, p *pb.Params, module []byte) error {
-	review, err := o.Review(cmd.Context(), p, module)
-	if err != nil {
-		return err
-	}
+func (f *paramsFlags) judge(cmd *cobra.Command, review *operator.Review) error {
 	if review.Guessed > 0 {
 		cmd.PrintErrf("%d of %d hosts have no recent score, so their weights stand in for one.\n", review.Guessed, review.Hosts)
 	}

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +16,7 @@ func (o Operator) AddClass(ctx context.Context, p *pb.Params, module []byte) err
 	return o.orderOnClass(ctx, &pb.Order{Params: p, Module: module})
 }
 
-// RetireClass ends the operator's Class with the open epoch.
+// RetireClass ends the operator's Class with the open epoch. If the operator is Cautious, the class must have no hosts.
 func (o Operator) RetireClass(ctx context.Context) error {
 	return o.orderOnClass(ctx, &pb.Order{RetireClass: true})
 }
@@ -23,6 +24,9 @@ func (o Operator) RetireClass(ctx context.Context) error {
 func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 	now, err := o.settings(ctx)
 	if err != nil {
+		return err
+	}
+	if err := o.refuseLossOfWeight(now); err != nil && order.GetRetireClass() {
 		return err
 	}
 	order.Class = o.Class
@@ -35,6 +39,15 @@ func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 	}
 	_, err = o.give(ctx, now, order)
 	return err
+}
+
+// refuseLossOfWeight refuses to retire a class that has hosts, unless that is ordered already.
+func (o Operator) refuseLossOfWeight(now *pb.GetSettingsResponse) error {
+	hosts := protocol.Validators(now.GetEpoch(), o.Class)
+	if !o.Cautious || hosts == 0 || protocol.FindClass(now.GetNextClasses(), o.Class) == nil {
+		return nil
+	}
+	return fmt.Errorf("the %d hosts of class %s would lose their weight; %w", hosts, o.Class, ErrNeedsForce)
 }
 
 // changeClass is ChangeParams for a class other than the main one. It is refused if another order changes the class meanwhile.

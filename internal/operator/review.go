@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -70,6 +71,46 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 		speeds.efforts = timeEfforts(ctx, source, proposed, next, open, cmp.Or(speeds.newest, now.GetTableOrigin().GetParams(), open))
 	}
 	return review(now, accounts, speeds, proposed), nil
+}
+
+// ReviewClasses has judge see the Review of the operator's Class, and of each other class whose timetable the settings change.
+func (o Operator) ReviewClasses(ctx context.Context, proposed *pb.Params, module []byte, judge func(*Review) error) error {
+	r, err := o.Review(ctx, proposed, module)
+	if err != nil {
+		return err
+	}
+	if err := judge(r); err != nil || o.Class != protocol.MainClass {
+		return err
+	}
+	now, err := o.settings(ctx)
+	for _, class := range now.GetNextClasses() {
+		p := protocol.WithTimetable(class.GetParams(), proposed)
+		if proto.Equal(p, class.GetParams()) {
+			continue
+		}
+		o.Class = class.GetName()
+		if err := o.ReviewClasses(ctx, p, nil, judge); err != nil {
+			return fmt.Errorf("in class %s: %w", o.Class, err)
+		}
+	}
+	return err
+}
+
+// refuseHarm reviews an order that replaces the next epoch's settings. Any other adds a class, which has no hosts, or changes nothing.
+func (o Operator) refuseHarm(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
+	next := now.GetNextParams()
+	if o.Class != protocol.MainClass {
+		next = protocol.FindClass(now.GetNextClasses(), o.Class).GetParams()
+	}
+	if !o.Cautious || next == nil || !bytes.Equal(order.GetReplacesParams(), protocol.ParamsHash(next)) {
+		return nil
+	}
+	return o.ReviewClasses(ctx, order.GetParams(), order.GetModule(), func(r *Review) error {
+		if objection := r.Objection(); objection != nil {
+			return errors.Join(objection, ErrNeedsForce)
+		}
+		return nil
+	})
 }
 
 // hostsOf returns the accounts with weight in a class. A host that is leased or paused will come back, so its excused weight is put back.

@@ -46,7 +46,7 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 		}
 	}
 	if now.GetOrder() == nil && o.Key().Private == nil {
-		if err := o.judgeAgain(ctx, order, now.GetEpoch()); err != nil {
+		if err := o.judgeAgain(ctx, order, now); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 		}
 	}
@@ -63,8 +63,14 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 }
 
 // judgeAgain repeats the checks from before the signing, which may have taken days.
-func (o Operator) judgeAgain(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+func (o Operator) judgeAgain(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
+	open := now.GetEpoch()
+	o.Class = order.GetClass()
 	switch {
+	case order.GetRetireClass():
+		return o.refuseLossOfWeight(now)
+	case order.GetParams() != nil:
+		return o.refuseHarm(ctx, order, now)
 	case len(order.GetTransfers()) > 0:
 		return o.refuseSlips(ctx, order, open)
 	case order.GetUpgrade().GetVersion() > protocol.RulesOf(open):
