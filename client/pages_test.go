@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -104,4 +106,25 @@ func TestAPageSearchesOnlySomeOfManyAccounts(t *testing.T) {
 	if all, err := c.Client.WeightedAccounts(t.Context()); err != nil || len(all) != 4 {
 		t.Errorf("of 4 accounts with weight, %d are listed (%v)", len(all), err)
 	}
+}
+
+// The orders stand for those that pass while a page crosses a slow link.
+func TestKnownIssueBulkOrdersRestartASlowList(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Newcomers: 1000})
+	var rows []*pb.Transfer
+	for _, h := range c.Hosts {
+		rows = append(rows, &pb.Transfer{Host: h.Public(), Credit: 1})
+	}
+	before := listAround(t, c, new(pb.ListAccountsRequest), func() {}).GetAccounts()[0]
+	listed := listAround(t, c, new(pb.ListAccountsRequest), func() {
+		for i := range 60 {
+			order := c.Operator.Order(&pb.Order{Id: fmt.Sprint("bulk-", i), Epoch: 1, Transfers: rows})
+			if _, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order}); err != nil {
+				t.Error(err)
+			}
+		}
+	}).GetAccounts()[0]
+	later := listed.GetBalance() - before.GetBalance()
+	knownbug.Want(t, later == 0, "the list began again, and so shows %d credits that followed its first page", later)
 }

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -124,4 +125,23 @@ func TestAFarReaderKeepsUpWithFactsThatTrickleIn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueOneKeeperSlowsAStreamOfFacts(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const facts = 10
+		c, slow, sound := liarFirst(t)
+		slow.makesFacts(pb.Outcome_OUTCOME_PASSED, time.Minute)
+		for _, m := range sound {
+			m.makesFacts(pb.Outcome_OUTCOME_PASSED, time.Second)
+		}
+		made := time.Now().Add(facts * time.Second)
+		for fact, err := range c.Facts(t.Context(), 0) {
+			if must[*pb.Fact](t)(fact, err).GetSeq() == facts-1 {
+				break
+			}
+		}
+		late := time.Since(made)
+		knownbug.Want(t, late < time.Minute, "a fact that four keepers have comes %v late, in virtual time", late)
+	})
 }

@@ -22,7 +22,7 @@
 
 An escrow has 14 KB, and takes 256 encryptions to make and 128 to check. `Prepare` is called twice, and its limit rose to 1 MiB for 15 keepers. Under rules 5 a liar could pass for a release that gives none, so none is asked for. [A handover that strangers show](bug-90f-two-missed-replacements.md) has no room for them, so a keeper with a bad piece that also knows none of the living stays out.
 
-**A reading of this,** by a model that wrote none of it. It read the proof's code, and found no flaw. The challenge covers the ceremony, both keepers, the commitments and every pair, so a dealer must guess 128 bits to spoil them all. The halves follow from a secret seed that covers the same, so a repeated request opens no second half. Secrecy also needs the hash to act as a random oracle, since each half seeds its own encryption. This is no cryptographer's review. The keeper that knows none of the living has no test.
+**A reading of this,** by a model that wrote none of it. It read the proof's code, and found no flaw. The challenge covers the ceremony, both keepers, the commitments and every pair, so a dealer must guess 128 bits to spoil them all. The halves follow from a secret seed that covers the same, so a repeated request opens no second half. Secrecy also needs the hash to act as a random oracle, since each half seeds its own encryption. This is no cryptographer's review. The two cases that stay open have `TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShareUnderRules5` and `TestKnownIssueABadPieceKeepsOutAKeeperThatKnowsNoneOfTheLiving`.
 
 **A dealer that was not reached** was said not to show that its deal is sound, since the call's error was dropped. The message now gives that error (`TestADealerThatCannotBeReachedIsNotBlamedForItsDeal`).
 

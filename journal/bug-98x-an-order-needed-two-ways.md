@@ -12,4 +12,4 @@
 
 **Tests.** `TestAnOrderNeedsAWayToOnlyOneKeeper` fails without the fix. `TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier` has the carrier answer in their place.
 
-**The two cases.** `slow_follower_stalls_the_log` passes. `deaf_follower_pins_the_log` ran out of its 200 s in both tries, on four cores of a busy machine. Each of its 420 large credits took about 0.45 s through one keeper, and 0.37 s with a way to all, as at 42241152. A copy with 300 s finished, with 43 MiB in the leader's log and 42 in the follower's. The case itself has yet to pass.
+**The two cases.** `slow_follower_stalls_the_log` passes. `deaf_follower_pins_the_log` ran out of its 200 s in both tries, on four cores of a busy machine. Each of its 420 large credits took about 0.45 s through one keeper, and 0.37 s with a way to all, as at 42241152. A copy with 300 s finished, with 43 MiB in the leader's log and 42 in the follower's. The case itself has yet to pass. `TestKnownIssueALargeCreditIsSentThreeTimes` counts a part of the added work.

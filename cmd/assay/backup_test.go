@@ -9,15 +9,20 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -291,8 +296,7 @@ func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
 	}
 }
 
-func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
-	t.Parallel()
+func withAnIndexThatAllHaveLost(t *testing.T) (_ *keepertest.Cluster, file string) {
 	c, data := withDataOnDisk(t, 1)
 	for range 3 {
 		c.Play()
@@ -302,5 +306,24 @@ func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
 	noError(t, os.Remove(filepath.Join(data, setup.ArchiveFolder, lost)))
 	c.Start(1)
 	c.Leader()
+	return c, lost
+}
+
+func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
+	t.Parallel()
+	c, lost := withAnIndexThatAllHaveLost(t)
 	expectOn(t, c, statusCommand(), 0, lost, "--wait", "1m")
+}
+
+func TestKnownIssueALostEpochBlocksAPlainDebit(t *testing.T) {
+	t.Parallel()
+	c, _ := withAnIndexThatAllHaveLost(t)
+	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "marked", "--earnings", "host-0", "5")
+	o := c.AsOperator()
+	o.Cautious, o.Client = true, c.Client.Share(client.Options{Patience: time.Second})
+	_, err := o.Transfer(t.Context(), "plain", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Debit)
+	if err != nil && !strings.Contains(err.Error(), "cannot read the statement") {
+		t.Fatal(err)
+	}
+	knownbug.Want(t, err == nil, "a debit that undoes no credit gives: %v", err)
 }

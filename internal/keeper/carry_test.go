@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -35,4 +38,22 @@ func TestAnOrderNeedsAWayToOnlyOneKeeper(t *testing.T) {
 	if open := get(narrow.Watch(t.Context(), new(pb.WatchRequest))).GetEpoch(); open.GetNumber() != 1 {
 		t.Errorf("the open epoch is %v", open)
 	}
+}
+
+// Version 4 sent it once. Each copy is decoded and checked, by a keeper that has also checked it in the log.
+func TestKnownIssueALargeCreditIsSentThreeTimes(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	order := &pb.Order{Id: "large", Epoch: 1}
+	for range 1000 {
+		order.Transfers = append(order.Transfers, &pb.Transfer{Host: c.Hosts[0].Public(), Credit: 1})
+	}
+	var copies atomic.Int32
+	counted := c.Client.Share(client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
+		if post, _ := a.Request.(*pb.PostOrderRequest); len(post.GetOrder().GetTransfers()) > 0 {
+			copies.Add(1)
+		}
+	}})
+	get(counted.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)}))
+	knownbug.Want(t, copies.Load() == 1, "its rows were sent %d times", copies.Load())
 }

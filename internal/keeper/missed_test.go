@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,31 +17,65 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+// leaveOnlyStrangers replaces two of five keepers while keeper 3 is down, and then stops all but the newcomers, 6 and 7.
+// It returns the share from which keeper 4 dealt last.
+func leaveOnlyStrangers(c *keepertest.Cluster) beacon.Share {
 	c.Stop(3)
 	c.Leader()
 	c.Change(1, 6)
 	c.Start(6)
 	awaitMembers(c, []uint64{2, 3, 4, 5, 6}, 2, 4, 5, 6)
 	c.Stop(1)
+	share := get(c.Layout.Keys(4).Share(c.Status(4).GetRoster()))
 	c.Change(2, 7)
 	c.Start(7)
 	awaitMembers(c, []uint64{3, 4, 5, 6, 7}, 4, 5, 6, 7)
 	for _, id := range []uint64{2, 4, 5} {
 		c.Stop(id)
 	}
+	return share
+}
+
+func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	leaveOnlyStrangers(c)
 	c.Start(3)
 	c.Until("keeper 3 is heard", func() bool { return slices.Contains(c.Status(6).GetLive(), 3) })
 	// A keeper that has restarted makes no bare majority without that.
 	signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, 3, c.Answer(3).GetStartId()))
 	get(c.Client.At(3).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
 	c.Leader()
+}
+
+// The newcomers hold what they would if a dealer had spoilt keeper 3's piece, and given a sound escrow.
+func TestKnownIssueABadPieceKeepsOutAKeeperThatKnowsNoneOfTheLiving(t *testing.T) {
+	t.Parallel()
+	const enough = 3 * time.Second // for 15 introductions
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	share := leaveOnlyStrangers(c)
+	for _, id := range []uint64{6, 7} {
+		h := get(c.Layout.Keys(id).Handover(c.Answer(id).GetRoster()))
+		for i, deal := range h.GetDeals() {
+			if get(keys.Ceremony(h.GetRoster(), h.GetOldCommits()).Check(deal)) == 4 {
+				h.Deals[i] = spoilPiece(deal, share, 4)
+			}
+		}
+		get(get(c.Layout.Keys(3).Identity()).Open(h))
+		get(0, c.Layout.Keys(id).ReplaceHandover(h))
+	}
+	c.Start(3)
+	start, heard := time.Now(), false
+	c.Until("keeper 3 is heard, or has had its time", func() bool {
+		heard = slices.Contains(c.Answer(6).GetLive(), 3)
+		return heard || time.Since(start) > enough
+	})
+	knownbug.Want(t, heard, "an escrow has keeper 3's share, and it stays out")
 }
 
 func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {

@@ -14,12 +14,15 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func spoilLastPiece(deal []byte, dealer beacon.Share) []byte {
+// spoilPiece spoils the piece that so many others follow.
+func spoilPiece(deal []byte, dealer beacon.Share, later int) []byte {
+	const pieceSize = 80
 	body := slices.Clone(deal[:len(deal)-beacon.SignatureSize])
-	body[len(body)-1]++
+	body[len(body)-1-later*pieceSize]++
 	return append(body, dealer.Sign(canon.New("deal").Bytes(body).Sum())...)
 }
 
@@ -30,7 +33,7 @@ func removeBesideABadDealer(t *testing.T, c *keepertest.Cluster) (*pb.Roster, er
 	o := c.AsOperator()
 	o.Client = get(client.New(c.Network, client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
 		if dealt, _ := a.Response.(*pb.ReshareResponse); a.Keeper == 1 && dealt.GetDeal() != nil {
-			spoilt = spoilLastPiece(dealt.GetDeal(), share)
+			spoilt = spoilPiece(dealt.GetDeal(), share, 0)
 			dealt.Deal = spoilt
 		}
 		if prepared, _ := a.Response.(*pb.PrepareResponse); a.Keeper == 1 && prepared != nil {
@@ -89,8 +92,21 @@ func TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows(t *testing.T) {
 	defer o.Client.Close()
 	roster, _, err := o.ChangeKeepers(t.Context(), operator.Change{Leave: 4, Authority: c.Authority, Genesis: c.Genesis})
 	handover := get(c.Layout.Keys(2).Handover(get(roster, err)))
-	handover.Deals[0] = spoilLastPiece(handover.GetDeals()[0], share)
+	handover.Deals[0] = spoilPiece(handover.GetDeals()[0], share, 0)
 	if _, err := get(c.Layout.Keys(3).Identity()).Open(handover); err != nil {
 		t.Errorf("keeper 3 will get no share: %v", err)
 	}
+}
+
+func TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShareUnderRules5(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 4, From: keepertest.BooksOfRules5(t)})
+	c.Stop(3)
+	c.Leader()
+	roster, refusal := removeBesideABadDealer(t, c)
+	var err error
+	if refusal == nil {
+		_, err = get(c.Layout.Keys(3).Identity()).Open(get(c.Layout.Keys(2).Handover(roster)))
+	}
+	knownbug.Want(t, err == nil, "the change gives %v, and its handover gives keeper 3: %v", refusal, err)
 }

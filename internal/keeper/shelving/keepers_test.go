@@ -196,14 +196,7 @@ func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
 
 func TestSlipsAreToldWithoutTheBucketUnderRules5(t *testing.T) {
 	t.Parallel()
-	founding := keepertest.New(t, keepertest.Options{})
-	founding.Play()
-	var books *pb.Checkpoint
-	for item, err := range founding.Client.ExportWithoutOpenings(t.Context(), 1) {
-		books = get(item, err).GetAfter()
-	}
-	books.Version = protocol.Version5
-	if c := tellSlipsWithoutTheBucket(t, books); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
+	if c := tellSlipsWithoutTheBucket(t, keepertest.BooksOfRules5(t)); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
 		t.Error("the network has left rules 5")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/odds"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -93,19 +94,27 @@ func TestAnEpochSettlesOnTimeHoweverManyAreSilent(t *testing.T) {
 	}
 }
 
-// A few hosts stand for many, with keepers that are as much slower.
+// lateWithHalfSilent returns how long after its period an epoch is settled. A few hosts stand for many, with keepers that are as much slower.
+func lateWithHalfSilent(t *testing.T, claims int) (ms int64) {
+	hosts := sized(100, 4000)
+	setting := tournament.Setting{Hosts: hosts, Share: half, Epochs: 1}
+	setting.SampleTime = tournament.DefaultSampleTime * time.Duration(claims/hosts)
+	r := tournament.Play(t, strategy(t, "abstaining"), setting)
+	t.Logf("%d claims: %d s, and %d samples each", claims, seconds(r.LongestMs), r.KeeperSamples/uint64(hosts))
+	return r.LongestMs - protocol.PeriodMs(protocol.DefaultParams())
+}
+
 func TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims(t *testing.T) {
 	t.Parallel()
-	hosts, period := sized(100, 4000), protocol.PeriodMs(protocol.DefaultParams())
-	for claims, fits := range map[int]bool{200_000: true, 300_000: false} {
-		setting := tournament.Setting{Hosts: hosts, Share: half, Epochs: 1}
-		setting.SampleTime = tournament.DefaultSampleTime * time.Duration(claims/hosts)
-		r := tournament.Play(t, strategy(t, "abstaining"), setting)
-		t.Logf("%d claims: %d s, and %d samples each", claims, seconds(r.LongestMs), r.KeeperSamples/uint64(hosts))
-		if r.LongestMs <= period != fits {
-			t.Errorf("%d claims took %d ms, and the period is %d", claims, r.LongestMs, period)
-		}
+	if late := lateWithHalfSilent(t, 200_000); late > 0 {
+		t.Errorf("the epoch is %d ms late", late)
 	}
+}
+
+func TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores(t *testing.T) {
+	t.Parallel()
+	late := lateWithHalfSilent(t, 300_000)
+	knownbug.Want(t, late <= 0, "the epoch is %d ms late, in virtual time", late)
 }
 
 // It is not parallel, because it measures the whole heap.

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -189,8 +190,8 @@ func TestVerdictsOutlastOtherEpochsAndASurveyThatHangs(t *testing.T) {
 	s.expectHeld(hosts+"?q=host-2", http.StatusServiceUnavailable, "host-2 ✓ passed")
 }
 
-func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
-	t.Parallel()
+// siteWithALiar has five keepers, of which the first has forged the verdicts of epoch 1.
+func siteWithALiar(t *testing.T) *site {
 	s := newSite(t, keepertest.Options{Keepers: 5})
 	for range 3 {
 		s.Play()
@@ -203,6 +204,12 @@ func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
 	s.must(archive, err)
 	s.must(nil, mendtest.Verdicts.Apply(archive, 1))
 	s.Start(1)
+	return s
+}
+
+func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
+	t.Parallel()
+	s := siteWithALiar(t)
 	s.Stop(5)
 	s.Until("the liar is level with the leader", func() bool {
 		liar := s.Answer(1)
@@ -220,4 +227,26 @@ func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
 			t.Fatalf("the explorer has %v (%v)", said.GetVerdict().GetOutcome(), err)
 		}
 	}
+}
+
+func TestKnownIssueWithoutAQuorumTheExplorerShowsOneKeepersWord(t *testing.T) {
+	t.Parallel()
+	s := siteWithALiar(t)
+	request := &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"}
+	for id := range uint64(2) {
+		s.must(s.Client.PatientlyAt(id+1).GetVerdict(t.Context(), request))
+	}
+	for id := range uint64(3) {
+		s.Stop(id + 3)
+	}
+	r := newRecord(t.Context(), s.Client)
+	// The liar says that it has more of the record than keeper 2. No other survey ends.
+	r.source.Store(newSource(sourceFor(&pb.NetworkStatus{Keepers: []*pb.NetworkStatus_Report{
+		{Keeper: 2, Status: &pb.GetStatusResponse{Applied: 1}}, {Keeper: 1, Status: &pb.GetStatusResponse{Applied: 2}},
+	}})))
+	r.surveys.mu.Lock()
+	defer r.surveys.mu.Unlock()
+	said, err := call(t.Context(), r, (*client.Client).GetVerdict, request)
+	outcome := said.GetVerdict().GetOutcome()
+	knownbug.Want(t, err != nil || outcome == pb.Outcome_OUTCOME_PASSED, "keeper 2 says that the claim passed, and the explorer has %v", outcome)
 }
