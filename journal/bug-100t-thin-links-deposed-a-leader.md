@@ -33,7 +33,9 @@ The time to a credit, on real processes and busy cores:
 | 2 Mbit/s | 189 s, with a deposal | 86 s, with one resignation |
 | 1 Mbit/s | none in 300 s | none in 150 s, under one leader; none in 300 s and none in 290 s, with resignations |
 
-**What stays.** The snapshot had 3.2 MB and the epochs' files 5 MB. In the run under one leader, its lane got about half of the link, at which rate those take 150 s. It carried 7 MB before the snapshot was taken, probably as the term before the vouch had sent one too. In the other runs, leaders resigned for unsound links or a silent quorum, as below. And if either of two such keepers would do, followers still pass the lead on: `TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections`. Left to try: taking a cosigned snapshot of an earlier term, and fetching its state as a file that resumes.
+**What stays.** The snapshot had 3.2 MB and the epochs' files 5 MB. In the run under one leader, its lane got about half of the link, at which rate those take 150 s. It carried 7 MB before the snapshot was taken, probably as the term before the vouch had sent one too. In the other runs, leaders resigned for unsound links or a silent quorum, as below. And if either of two such keepers would do, followers still pass the lead on: `TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections`.
+
+**Tried, and undone: taking a cosigned snapshot of an earlier term.** In that test, a commit came after about 87 s and three elections, where it has four elections and no commit in 120 s. But nothing proves that the sender led that term. A keeper takes one snapshot at a time, and copies the epochs from its sender, so any faulty follower could then hold up a refill. That was reasoned, and not played. Left to try: taking it only from a keeper that this one has followed, and fetching its state as a file that resumes.
 
 ## The elections stay
 
