@@ -20,4 +20,22 @@
 
 **Fix.** It moves nothing until its backlog has taken half of the room. A keeper that has served epochs asks its prefix last. `TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp` fails without the fix.
 
-**Cost, and what is left.** A refill uses more of the disk, until the mover has caught up. One with little room or an empty disk still waits for a hung store at each try (`TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk`).
+**Cost, and what is left.** A refill uses more of the disk, until the mover has caught up. One with little room or an empty disk still waited for a hung store at each try.
+
+## An empty or small disk
+
+**Cause.** The streams that copied also moved, so each sat out the store's 15 s, even after its try was given up. The next try had forgotten all about it.
+
+**Fix.** Moves run beside the copying, and end with it. The copying keeps pace with them only until one fails or takes 5 s, and after that waits only for room. Later tries remember a stalled move until one succeeds, and a stalled read for five minutes, as they do a keeper's.
+
+| with a hung store, one run each | before | after |
+| --- | --- | --- |
+| real keepers, 40 epochs, an empty disk | 40.4 s | 5.3 s |
+| the same, a small disk that is 37 epochs behind (2 s with ample room) | 17.4 s | 6.9 s |
+| three tries on an empty disk, in virtual time | 55 s | 5 s |
+
+**Tests.** `TestAllTriesOfARefillThatFitsWaitOnceForAHungBucket` and `TestARefillThatIsGivenUpEndsAtOnceThoughItsBucketHangs` fail without the fix.
+
+**Cost.** Beside a sound store that needs over 5 s for an epoch, a refill can use the disk down to the reserve.
+
+**What is left.** The first 5 s (`TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk`), and a try that ends sooner learns nothing. Only waiting tells a hung store from a sound one. To ask the other keepers at once would go against `TestAKeeperRefillsFromItsBucketOnTheWordOfTwoOthers`, which wants no old file asked of them. A disk that cannot hold the epochs has to wait for the store.

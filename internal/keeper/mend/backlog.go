@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -32,6 +33,9 @@ type backlog struct {
 	mu      sync.Mutex
 	epochs  []uint64
 	retryAt time.Time
+	// unmoved also counts those that are being moved. changed fires after each try, and for each new epoch.
+	unmoved atomic.Int64
+	changed wake.Signal
 	// largest is the size of the largest epoch that was copied.
 	largest uint64
 	// cramped is set once the room is no longer ample.
@@ -53,55 +57,92 @@ func (b *backlog) add(number uint64, pause time.Duration) {
 	}
 }
 
-// take returns an epoch to move now, or else 0 and how many wait.
-func (b *backlog) take() (number uint64, waiting int) {
+// take returns an epoch to move now, or else 0.
+func (b *backlog) take() (number uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.epochs) > 0 && !time.Now().Before(b.retryAt) {
+	if len(b.epochs) > 0 && b.cramped.Load() && !time.Now().Before(b.retryAt) {
 		number, b.epochs = b.epochs[0], b.epochs[1:]
 	}
-	return number, len(b.epochs)
+	return number
 }
 
-// reserve returns how much of a volume must stay free, now that an epoch of this size has been copied.
-func (b *backlog) reserve(volume, epoch uint64) uint64 {
+func (b *backlog) noteSize(epoch uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.largest = max(b.largest, epoch)
+}
+
+// reserve returns how much of a volume must stay free.
+func (b *backlog) reserve(volume uint64) uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return min(volume/spareShare, mostSpare) + spareEpochs*b.largest
 }
 
-// moveFilled keeps a refill from needing room for the whole archive. It waits for the bucket only while the disk is short.
-// With ample room it does not even call it, since a store that hangs would hold up a keeper that the quorum may need.
-// The mover takes the epochs that are left at the end.
+// moveFilled keeps a refill from needing room for the whole archive. The mover takes the epochs that are left at the end.
 func (m *Mender) moveFilled(ctx context.Context, from *donors, filled uint64) error {
 	if m.Shelf == nil {
 		return nil
 	}
-	size := m.sizeOf(filled)
-	if short := m.isShort(from.toMove, size); filled < from.firstKept {
-		from.toMove.add(filled, 0)
-	} else if !short {
+	b := from.toMove
+	b.noteSize(m.sizeOf(filled))
+	if filled < from.firstKept {
+		b.unmoved.Add(1)
+		b.add(filled, 0)
+	}
+	if m.hasAmpleRoom(b) {
 		return nil
 	}
-	for ctx.Err() == nil && !m.hasAmpleRoom(from.toMove) {
-		number, waiting := from.toMove.take()
-		switch {
-		case number > 0:
-			m.moveOrPutBack(from, number)
-		case waiting == 0 || !m.isShort(from.toMove, size):
-			return nil
-		default:
-			wake.Sleep(ctx, bucketPause, nil)
+	b.changed.Fire()
+	return m.awaitMoves(ctx, b, fillStreams)
+}
+
+// awaitMoves lets the bucket keep up, to within some epochs. It waits for one that fails or stalls only
+// while the disk is short, since the quorum may need this keeper.
+func (m *Mender) awaitMoves(ctx context.Context, b *backlog, within int64) error {
+	for b.cramped.Load() {
+		changed := b.changed.Wait()
+		unmoved := b.unmoved.Load()
+		keepsUp := !m.movesLag.Load() && !m.stalls.has(ownBucket)
+		waits := unmoved > within && keepsUp || unmoved > 0 && m.isShort(b)
+		if !waits || !wake.Sleep(ctx, bucketPause, changed) {
+			break
 		}
 	}
 	return ctx.Err()
 }
 
+// startMoving moves the backlog beside the copying. No move outlasts stop, so none overlaps a repair or the mover's.
+func (m *Mender) startMoving(ctx context.Context, from *donors) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var streams sync.WaitGroup
+	for range fillStreams {
+		streams.Go(func() { m.moveBacklog(ctx, from) })
+	}
+	return func() {
+		cancel()
+		streams.Wait()
+	}
+}
+
+func (m *Mender) moveBacklog(ctx context.Context, from *donors) {
+	for ctx.Err() == nil {
+		changed := from.toMove.changed.Wait()
+		number := from.toMove.take()
+		if number == 0 {
+			wake.Sleep(ctx, bucketPause, changed)
+			continue
+		}
+		m.moveOrPutBack(ctx, from, number)
+		from.toMove.changed.Fire()
+	}
+}
+
 // hasAmpleRoom reports whether the backlog has never taken half of the room that it may. It is false for a volume that does not tell.
 func (m *Mender) hasAmpleRoom(b *backlog) bool {
 	space, err := m.Shelf.Space()
-	if err != nil || space.Free <= b.reserve(space.Size, 0)+b.size() {
+	if err != nil || space.Free <= b.reserve(space.Size)+b.size() {
 		b.cramped.Store(true)
 	}
 	return !b.cramped.Load()
@@ -115,9 +156,9 @@ func (b *backlog) size() uint64 {
 }
 
 // isShort is false for a volume that does not tell its size.
-func (m *Mender) isShort(b *backlog, epoch uint64) bool {
+func (m *Mender) isShort(b *backlog) bool {
 	space, err := m.Shelf.Space()
-	return err == nil && space.Size > 0 && space.Free < b.reserve(space.Size, epoch)
+	return err == nil && space.Size > 0 && space.Free < b.reserve(space.Size)
 }
 
 // sizeOf sums those of an epoch's files that can be read.
@@ -132,14 +173,36 @@ func (m *Mender) sizeOf(number uint64) (sum uint64) {
 	return sum
 }
 
-func (m *Mender) moveOrPutBack(from *donors, number uint64) {
+// tryMove fails only if the bucket is the cause. The mover reports any other failure.
+func (m *Mender) tryMove(ctx context.Context, b *backlog, number uint64) error {
+	watch := time.AfterFunc(stallAfter, func() {
+		m.movesLag.Store(true)
+		b.changed.Fire()
+	})
+	defer watch.Stop()
+	if err := m.claimOnce(ctx, b); err != nil {
+		return err
+	}
+	moveFile := func(f archive.File, contents shelf.Contents) error { return m.Shelf.MoveUntil(ctx, f, contents) }
+	if err := m.move(number, archive.KeptFilesOf(number), moveFile); errors.Is(err, bucket.ErrFailed) {
+		return err
+	}
+	return nil
+}
+
+func (m *Mender) moveOrPutBack(ctx context.Context, from *donors, number uint64) {
 	start := time.Now()
-	err := m.claimOnce(from.toMove)
+	err := m.tryMove(ctx, from.toMove, number)
+	if ctx.Err() != nil {
+		from.toMove.add(number, 0)
+		return
+	}
+	m.movesLag.Store(err != nil)
 	if err == nil {
-		if err = m.move(number, archive.KeptFilesOf(number)); !errors.Is(err, bucket.ErrFailed) {
-			m.moveFailure.Store(nil)
-			return // the mover reports any other failure
-		}
+		m.moveFailure.Store(nil)
+		m.stalls.forget(ownBucket)
+		from.toMove.unmoved.Add(-1)
+		return
 	}
 	m.moveFailure.Store(&err)
 	from.demote(ownBucket)
@@ -157,14 +220,19 @@ func (m *Mender) MoveFailure() error {
 	return nil
 }
 
-// claimOnce must succeed before a refill writes to the bucket.
-func (m *Mender) claimOnce(b *backlog) error {
-	_, err, _ := b.claiming.Do("", func() (none any, err error) {
+// claimOnce must succeed before a refill writes to the bucket. A claim touches no file of the keeper's, so it may outlast ctx.
+func (m *Mender) claimOnce(ctx context.Context, b *backlog) error {
+	claim := b.claiming.DoChan("", func() (none any, err error) {
 		if !b.claimed {
 			err = m.Claim()
 			b.claimed = err == nil
 		}
 		return none, err
 	})
-	return err
+	select {
+	case result := <-claim:
+		return result.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/shelf"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,7 +42,7 @@ func (m *Mender) MoveIfSound(number uint64, files ...archive.File) error {
 	if err := m.findFault(number); err != nil {
 		return err
 	}
-	return m.move(number, files)
+	return m.move(number, files, m.Shelf.Move)
 }
 
 // KeepOnDisk brings a file back if it has been moved.
@@ -52,9 +53,9 @@ func (m *Mender) KeepOnDisk(ctx context.Context, f archive.File) error {
 	return m.Archive.Copy(ctx, m.Archive.Source(), f)
 }
 
-func (m *Mender) move(number uint64, files []archive.File) error {
+func (m *Mender) move(number uint64, files []archive.File, moveFile func(archive.File, shelf.Contents) error) error {
 	for _, f := range files {
-		if err := m.Shelf.Move(f, m.Core.Store()); err != nil {
+		if err := moveFile(f, m.Core.Store()); err != nil {
 			return err
 		}
 	}
@@ -64,12 +65,12 @@ func (m *Mender) move(number uint64, files []archive.File) error {
 	return nil
 }
 
-// donorsOf adds the keeper's bucket: first for an old epoch, and otherwise last.
+// donorsOf adds the keeper's bucket: first for an old epoch while it answers, and otherwise last.
 func (m *Mender) donorsOf(from *donors, f archive.File) []uint64 {
 	switch {
 	case m.Shelf == nil || f.Part.Prunable():
 		return from.list()
-	case f.Epoch < from.firstKept && !from.hasFailed(ownBucket):
+	case f.Epoch < from.firstKept && !from.hasFailed(ownBucket) && !m.stalls.has(ownBucket):
 		return slices.Insert(from.list(), 0, ownBucket)
 	}
 	return append(from.list(), ownBucket)

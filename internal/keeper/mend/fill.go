@@ -98,12 +98,17 @@ func (m *Mender) trace(ctx context.Context, from *donors, end *pb.Checkpoint, se
 
 func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint64) error {
 	firstOpenings := m.Core.FirstOpenings(last)
+	stopMoving := m.startMoving(ctx, from)
+	defer stopMoving()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(fillStreams)
 	for number := first; number <= last && groupCtx.Err() == nil; number++ {
 		group.Go(func() error { return m.copyEpoch(groupCtx, from, number, number >= firstOpenings) })
 	}
-	return errors.Join(group.Wait(), ctx.Err())
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	return m.awaitMoves(ctx, from.toMove, 0)
 }
 
 // copyEpoch asks only one keeper for openings and proofs. The log need not wait for those, and keepOpenings asks the rest.

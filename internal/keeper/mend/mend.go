@@ -69,6 +69,8 @@ type Mender struct {
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
 	stalls            stalls
+	// movesLag is set from when a refill's move fails or stalls until one succeeds, also in a later refill.
+	movesLag atomic.Bool
 	// turns has a semaphore for each donor.
 	turns sync.Map
 

@@ -16,7 +16,7 @@ const (
 	stallMemory = 5 * time.Minute
 )
 
-// stalls has the keepers that have lately left a request unanswered. One whose disk hangs is still live,
+// stalls has the donors that have lately left a request unanswered. One whose disk hangs is still live,
 // so each file and each refill would otherwise wait for it anew.
 type stalls struct{ until sync.Map }
 

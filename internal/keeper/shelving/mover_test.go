@@ -325,18 +325,73 @@ type measured struct {
 
 func (m measured) Space() (disk.Space, error) { return m.space(), nil }
 
+// serveFirst makes an empty keeper one that has missed all epochs but the first.
+func (a *archives) serveFirst(k *shelver) {
+	for _, f := range archive.KeptFilesOf(1) {
+		get(0, disk.WriteFile(k.disk, f.Name(), a.file(f)))
+	}
+	k.end = get(a.keepers[1].store.End(1))
+}
+
 func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
 	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
-		for _, f := range archive.KeptFilesOf(1) {
-			get(0, disk.WriteFile(k.disk, f.Name(), a.file(f)))
-		}
-		k.end = get(a.keepers[1].store.End(1))
+		a.serveFirst(k)
 		k.Shelf.FS = measured{k.disk, func() disk.Space { return disk.Space{Size: 1 << 40, Free: 5 << 30} }}
 		k.server.Fail(buckettest.Hung)
 		start := time.Now()
 		if err := k.Mender.Fill(t.Context(), 2, a.end); err != nil || time.Since(start) > 0 {
 			t.Errorf("after %v of virtual time it gives %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestAllTriesOfARefillThatFitsWaitOnceForAHungBucket(t *testing.T) {
+	const stall = 5 * time.Second
+	for name, served := range map[string]bool{"an empty disk": false, "one that must move epochs": true} {
+		t.Run(name, func(t *testing.T) {
+			withArchives(t, func(t *testing.T, a *archives) {
+				k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+				k.end = &pb.Checkpoint{Epoch: 1}
+				if served {
+					a.serveFirst(k)
+				}
+				k.server.Fail(buckettest.Hung)
+				start := time.Now()
+				for _, last := range []uint64{settled - 2, settled - 1, settled} {
+					get(0, k.Mender.Fill(t.Context(), 2, get(a.keepers[1].store.End(last))))
+				}
+				if took := time.Since(start); took > stall {
+					t.Errorf("they take %v of virtual time", took)
+				}
+				a.wantWhole(k, 0)
+				k.server.Fail(buckettest.None)
+				k.end = a.end
+				a.runAWhile(k)
+				a.wantWhole(k, old)
+			})
+		})
+	}
+}
+
+func TestARefillThatIsGivenUpEndsAtOnceThoughItsBucketHangs(t *testing.T) {
+	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
+		for _, claimTakes := range []time.Duration{0, time.Minute} {
+			k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
+			a.serveFirst(k)
+			k.Shelf.FS = measured{k.disk, func() disk.Space { return disk.Space{Size: 1 << 30} }}
+			k.Mender.Claim = func() error {
+				time.Sleep(claimTakes)
+				return nil
+			}
+			k.server.Fail(buckettest.Hung)
+			ctx, stop := context.WithTimeout(t.Context(), time.Second)
+			start := time.Now()
+			if err := k.Mender.Fill(ctx, 2, a.end); err == nil || time.Since(start) != time.Second {
+				t.Errorf("after %v of virtual time it gives %v", time.Since(start), err)
+			}
+			stop()
+			time.Sleep(claimTakes)
 		}
 	})
 }

@@ -32,13 +32,20 @@ func (s *Shelf) Source(ctx context.Context, f archive.File) (io.ReadCloser, erro
 
 // Copy makes sure that the bucket has a file, unless that has been moved already.
 func (s *Shelf) Copy(f archive.File, contents Contents) error {
-	return s.withLocal(f, func(local *io.SectionReader) error { return s.upload(f, local, contents) })
+	return s.withLocal(f, func(local *io.SectionReader) error { return s.upload(s.bucket, f, local, contents) })
 }
 
 // Move is Copy, and then puts a stub in the file's place. Calls for one file must not overlap.
-func (s *Shelf) Move(f archive.File, contents Contents) error {
+func (s *Shelf) Move(f archive.File, contents Contents) error { return s.move(s.bucket, f, contents) }
+
+// MoveUntil is Move, with calls to the bucket that end when ctx does. The file then stays.
+func (s *Shelf) MoveUntil(ctx context.Context, f archive.File, contents Contents) error {
+	return s.move(s.bucket.Until(ctx), f, contents)
+}
+
+func (s *Shelf) move(store *bucket.Bucket, f archive.File, contents Contents) error {
 	return s.withLocal(f, func(local *io.SectionReader) error {
-		if err := s.upload(f, local, contents); err != nil {
+		if err := s.upload(store, f, local, contents); err != nil {
 			return err
 		}
 		s.missing.Delete(f.Name())
@@ -64,8 +71,8 @@ func (s *Shelf) withLocal(f archive.File, use func(*io.SectionReader) error) err
 }
 
 // upload returns nil only once it has read a sound file's very bytes from the bucket.
-func (s *Shelf) upload(f archive.File, local *io.SectionReader, contents Contents) error {
-	fault := s.bucket.Compare(f.Name(), local)
+func (s *Shelf) upload(store *bucket.Bucket, f archive.File, local *io.SectionReader, contents Contents) error {
+	fault := store.Compare(f.Name(), local)
 	if errors.Is(fault, bucket.ErrFailed) {
 		return fault
 	}
@@ -77,23 +84,23 @@ func (s *Shelf) upload(f archive.File, local *io.SectionReader, contents Content
 		return err
 	}
 	if !errors.Is(fault, fs.ErrNotExist) {
-		if err := s.checkReplaceable(f, table, contents); err != nil {
+		if err := s.checkReplaceable(store, f, table, contents); err != nil {
 			return err
 		}
 	}
-	return s.bucket.Put(f.Name(), local)
+	return store.Put(f.Name(), local)
 }
 
 // checkReplaceable refuses to write over a sound file that says something else. It may be the last copy of another history.
-func (s *Shelf) checkReplaceable(f archive.File, local *archive.Table, contents Contents) error {
+func (s *Shelf) checkReplaceable(store *bucket.Bucket, f archive.File, local *archive.Table, contents Contents) error {
 	ours, err := contents.Fingerprint(f, local)
 	if err != nil {
 		return err
 	}
-	err = archive.View(s.bucket.Folder("")).Check(f, func(stored *archive.Table) error {
+	err = archive.View(store.Folder("")).Check(f, func(stored *archive.Table) error {
 		theirs, err := contents.Fingerprint(f, stored)
 		if err == nil && !bytes.Equal(ours, theirs) {
-			return fmt.Errorf("%s is forged or of another history: move it away", s.bucket.Path(f.Name()))
+			return fmt.Errorf("%s is forged or of another history: move it away", store.Path(f.Name()))
 		}
 		return err
 	})
