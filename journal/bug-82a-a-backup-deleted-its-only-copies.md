@@ -43,3 +43,15 @@ A second reader, a model that built none of this, named one more fix for each. N
 **Only an order lists a backup.** Until the operator has spoken, a keeper that names a backup is a liar or a sound lone feeder, and sends the same messages either way. If the others pay meanwhile, the sound one's backup lacks confirmed orders, which was [a bug](bug-80c-a-forgotten-backup-left-none.md). If they wait, the liar stops payments until an order comes, as it does today. If they always wait, every network has that stop. After the operator's word, which is `assay backups close`, nobody can invent one. This was not built.
 
 **A reading of this,** by a model that wrote none of it. The first of these three does not hold. It plays only a wait for all five backups. Five prefixes of one distant store are not lost with the keepers' disks, so a refounding can read them all, as it reads survivors. Left to try: each keeper writes only its own prefix, a payment waits for three, and `init` joins them. That costs five times the storage. The second holds only while the first does. The third holds for a network that runs. Left to try for a new one: `init` names its backup, or none, and founds it with the list closed.
+
+**Both were then tried on real keepers, and lost.**
+
+With `own-backups.patch`, a payment waits until most keepers have each seen it in their own backup. The lone feeder's false debit was withheld. With one of five keepers killed, a debit exited with 0 in 0.3 s, where today it exits with 3 after 13 s. But:
+
+- `init` took the killed keeper's backup, as the guide lets it take any listed one, and lacked that confirmed debit of 5,000,000. So a plain crash does what took a faulty keeper before. An `init` that demands and joins three backups would mend that. It was not built, since it would refuse the documented refounding from one.
+- A sound backup that fewer than most keepers feed confirms nothing: `TestKeepersWithNoBackupWaitForTheSuccessorOfAForgottenOne` got no debit in 137 s.
+- Whoever shares one backup, as the shipped unit does, gains nothing: `TestKnownIssueAFeederSpoilsItsBackup` still fails.
+
+It could work as a second kind of backup that the record marks as such. That takes new rules, and new credentials for each keeper.
+
+With `founded-closed.patch`, `init` closes the list, so nobody can invent a backup. But no real one is listed either. Keepers were started with `--backup` as the guide says, and three orders of three exited with 3 after 11 to 13 s. `assay backups open` ends that, and lets the liar in too. A flag that names the backup was not built. Without a default it breaks every documented `init`, and with one it protects only those who give it, as `assay backups close` does today.

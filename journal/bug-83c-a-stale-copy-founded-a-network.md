@@ -32,3 +32,14 @@ A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANet
 So `init` says up to which entry and time it has the orders, and claims no more. Survivors, and the receipts that [the payout script](../docs/deployment.md#pay-exactly-once) takes again, are the only other witnesses, and both are used.
 
 **A reading of this,** by a model that wrote none of it. It holds that no check in `init` can close the window. But the argument presumes that an order is confirmed within a second. Left to try: confirm it only once the backup has run on for the whole window after it. Any copy that passes then has every confirmed order, hosts' and owners' too. That adds 20 s to each order, or less if keepers stream more often and the window shrinks.
+
+**That was [built](../experiments/faulty-feeder/outwait.patch) too, and lost.** It was played on three real keepers with one backup, once each.
+
+| the keeper holds its answer | a debit takes | |
+| --- | --- | --- |
+| not at all, as today | 0.3 s | |
+| for 20 s | 40 s | Each repeat waits again. |
+| until the record is 20 s past the last order | 25 s | A steady depositor's 6.6 credits a second became 0.1, so both reproductions of [held-up debits](bug-98a-sound-backups-held-up-debits.md) stopped passing. |
+| for [2 s](../experiments/faulty-feeder/outwait-2s.patch), with an entry and a write each 0.5 s | 4.1 s | An idle log grew 14 times as fast. A sound backup was refused if `--ended` was 2 s late. |
+
+Each order must wait as long as `--ended` may be off. No alert gives that time to a second, and an operator who is refused gives an earlier one, which lets the stale copy in again. A window that people can meet adds 20 s to every deposit, enrolment and pause. Keepers of version 5 would confirm early all the same. So the issue stays. It needs a copy that was taken in the last 20 s, and is used in the backup's place with no survivor.
