@@ -149,7 +149,7 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 	// The record takes no goodbye from a key that holds nothing.
 	if departure.Done && departure.ClaimMayLand {
 		fmt.Fprint(l.out, claimMayLand, "Keep the host running, and repeat this command after the seal.\n", joinAgain)
-		if host.BeganIn(l.dir) == departure.Epoch {
+		if host.BeganIn(l.dir, l.signer.Network) == departure.Epoch {
 			return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "no goodbye counts before the first claim of this host, which is at work")
 		}
 		return nil
@@ -158,8 +158,7 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 		l.printGone(now)
 		return nil
 	}
-	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: departure.Epoch, FundedIn: now.GetStanding().GetFundedIn()})
-	_, err = l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
+	err = l.sayGoodbye(ctx, now)
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE { // the epoch has just settled
 		return l.leaveAtOnce(ctx)
 	}
@@ -171,11 +170,23 @@ func (l leaver) leaveAtOnce(ctx context.Context) error {
 	return nil
 }
 
+func (l leaver) sayGoodbye(ctx context.Context, now *pb.WatchResponse) error {
+	goodbye := l.signer.Goodbye(&pb.Goodbye{Epoch: now.GetEpoch().GetNumber(), FundedIn: now.GetStanding().GetFundedIn()})
+	_, err := l.client.PostGoodbye(ctx, &pb.PostGoodbyeRequest{Goodbye: goodbye})
+	return err
+}
+
 // leave returns once the key's funds are free.
 func (l leaver) leave(ctx context.Context) error {
 	now, err := l.watchThroughOutages(ctx, 0)
 	if err != nil {
 		return err
+	}
+	// A host ends no allowance that came after its goodbye, since its owner may be about to have it join.
+	if now.GetStanding().GetFundedIn() > 0 {
+		if err := l.sayGoodbye(ctx, now); err != nil && pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
+			return err
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	standing, stop := context.WithCancel(ctx)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -123,7 +124,7 @@ func TestLeaveNowSaysTheGoodbyeOfAHostAtWork(t *testing.T) {
 	c.RunTo(1, pb.Phase_PHASE_WORK)
 	leave := func(h *keepertest.Host, exit int, phrase string) {
 		dir := folderOf(t, h)
-		noError(t, os.WriteFile(filepath.Join(dir, "begun"), []byte("1"), 0o600))
+		noError(t, os.WriteFile(filepath.Join(dir, "begun"), fmt.Appendf(nil, "%x 1", h.Network), 0o600))
 		lock, err := disk.TryLock(dir)
 		noError(t, err)
 		defer lock.Close()
@@ -194,8 +195,8 @@ func TestLeaveWaitsForTheGoodbyeOfAKeyWithWeightAndNoBond(t *testing.T) {
 	leave.await(t, c, "can be stopped")
 }
 
-func TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce(t *testing.T) {
-	t.Parallel()
+// fundedAfterItsGoodbye returns the folder of a machine that has left in epoch 1, and then got an allowance.
+func fundedAfterItsGoodbye(t *testing.T) (*keepertest.Cluster, string) {
 	c, keyFile := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "owner.key")
 	dir, _ := initHost(t)
 	asOwner := func(args ...string) string {
@@ -205,6 +206,21 @@ func TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce(t *testing.T) {
 	asOwner("add", "--name", "1", strings.TrimSpace(expectOn(t, c, hostCommand(), 0, "", "consent", "acme", "--dir", dir)), "30000")
 	expectOn(t, c, hostCommand(), 0, "leaves when epoch 1 settles", "leave", "--now", "--dir", dir)
 	asOwner("fund", "acme/1", "20000")
+	return c, dir
+}
+
+func TestAMachineThatWasFundedAgainLeavesWhenTheCommandSays(t *testing.T) {
+	t.Parallel()
+	c, dir := fundedAfterItsGoodbye(t)
+	run := runHostOn(t, c, "leave", "--dir", dir)
+	run.await(t, c, "leaves when epoch 1 settles")
+	c.Play()
+	run.await(t, c, "its owner has its funds")
+}
+
+func TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	c, dir := fundedAfterItsGoodbye(t)
 	expectOn(t, c, hostCommand(), 0, "leaves when epoch 1 settles", "leave", "--now", "--dir", dir)
 	c.Play()
 	expectOn(t, c, hostCommand(), 0, "its owner has its funds", "leave", "--now", "--dir", dir)

@@ -3,9 +3,9 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
-	"strconv"
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -18,8 +18,9 @@ const (
 	// leavingFile is in a host's folder for as long as its owner wants the key to stay out.
 	leavingFile = "leaving"
 	leavingText = "This host makes no new claims. `assay host join` removes this file.\n"
-	// begunFile has the number of the last epoch in which the host began to work.
+	// begunFile has the network's ID and the number of the last epoch in which the host began to work.
 	begunFile = "begun"
+	begunText = "%x %d"
 	// leavingPoll is how often a running host looks for leavingFile.
 	leavingPoll = time.Second
 )
@@ -41,10 +42,13 @@ func Leaving(dir disk.FS) (bool, error) {
 	return slices.Contains(names, leavingFile), err
 }
 
-// BeganIn returns the last epoch in which the host of a folder began to work, or 0 if the folder does not say.
-func BeganIn(dir disk.FS) uint64 {
+// BeganIn returns the last epoch in which the host of a folder began to work on a network, or 0 if the folder does not say.
+func BeganIn(dir disk.FS, network []byte) (epoch uint64) {
 	text, _ := disk.ReadFile(dir, begunFile)
-	epoch, _ := strconv.ParseUint(string(text), 10, 64)
+	var noted []byte
+	if _, err := fmt.Sscanf(string(text), begunText, &noted, &epoch); err != nil || !slices.Equal(noted, network) {
+		return 0
+	}
 	return epoch
 }
 
@@ -78,7 +82,7 @@ func (h *Host) readLeaving() {
 		return
 	}
 	if leaving && h.beganIn.Load() == 0 {
-		h.beganIn.CompareAndSwap(0, BeganIn(h.config.Dir))
+		h.beganIn.CompareAndSwap(0, BeganIn(h.config.Dir, h.config.Network))
 	}
 	h.update(func(old *view) *view {
 		if old.leaving == leaving {
@@ -112,7 +116,8 @@ func (t *term) noteBeginning() {
 	h, epoch := t.host, t.epoch.GetNumber()
 	h.beganIn.Store(epoch)
 	if dir := h.config.Dir; dir != nil {
-		h.begun.submit(h.life, func() error { return disk.WriteFile(dir, begunFile, strconv.AppendUint(nil, epoch, 10)) })
+		text := fmt.Appendf(nil, begunText, h.config.Network, epoch)
+		h.begun.submit(h.life, func() error { return disk.WriteFile(dir, begunFile, text) })
 	}
 }
 

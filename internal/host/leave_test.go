@@ -208,3 +208,14 @@ func TestAGoodbyeBeforeTheFirstPostCostsNoPay(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkOnOneNetworkBindsAHostOnNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir := timedRecord(t), memdisk.New()
+		r.start(0, steadyPlan(), oneCore, onDisk(dir))
+		epoch := r.until(sealed).GetNumber()
+		if own, other := BeganIn(dir, r.net.Hosts[0].Network), BeganIn(dir, []byte("refounded")); own != epoch || other != 0 {
+			t.Errorf("the host has begun epoch %d of its network, and %d of another", own, other)
+		}
+	})
+}

@@ -59,7 +59,8 @@ type guard struct {
 	repeatUntil time.Time
 	// sharedUntil is how long an earlier guard's hook may still run, unless that guard is frozen.
 	sharedUntil time.Time
-	patience    time.Duration
+	// patience is that of the next try at a resume, and longestSuccess the time of the slowest that worked.
+	patience, longestSuccess time.Duration
 }
 
 // Guard runs the hooks, one at a time, as a host asks. Once the requests or ctx end, it resumes the job and returns.
@@ -162,14 +163,15 @@ func (g *guard) keepPaused() {
 
 // resume runs the hook after the work until it has succeeded for good or another guard has taken over, unless a pause interrupts that.
 func (g *guard) resume() (interrupted bool) {
-	for gap, patience := firstGap, g.patience; ; gap = min(2*gap, longestGap) {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+	for gap := firstGap; ; gap = min(2*gap, longestGap) {
+		ctx, cancel := context.WithTimeout(context.Background(), g.patience)
 		began := time.Now()
 		succeeded := g.run(ctx, g.after, 0)
 		if succeeded {
-			g.patience = min(max(2*time.Since(began), g.patience), longestPatience)
+			g.longestSuccess = max(g.longestSuccess, time.Since(began))
+			g.patience = min(max(2*g.longestSuccess, firstPatience), longestPatience)
 		} else if ctx.Err() != nil {
-			patience = min(2*patience, longestPatience)
+			g.patience = min(2*g.patience, longestPatience)
 		}
 		cancel()
 		g.jobRuns.Store(succeeded)

@@ -84,6 +84,13 @@ func hang(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func taking(d time.Duration) Hook {
+	return func(ctx context.Context) error {
+		wake.Sleep(ctx, d, nil)
+		return ctx.Err()
+	}
+}
+
 func fail(context.Context) error { return errors.New("failed") }
 
 // forTries returns a trouble that is over after some runs.
@@ -225,12 +232,23 @@ func TestAQuickResumeCutsNoLaterSlowOneShort(t *testing.T) {
 		for number, c := range []struct{ takes, within time.Duration }{{slow, time.Hour}, {0, 0}, {slow, slow}} {
 			r.suffer(forTries(0, fail))
 			r.pause(number + 1)
-			r.suffer(func(ctx context.Context) error {
-				wake.Sleep(ctx, c.takes, nil)
-				return ctx.Err()
-			})
+			r.suffer(taking(c.takes))
 			fmt.Fprintln(r.requests)
 			r.want("after the work", c.within, false)
+		}
+	})
+}
+
+func TestASlowResumeFinishesThoughPausesInterruptItsTries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = firstPatience + time.Second
+		r := startRig(t)
+		for number, gap := range []time.Duration{firstPatience, slow} {
+			r.suffer(forTries(0, fail))
+			r.pause(number + 1)
+			r.suffer(taking(slow))
+			fmt.Fprint(r.requests, resumeLine)
+			r.want("after the work", gap, gap < slow)
 		}
 	})
 }
