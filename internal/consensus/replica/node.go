@@ -427,6 +427,9 @@ func (n *Node) drain() {
 				n.queueAppend(m, newTerm || n.hard.GetVote() != before.GetVote())
 			case pb.MsgStorageApply:
 				n.queueApply(m)
+			case pb.MsgVote, pb.MsgPreVote:
+				n.sendRaft(m)
+				n.askThirds(m)
 			default:
 				n.sendRaft(m)
 			}

@@ -65,19 +65,20 @@ func (n *Node) coldQuorum() int {
 	if len(n.voters()) == 1 && len(n.cfg.Members) > 1 {
 		return 2
 	}
-	return min(n.majority()+1, len(n.voters())) // guard: cold-quorum
+	voters := len(n.coldVoters())
+	majority := voters/2 + 1
+	return min(majority+1, voters) // guard: cold-quorum
 }
 
 // quorate applies the rule to the voters, each counted at the standing given.
 func (n *Node) quorate(as func(*link) standing) bool {
 	var trusted, disks int
-	for _, id := range n.voters() {
-		switch as(n.link(id)) {
-		case wiped:
-		case restarted:
+	for _, id := range n.coldVoters() {
+		s := as(n.link(id))
+		if s > wiped {
 			disks++
-		default:
-			disks++
+		}
+		if s > restarted && n.isVoter(id) {
 			trusted++
 		}
 	}

@@ -62,7 +62,7 @@ func (n *Node) waiting(s Status) string {
 	case n.ticks <= liveTicks:
 		return "this keeper has just started, and is looking for the others"
 	}
-	return n.missingQuorum(s)
+	return n.missingQuorum()
 }
 
 // waitingToServe explains why a keeper that has a leader and does not lag still cannot take posts.
@@ -78,10 +78,10 @@ func (n *Node) waitingToServe() string {
 	return ""
 }
 
-func (n *Node) missingQuorum(s Status) string {
+func (n *Node) missingQuorum() string {
 	var absent []uint64
 	disks := 0
-	for _, id := range s.Members {
+	for _, id := range n.coldVoters() {
 		switch l := n.link(id); {
 		case !n.live(l):
 			absent = append(absent, id)
