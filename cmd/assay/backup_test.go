@@ -296,28 +296,29 @@ func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
 	}
 }
 
-func withAnIndexThatAllHaveLost(t *testing.T) (_ *keepertest.Cluster, file string) {
+func withAnEpochThatAllHaveLost(t *testing.T) (_ *keepertest.Cluster, file string) {
 	c, data := withDataOnDisk(t, 1)
 	for range 3 {
 		c.Play()
 	}
 	c.Stop(1)
-	lost := archive.File{Epoch: 1, Part: archive.Index}.Name()
-	noError(t, os.Remove(filepath.Join(data, setup.ArchiveFolder, lost)))
+	for _, f := range archive.KeptFilesOf(1) {
+		noError(t, os.Remove(filepath.Join(data, setup.ArchiveFolder, f.Name())))
+	}
 	c.Start(1)
 	c.Leader()
-	return c, lost
+	return c, archive.File{Epoch: 1, Part: archive.Record}.Name()
 }
 
 func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
 	t.Parallel()
-	c, lost := withAnIndexThatAllHaveLost(t)
+	c, lost := withAnEpochThatAllHaveLost(t)
 	expectOn(t, c, statusCommand(), 0, lost, "--wait", "1m")
 }
 
 func TestKnownIssueALostEpochBlocksAPlainDebit(t *testing.T) {
 	t.Parallel()
-	c, _ := withAnIndexThatAllHaveLost(t)
+	c, _ := withAnEpochThatAllHaveLost(t)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "marked", "--earnings", "host-0", "5")
 	o := c.AsOperator()
 	o.Cautious, o.Client = true, c.Client.Share(client.Options{Patience: time.Second})

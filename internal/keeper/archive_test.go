@@ -125,11 +125,12 @@ func TestAKeeperThatLacksAnEpochIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	playArchived(t, c, 2, 1, 2, 3, 4, 5)
-	want := contentOf(c.Disk(5), firstIndex)
+	record := archive.File{Epoch: 1, Part: archive.Record}
+	want := contentOf(c.Disk(5), record)
 	restartWithout := func(keepers uint64) {
 		c.Stop(1)
 		for id := range keepers {
-			_ = archiveOf(c.Disk(id + 1)).Remove(firstIndex.Name()) // some lack it already
+			_ = archiveOf(c.Disk(id + 1)).Remove(record.Name()) // some lack it already
 		}
 		c.Start(1)
 	}
@@ -145,7 +146,7 @@ func TestAKeeperThatLacksAnEpochIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
 	}
 	c.Start(5)
 	c.Until("it is ready", func() bool { return c.Status(1).GetReady() })
-	if !bytes.Equal(contentOf(c.Disk(1), firstIndex), want) {
+	if !bytes.Equal(contentOf(c.Disk(1), record), want) {
 		t.Error("it is ready, and has not fetched epoch 1")
 	}
 

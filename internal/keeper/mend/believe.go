@@ -29,7 +29,12 @@ func (m *Mender) take(ctx context.Context, from *donors, donor uint64, source ar
 	if f.Part != archive.Index || from.end == nil || !errors.Is(err, errOneWord) {
 		return err
 	}
-	err = m.replay(ctx, donor, f).WriteIndex(ctx)
+	return m.rebuildIndex(ctx, donor, f, checks...)
+}
+
+// rebuildIndex makes an index anew from the stored record, which must have been traced.
+func (m *Mender) rebuildIndex(ctx context.Context, donor uint64, f archive.File, checks ...archive.Check) error {
+	err := m.replay(ctx, donor, f).WriteIndex(ctx)
 	for i := 0; i < len(checks) && err == nil; i++ {
 		err = m.Archive.Check(f, checks[i])
 	}

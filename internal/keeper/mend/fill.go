@@ -130,6 +130,7 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 		if err != nil && !m.isLost(from, err) {
 			return err
 		}
+		withOpenings = withOpenings && err == nil // they are checked against the record
 	}
 	return m.moveFilled(ctx, from, number)
 }

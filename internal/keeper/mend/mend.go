@@ -80,6 +80,8 @@ type Mender struct {
 	// awaited has the epochs that were missing at the start and may yet be fetched. It is nil until
 	// the archive has been listed. lost has the bad epochs that cannot be.
 	awaited, lost map[uint64]bool
+	// indexes has the bad epochs whose index is bad too after their last repair.
+	indexes map[uint64]badIndex
 	// nowhere has the epochs whose openings no keeper had, each with the last archived epoch when they were asked.
 	nowhere map[uint64]uint64
 	// replaced is for TakeReplaced. returned has the old ones among them until they are moved again.
@@ -91,7 +93,7 @@ func New(config Config) *Mender {
 	return &Mender{
 		Config: config, toRepair: make(wake.Nudge, 1), toFetch: make(wake.Nudge, 1),
 		bad: map[uint64]error{}, lost: map[uint64]bool{}, nowhere: map[uint64]uint64{},
-		replaced: map[uint64]bool{}, returned: map[uint64]bool{},
+		replaced: map[uint64]bool{}, returned: map[uint64]bool{}, indexes: map[uint64]badIndex{},
 	}
 }
 
@@ -199,7 +201,7 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	}
 	err := m.admitReturn(f.Epoch)
 	if err == nil {
-		err = m.fetch(ctx, from, f, check)
+		err = m.fetchOrRebuild(ctx, from, f, check, fault)
 	}
 	if err != nil && f.Part.Prunable() && epochs.IsForeign(fault) {
 		err = m.Archive.Remove(f)
@@ -217,6 +219,21 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 		m.Refetched()
 	}
 	return nil
+}
+
+// fetchOrRebuild makes an index from its traced record if no keeper gives a copy. A refill leaves that to the repairs.
+// An index of another history stays, since it may be the true one.
+func (m *Mender) fetchOrRebuild(ctx context.Context, from *donors, f archive.File, check archive.Check, fault error) error {
+	failure := m.fetch(ctx, from, f, check)
+	mayRebuild := f.Part == archive.Index && from.end != nil && from.snapshot == nil && !epochs.IsForeign(fault)
+	if failure == nil || !mayRebuild || diskFailure(failure) != nil {
+		return failure
+	}
+	err := m.rebuildIndex(ctx, ownBucket, f, check)
+	if err == nil || diskFailure(err) != nil {
+		return err
+	}
+	return fmt.Errorf("%w, and a replay fails: %s", failure, err.Error())
 }
 
 func isPruned(f archive.File, fault error) bool {

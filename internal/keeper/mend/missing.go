@@ -10,6 +10,12 @@ import (
 // ErrLost marks damage that no wait will mend.
 var ErrLost = errors.New("every keeper was asked, so only a backup can help")
 
+// badIndex is an index that a repair has failed to replace. It is lost if every keeper has said that it lacks it.
+type badIndex struct {
+	failure error
+	lost    bool
+}
+
 // HasEpochs reports whether the keeper has every settled epoch that it lacked at its start, apart from those that no keeper has.
 func (m *Mender) HasEpochs() bool {
 	m.mu.Lock()
@@ -58,9 +64,24 @@ func (m *Mender) noteAttempt(number uint64, askedAll bool) {
 	if has || m.lost[number] || askedAll && m.lost[number+1] {
 		delete(m.awaited, number)
 	}
+	if index, bad := m.indexes[number]; bad {
+		index.lost = (askedAll || index.lost) && errors.Is(index.failure, errNowhere)
+		m.indexes[number] = index
+	}
 }
 
-// Lost reports whether the last repair of an epoch has shown that it cannot be had.
+// mendable returns the fault of a bad epoch's file that another keeper may still have, or nil. The caller holds mu.
+func (m *Mender) mendable(number uint64) error {
+	if !m.lost[number] || errors.Is(m.bad[number], errOneWord) {
+		return m.bad[number]
+	}
+	if index := m.indexes[number]; !index.lost {
+		return index.failure
+	}
+	return nil
+}
+
+// Lost reports whether the last repair of an epoch has shown that it cannot be had whole.
 func (m *Mender) Lost(number uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

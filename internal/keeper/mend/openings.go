@@ -113,6 +113,14 @@ func (m *Mender) fetchOpeningsOf(ctx context.Context, from *donors, number uint6
 	if has, err := m.Archive.Exists(openings); has || err != nil {
 		return err
 	}
+	// Copies are checked against the record, so without it there are none to be had.
+	if _, err := store.End(number); err != nil {
+		if m.Lost(number) {
+			return nil
+		}
+		m.Report(err)
+		return err
+	}
 	hasProofs, err := m.Archive.Exists(proofs)
 	if err == nil && !hasProofs {
 		// If this fails, they are gathered one by one.

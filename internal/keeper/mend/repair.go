@@ -85,8 +85,8 @@ func (m *Mender) Trouble() error {
 	}
 	numbers := slices.Sorted(maps.Keys(m.bad))
 	for _, number := range slices.Backward(numbers) {
-		if !m.lost[number] {
-			return fmt.Errorf("this keeper's archive needs a good copy of a file, from another keeper or a backup: %w", m.bad[number])
+		if fault := m.mendable(number); fault != nil {
+			return fmt.Errorf("this keeper's archive needs a good copy of a file, from another keeper or a backup: %w", fault)
 		}
 	}
 	return fmt.Errorf("this keeper's archive needs a good copy of a file: %w; %w", m.bad[slices.Max(numbers)], ErrLost)
@@ -133,12 +133,16 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 	if err == nil {
 		err = m.examine(number, onFault)
 	}
+	var ofIndex error
+	if err != nil && misleading == nil && diskFailure(err) == nil {
+		ofIndex = m.restoreIndex(ctx, from, number)
+	}
 	select {
 	case <-ctx.Done():
 		return nil // a fetch that a stop has cut short shows nothing
 	default:
 	}
-	m.noteRepair(number, err)
+	m.noteRepair(number, err, ofIndex)
 	// Until now there was nothing to check the epoch before against.
 	if err == nil && number > 1 {
 		m.scanEpoch(number - 1)
@@ -146,25 +150,41 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 			m.Report(m.Shelf.Probe(f))
 		}
 	}
-	return cmp.Or(diskFailure(err), misleading)
+	return cmp.Or(diskFailure(err), diskFailure(ofIndex), misleading)
 }
 
-// restoreAnchor replaces a bad record that comes just before a lost epoch. Nothing leads from it, so it rests on two keepers' word, as in a refill.
+// restoreAnchor replaces a bad record that comes just before a lost epoch.
 func (m *Mender) restoreAnchor(ctx context.Context, from *donors, number uint64) error {
 	if !m.Lost(number + 1) {
 		return nil
 	}
-	record := archive.File{Epoch: number, Part: archive.Record}
-	fault := m.Archive.Verify(record)
+	return m.restoreUntraced(ctx, from, archive.File{Epoch: number, Part: archive.Record})
+}
+
+// restoreIndex replaces a bad index whose record stays bad. It serves the epoch's verdicts and lines by itself.
+func (m *Mender) restoreIndex(ctx context.Context, from *donors, number uint64) error {
+	if m.Archive.Verify(archive.File{Epoch: number, Part: archive.Record}) == nil {
+		return nil
+	}
+	return m.restoreUntraced(ctx, from, archive.File{Epoch: number, Part: archive.Index})
+}
+
+// restoreUntraced replaces a file that no trace reaches, if it is bad. The copy rests on two keepers' word, as in a refill.
+func (m *Mender) restoreUntraced(ctx context.Context, from *donors, f archive.File) error {
+	fault := m.Archive.Verify(f)
 	if fault == nil || errors.Is(fault, bucket.ErrFailed) {
 		return fault
 	}
-	return m.replace(ctx, &donors{ids: from.list()}, record, func(*archive.Table) error { return nil }, fault)
+	return m.replace(ctx, &donors{ids: from.list()}, f, func(*archive.Table) error { return nil }, fault)
 }
 
-func (m *Mender) noteRepair(number uint64, failure error) {
+func (m *Mender) noteRepair(number uint64, failure, ofIndex error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.indexes[number] = badIndex{failure: ofIndex, lost: m.indexes[number].lost}
+	if ofIndex == nil {
+		delete(m.indexes, number)
+	}
 	m.bad[number] = failure
 	if failure == nil {
 		delete(m.bad, number)

@@ -45,6 +45,8 @@ type archives struct {
 	sound   *memdisk.Disk
 	end     *pb.Checkpoint
 	keepers [3]*shelver
+	// unpruned is sound with all its openings and proofs.
+	unpruned *memdisk.Disk
 	// silent are further keepers, from which nobody hears.
 	silent []uint64
 	// filesSent counts the old epochs' files that keepers have asked each other for.
@@ -58,11 +60,13 @@ type shelver struct {
 	server  *buckettest.Server
 	store   *epochs.Store
 	end     *pb.Checkpoint
+	// keepOpenings is how many epochs keep theirs.
+	keepOpenings uint64
 }
 
-func (s *shelver) Store() *epochs.Store           { return s.store }
-func (s *shelver) LastArchived() *pb.Checkpoint   { return s.end }
-func (*shelver) FirstOpenings(last uint64) uint64 { return last + 1 }
+func (s *shelver) Store() *epochs.Store             { return s.store }
+func (s *shelver) LastArchived() *pb.Checkpoint     { return s.end }
+func (s *shelver) FirstOpenings(last uint64) uint64 { return last + 1 - s.keepOpenings }
 
 func (s *shelver) NewLedger(from *pb.Checkpoint) (*ledger.Ledger, error) {
 	return ledger.New(s.network, from, ledgertest.Combine)
@@ -107,6 +111,8 @@ func playEpochs(t *testing.T, count, idle int) *archives {
 		}))
 		a.end = epoch.After()
 	}
+	get(0, a.sound.Sync())
+	a.unpruned = a.sound.Clone()
 	get(0, archive.View(a.sound).Prune(settled+1))
 	get(0, a.sound.Sync())
 	return a
@@ -121,10 +127,11 @@ func (a *archives) newKeeper(id uint64, d *memdisk.Disk, server *buckettest.Serv
 	others := func() []uint64 { return []uint64{id%3 + 1, (id+1)%3 + 1} }
 	mender := mend.New(mend.Config{
 		Network: a.network, Archive: stored, Core: s, Shelf: files, KeepEpochs: settled - old, OnArchive: new(wake.Signal), Logger: logger,
-		Others:   func() (all, live []uint64) { return append(others(), a.silent...), others() },
-		Peers:    func() *http.Client { return &http.Client{Transport: a} },
-		Claim:    func() error { return nil },
-		UpToDate: func() bool { return true },
+		Others:    func() (all, live []uint64) { return append(others(), a.silent...), others() },
+		Peers:     func() *http.Client { return &http.Client{Transport: a} },
+		Claim:     func() error { return nil },
+		Refetched: func() {},
+		UpToDate:  func() bool { return true },
 	})
 	s.Mover = &shelving.Mover{Shelf: files, Claim: func() error { return nil }, Core: s, Mender: mender, OnArchive: new(wake.Signal), Logger: logger}
 	return s

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
@@ -163,6 +165,9 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 	for i, number := range m.onDisk {
 		fault := m.store(number, firstKept)
 		err := m.unlessLost(number, fault)
+		if fault != nil && err == nil {
+			err = m.copyRemains(number)
+		}
 		if errors.Is(err, bucket.ErrFailed) || ctx.Err() != nil {
 			m.onDisk = slices.Concat(left, m.onDisk[i:])
 			return err
@@ -186,6 +191,24 @@ func (m *Mover) unlessLost(number uint64, fault error) error {
 		return nil
 	}
 	return fault
+}
+
+// copyRemains copies the sound file of an epoch whose other file is lost. It also stays on the disk.
+func (m *Mover) copyRemains(number uint64) error {
+	for _, f := range archive.KeptFilesOf(number) {
+		if m.copied[f] {
+			continue
+		}
+		_, err := m.Core.Store().Epoch(number)
+		if !epochs.IsForeign(err) {
+			err = m.Shelf.Copy(f, m.Core.Store())
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !m.Mender.Report(err) {
+			return err
+		}
+		m.copied[f] = err == nil
+	}
+	return nil
 }
 
 // keepBase keeps on the disk, or brings back, the earlier records that exports of the kept epochs need.

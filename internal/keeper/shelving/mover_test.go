@@ -226,8 +226,10 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 				}
 			}
 			k.end = a.end
-			if a.runAWhile(k); !k.Mender.HasEpochs() || k.Mender.Trouble() == nil {
-				t.Errorf("the keeper is not ready, or names no loss: %v", k.Mender.Trouble())
+			a.runAWhile(k)
+			rebuilt := len(lost) == 1 && lost[0].Part == archive.Index
+			if !k.Mender.HasEpochs() || (k.Mender.Trouble() == nil) != rebuilt || a.holds(k, lost[0]) != rebuilt {
+				t.Errorf("with %v lost, the keeper is not ready, or is wrong to say: %v", lost, k.Mender.Trouble())
 			}
 		})
 	}
