@@ -681,7 +681,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 110 | [Pages disagreed, and promises had become weaker](bug-110-docs-that-disagreed.md) |
 | new | [A draft skipped the checks of its command](bug-new-drafts-skipped-checks.md) |
 | new | [Hosts did not raise their claims after an outage over the seal](bug-new-no-raise-after-an-outage.md) |
-| new | [Three small bugs in the fixes of hosts](bug-new-leaving-and-resuming.md) |
+| new | [Four small bugs in the fixes of hosts](bug-new-leaving-and-resuming.md) |
 | new | [One old disk lost confirmed orders after two keepers had become three](bug-new-two-keepers-became-three.md) |
 | 111 | [The leads of version 5's testers](bug-111-leads.md) |
 | all | [The testers of version 6, and what the fixes cost](testers-of-version-6.md) |

@@ -15,6 +15,6 @@ That alone stopped sound keepers. After a crash in the promotion, the newcomer c
 - Only wait until the newcomer says that it has committed no promotion. It may have acknowledged later entries all the same.
 - Let either of two voters commit a promotion that it holds. That applies entries which only one disk has.
 
-**Cost.** If a voter restarts during that promotion and the newcomer is lost, the record needs `assay keeper vouch`, as it would a moment later. The fix needs this release on the keeper that missed the commit.
+**Cost.** If a voter restarts during that promotion and the newcomer is lost, the record needs `assay vouch`, as it would a moment later. The fix needs this release on the keeper that missed the commit.
 
 **Tests.** `TestAnOldDiskLosesNothingBesideAKeeperThatMissedTheThirdsPromotion` fails without the first part, and `TestKeepersThatRestartDuringTheThirdsPromotionRunAgain` without the second. The tester's case passed in both of two runs.

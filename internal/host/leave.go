@@ -81,7 +81,7 @@ func (h *Host) readLeaving() {
 		h.log.Debug("cannot list the host's folder", "why", err)
 		return
 	}
-	if leaving && h.beganIn.Load() == 0 {
+	if h.beganIn.Load() == 0 {
 		h.beganIn.CompareAndSwap(0, BeganIn(h.config.Dir, h.config.Network))
 	}
 	h.update(func(old *view) *view {

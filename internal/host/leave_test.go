@@ -192,21 +192,32 @@ func TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts(t *testing.T) 
 }
 
 func TestAGoodbyeBeforeTheFirstPostCostsNoPay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, dir := timedRecord(t), memdisk.New()
-		e := r.until(working)
-		r.start(0, steadyPlan(), oneCore, onDisk(dir))
-		r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
-		leave(t, dir)
-		goodbye := r.net.Hosts[0].Goodbye(&pb.Goodbye{Epoch: e.GetNumber()})
-		if _, err := r.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: goodbye}); err != nil {
-			t.Fatal(err)
-		}
-		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		if !p.GetLeft() || p.GetBond() > 0 || p.GetPace() < uint64(unitsPerMs*e.GetParams().GetWorkMs())*98/100 {
-			t.Errorf("its payout is %v", p)
-		}
-	})
+	for _, joinsAndRestarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir := timedRecord(t), memdisk.New()
+			e := r.until(working)
+			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
+			r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
+			leave(t, dir)
+			goodbye := r.net.Hosts[0].Goodbye(&pb.Goodbye{Epoch: e.GetNumber()})
+			if _, err := r.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: goodbye}); err != nil {
+				t.Fatal(err)
+			}
+			percent := uint64(98)
+			if joinsAndRestarts {
+				if err := Join(dir); err != nil {
+					t.Fatal(err)
+				}
+				h.stop()
+				r.start(0, steadyPlan(), oneCore, onDisk(dir))
+				percent = 95
+			}
+			p := r.net.Hosts[0].In(r.settle()).GetPayout()
+			if !p.GetLeft() || p.GetBond() > 0 || p.GetPace() < uint64(unitsPerMs*e.GetParams().GetWorkMs())*percent/100 {
+				t.Errorf("with joinsAndRestarts = %v, its payout is %v", joinsAndRestarts, p)
+			}
+		})
+	}
 }
 
 func TestWorkOnOneNetworkBindsAHostOnNoOther(t *testing.T) {
