@@ -12,51 +12,75 @@ const quote = `"`
 // numeral also matches the numbers that a row is refused for, such as 1.234.
 var numeral = regexp.MustCompile(`^\d[\d.,'’_\pZeE+]*$`)
 
-// swallowsRows reports whether a quoted cell of several lines can also be read as several rows, with a ditto mark in its column.
+// asDittos returns the lines that a cell is if its quotes are ditto marks. Within one line, both must stand alone.
+func (s *sheet) asDittos(cell string) (lines [][]string) {
+	if !strings.ContainsRune(cell, s.reader.Comma) && !strings.Contains(cell, "\n") {
+		return nil
+	}
+	for line := range strings.SplitSeq(quote+cell+quote, "\n") {
+		lines = append(lines, trim(strings.Split(line, string(s.reader.Comma))))
+	}
+	if first := lines[0]; len(lines) == 1 && (first[0] != quote || first[len(first)-1] != quote) {
+		return nil
+	}
+	return lines
+}
+
+// swallowsRows reports whether a record of several lines can also be read as several rows with ditto marks.
+// It reads all cells so at once, since each moves the later ones to other columns.
 func (s *sheet) swallowsRows(cells []string) bool {
-	for i, cell := range cells[:min(len(cells), s.width+1)] {
-		if !strings.Contains(cell, "\n") {
+	type span struct{ from, to, column int }
+	var spans []span
+	rows := make([][]string, 1)
+	for _, cell := range cells {
+		at, lines := len(rows)-1, s.asDittos(cell)
+		if lines == nil {
+			rows[at] = append(rows[at], cell)
 			continue
 		}
-		var rows [][]string
-		for line := range strings.SplitSeq(quote+cell+quote, "\n") {
-			rows = append(rows, strings.Split(line, string(s.reader.Comma)))
+		if len(lines) > 1 {
+			spans = append(spans, span{at, at + len(lines) - 1, len(rows[at])})
 		}
-		end := len(rows) - 1
-		rows[0], rows[end] = trim(slices.Concat(cells[:i], rows[0])), trim(slices.Concat(rows[end], cells[i+1:]))
-		opens, closes := rows[0][i] == quote, i > 0 && i < len(rows[end]) && rows[end][i] == quote
-		// A mark that has a line to itself is in no row.
-		hasDitto := len(rows[0]) > 1 && len(rows[end]) > 1 && (opens || closes)
-		// The cell's own row is read from its first line, or from its last. Only a second one would be lost.
-		if hasDitto && len(slices.DeleteFunc(rows, s.lacksValues)) > 1 {
-			return true
-		}
+		rows[at] = append(rows[at], lines[0]...)
+		rows = append(rows, lines[1:]...)
 	}
-	return false
+	hasDitto := slices.ContainsFunc(spans, func(cell span) bool {
+		first, last, i := trim(rows[cell.from]), trim(rows[cell.to]), cell.column
+		opens, closes := first[i] == quote, i > 0 && i < len(last) && last[i] == quote
+		// A mark that has a line to itself is in no row.
+		return len(first) > 1 && len(last) > 1 && (opens || closes)
+	})
+	// The record's own row is read from one of its lines. Only a second one would be lost.
+	return hasDitto && s.countWithValues(rows) > 1
 }
 
 // swallowsCells reports whether a quoted cell can also be read as two ditto marks in one row, which then fits the header
-// and has other cells in the columns that are read. A row that a program wrote has no room for that.
+// and has other cells in the columns that are read. A row that is full has no room for that.
 func (s *sheet) swallowsCells(cells []string) bool {
 	for i, cell := range cells {
-		if !strings.ContainsRune(cell, s.reader.Comma) || strings.Contains(cell, "\n") {
-			continue
-		}
-		parts := trim(strings.Split(quote+cell+quote, string(s.reader.Comma)))
-		more := len(parts) - 1
-		if parts[0] == quote && parts[more] == quote && len(cells)+more <= s.width {
-			return i < slices.Max(slices.Collect(maps.Values(s.positions)))
+		if lines := s.asDittos(cell); len(lines) == 1 && len(trim(slices.Clone(cells)))+len(lines[0])-1 <= s.width {
+			return i <= slices.Max(slices.Collect(maps.Values(s.positions)))
 		}
 	}
 	return false
 }
 
-// lacksValues reports whether cells have neither a number nor a key where every row needs one.
-func (s *sheet) lacksValues(cells []string) bool {
-	for _, column := range []string{"weight", "amount", "allowance"} {
-		if numeral.MatchString(afterSign(s.cell(cells, column))) {
-			return false
+// countWithValues counts the lines that have a number or a key where every row needs one, or a ditto mark below one.
+func (s *sheet) countWithValues(lines [][]string) (count int) {
+	hasValue := true // in the row above the first
+	for _, cells := range lines {
+		if len(trim(cells)) == 0 {
+			continue
+		}
+		isBelowOne := hasValue
+		hasValue = fleetLayout.suits["new_key"](s.cell(cells, "new_key"))
+		for _, column := range []string{"weight", "amount", "allowance"} {
+			cell := s.cell(cells, column)
+			hasValue = hasValue || numeral.MatchString(afterSign(cell)) || isBelowOne && cell == quote
+		}
+		if hasValue {
+			count++
 		}
 	}
-	return !fleetLayout.suits["new_key"](s.cell(cells, "new_key"))
+	return count
 }

@@ -1,6 +1,8 @@
 package weights
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -38,4 +40,45 @@ func TestQuotedCellsOfSeveralLinesAreRead(t *testing.T) {
 			expectError(t, sheet, readAll(weightsLayout, sheet), "")
 		}
 	}
+}
+
+func TestDittoMarksInAnyCellsAreReadRightlyOrRefused(t *testing.T) {
+	const rows, others = 3, 4
+	for _, header := range []string{"name,amount,x,y,z", "name,x,amount,y,z", "name,x,y,amount,z", "name,x,y,z,amount", "x,name,y,amount,z", "x,amount,y,name,z"} {
+		for _, end := range []string{"\n", ",\n", "\n\n"} {
+			for marks := range 1 << (rows * others) {
+				sheet, meant := withDittos(header, end, rows, marks)
+				read, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
+				if err == nil && !slices.EqualFunc(read, meant, func(a, b Amount) bool { return a.Name == b.Name && a.Amount == b.Amount }) {
+					t.Errorf("%q is read as %v", sheet, read)
+					break
+				}
+			}
+		}
+	}
+}
+
+// withDittos returns a sheet with a row that is written out, and then others. Each of their cells but the name is a ditto mark if its bit is set.
+func withDittos(header, end string, rows, marks int) (sheet string, meant []Amount) {
+	titles, amount := strings.Split(header, ","), uint64(0)
+	marks <<= len(titles) - 1
+	for row := range rows + 1 {
+		name, cells := string(rune('a'+row)), make([]string, len(titles))
+		for i, title := range titles {
+			if title == "name" {
+				cells[i] = name
+				continue
+			}
+			value := uint64(50 + 10*row + i)
+			cells[i] = fmt.Sprint(value)
+			if marks&1 == 1 {
+				cells[i] = quote
+			} else if title == "amount" {
+				amount = value
+			}
+			marks >>= 1
+		}
+		sheet, meant = sheet+strings.Join(cells, ",")+end, append(meant, Amount{Name: name, Amount: amount})
+	}
+	return header + end + sheet, meant
 }
