@@ -119,8 +119,10 @@ func ownerApplyCommand(f *ownerFlags) *cobra.Command {
 "fund" and "replace", and an empty cell changes nothing. All of it happens, or none.
 It costs the fee of one claim for each 128 rows.`,
 	}
+	totals := weights.Totals{}
+	totalFlag(cmd, totals, weights.TotalFlag, "allowances")
 	return f.giveOrder(cmd, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-		rows, ignored, err := weights.ReadFleetFile(args[0])
+		rows, ignored, err := weights.ReadFleetFile(args[0], totals)
 		if err != nil {
 			return nil, err
 		}

@@ -11,14 +11,14 @@ import (
 // two ways is taken only if a total confirms the reading of the CSV standard. The keys are TotalFlag and BalanceFlag.
 type Totals map[string]uint64
 
-// The flags that give control totals: of the weights or amounts, and of the balances.
+// The flags that give control totals: of the weights, amounts or allowances, and of the balances.
 const (
 	TotalFlag   = "total"
 	BalanceFlag = "total-balance"
 )
 
 // totalFlags gives each column of figures its flag.
-var totalFlags = map[string]string{"weight": TotalFlag, "amount": TotalFlag, "balance": BalanceFlag}
+var totalFlags = map[string]string{"weight": TotalFlag, "amount": TotalFlag, "allowance": TotalFlag, "balance": BalanceFlag}
 
 // Set reads a control total as a cell is read.
 func (t Totals) Set(flag, text string) error {

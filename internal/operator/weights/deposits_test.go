@@ -23,12 +23,12 @@ func TestTheBanksAndTheFleetsFilesAreReadAsTheyAreSaved(t *testing.T) {
 		}
 	}
 	for _, text := range savedForms("machine,new_key,allowance\n7,,500\n") {
-		rows, _, err := ReadFleetFile(saved(t, text))
+		rows, _, err := ReadFleetFile(saved(t, text), nil)
 		if err != nil || len(rows) != 1 || rows[0].Machine != "7" || *rows[0].Allowance != 500 {
 			t.Errorf("%q gives %v, %v", text, rows, err)
 		}
 	}
-	_, _, err := ReadFleetFile(saved(t, "machine,new_key,allowance,note\nm1,,60,000\n"))
+	_, _, err := ReadFleetFile(saved(t, "machine,new_key,allowance,note\nm1,,60,000\n"), nil)
 	expectError(t, "a split allowance", err, "line 2: 60,000 may be one number")
 }
 
@@ -45,17 +45,17 @@ func TestABadRowOfTheBanksCostsOnlyItself(t *testing.T) {
 
 func TestAFleetsFileLosesNoMistitledColumn(t *testing.T) {
 	for _, text := range []string{"machine,allowance,new public key\nm1,7,abc\n", "machine,new_key,budget\nm1,abc,7\n"} {
-		_, _, err := ReadFleetFile(saved(t, text))
+		_, _, err := ReadFleetFile(saved(t, text), nil)
 		expectError(t, text, err, "may be meant as")
 	}
-	if _, _, err := ReadFleetFile(saved(t, "machine,allowance,new_key,rack\nm1,7,,r2\n")); err != nil {
+	if _, _, err := ReadFleetFile(saved(t, "machine,allowance,new_key,rack\nm1,7,,r2\n"), nil); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAFleetsTotalsRowIsNoMachine(t *testing.T) {
 	for label, want := range map[string]string{"Total": `line 4: "Total" looks like a totals row`, "Summe:": "totals row", "acme/total": "", "total-7": ""} {
-		_, _, err := ReadFleetFile(saved(t, "machine,allowance\nm1,7\nm2,5\n"+label+",12\n"))
+		_, _, err := ReadFleetFile(saved(t, "machine,allowance\nm1,7\nm2,5\n"+label+",12\n"), nil)
 		expectError(t, label, err, want)
 	}
 }
@@ -67,7 +67,7 @@ func TestAFleetsFileMayHaveColumnsThatHoldNoChange(t *testing.T) {
 		"machine,allowance,signer\nm1,7\nm2,5," + usableKey + "\n":   "may be meant as",
 		"machine,new_key,site,funds\nm1,abc\nm2,def,Oslo,USD 5000\n": `"funds" may be meant as`,
 	} {
-		_, _, err := ReadFleetFile(saved(t, text))
+		_, _, err := ReadFleetFile(saved(t, text), nil)
 		expectError(t, text, err, want)
 	}
 }

@@ -83,17 +83,23 @@ func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool)
 // dateOrDecimal matches a cell whose last digits cannot start a number.
 var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
 
-// hasAmountIfJoined reports whether a row has a whole amount or balance if one of its cells, which is not its key, is joined with the next.
+// hasAmountIfJoined reports whether a row has a whole sum of money if one of its cells, which is no key, is joined with the next.
 func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
-	amount, hasAmount := s.positions["amount"]
-	if slices.Contains(s.figures, "balance") {
-		amount, hasAmount = s.positions["balance"]
+	isHere := func(column string) bool {
+		at, found := s.positions[column]
+		return found && at == i
 	}
-	if key, hasKey := s.positions["key"]; !hasAmount || amount+1 >= len(cells) || hasKey && key == i || dateOrDecimal.MatchString(cells[i]) {
+	if isHere("key") || isHere("new_key") || dateOrDecimal.MatchString(cells[i]) {
 		return false
 	}
-	_, err := parseWhole(cells[amount+1])
-	return err == nil
+	return slices.ContainsFunc(s.figures, func(column string) bool {
+		at, found := s.positions[column]
+		if !found || column == "weight" || at+1 >= len(cells) {
+			return false
+		}
+		_, err := parseWhole(cells[at+1])
+		return err == nil
+	})
 }
 
 // firstFigure returns the first column of figures from one position up to another, or "".

@@ -226,3 +226,15 @@ func TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight(t *testing.T) {
 	_, _, err := importHosts(t, "name,price,weight,note\na,R1,200,70\n")
 	knownbug.Want(t, err != nil, "R1,200 is read as a model and a weight")
 }
+
+func TestARowThatHasAnAllowanceInBothReadingsNeedsATotal(t *testing.T) {
+	file := saved(t, "machine,price,allowance,note\na,R1,200,70\n")
+	for want, totals := range map[string]Totals{"give --total": nil, "adds up to 200": {TotalFlag: 70}, "": {TotalFlag: 200}} {
+		_, _, err := ReadFleetFile(file, totals)
+		expectError(t, "R1,200,70", err, want)
+	}
+	for _, sheet := range []string{"machine,allowance,rack\nm1,500,7", "machine,new_key,allowance,rack\nm1," + strings.Repeat("a1", 32) + ",500,7"} {
+		_, _, err := ReadFleetFile(saved(t, sheet), nil)
+		expectError(t, sheet, err, "")
+	}
+}

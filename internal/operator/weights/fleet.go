@@ -1,6 +1,7 @@
 package weights
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,15 +27,19 @@ var fleetLayout = layout{
 }
 
 // ReadFleetFile reads a file with the columns machine, and allowance or new_key or both. It takes all the spellings that Read does.
-func ReadFleetFile(path string) (rows []FleetRow, ignored Ignored, err error) {
+func ReadFleetFile(path string, totals Totals) (rows []FleetRow, ignored Ignored, err error) {
+	control := newControl(totals)
 	add := func(r record, _ int) error {
 		row, err := parseFleetRow(r)
 		rows = append(rows, row)
+		if row.Allowance != nil {
+			control.add("allowance", *row.Allowance)
+		}
 		return err
 	}
 	err = withFile(path, func(r io.Reader) error {
-		ignored, err = scan(r, fleetLayout, newControl(nil), add)
-		return err
+		ignored, err = scan(r, fleetLayout, control, add)
+		return cmp.Or(err, control.check())
 	})
 	return rows, ignored, err
 }
