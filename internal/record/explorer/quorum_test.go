@@ -250,3 +250,17 @@ func TestKnownIssueWithoutAQuorumTheExplorerShowsOneKeepersWord(t *testing.T) {
 	outcome := said.GetVerdict().GetOutcome()
 	knownbug.Want(t, err != nil || outcome == pb.Outcome_OUTCOME_PASSED, "keeper 2 says that the claim passed, and the explorer has %v", outcome)
 }
+
+func TestOneFalseStatusSpoilsNoPageBesideAQuorum(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	s.Play()
+	s.x.record.client = s.Client.Share(client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
+		if status, _ := a.Response.(*pb.GetStatusResponse); status.GetEpoch() != nil {
+			status.Epoch.Number = 1_000_000
+		}
+	}})
+	s.expect("/", http.StatusOK, "Epoch 2")
+	s.expect("/epochs", http.StatusOK, "Epoch 1 4 4")
+	s.expect("/books", http.StatusOK)
+}

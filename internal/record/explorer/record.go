@@ -53,7 +53,7 @@ type reads struct {
 
 	heads   rounds[head]
 	surveys rounds[*pb.NetworkStatus]
-	// settled is the last epoch that any keeper has shown to be settled.
+	// settled is the last epoch that is settled. One keeper's status counts only until a quorum answers.
 	settled atomic.Uint64
 	// heldHead has the open epoch at the furthest that it was seen.
 	heldHead atomic.Pointer[head]
@@ -127,7 +127,8 @@ func (r *record) readHead() (h head) {
 	} else {
 		r.unserved.Store(false)
 	}
-	r.settled.Store(max(r.settled.Load()+1, h.status.GetEpoch().GetNumber(), h.open.GetNumber()) - 1)
+	unconfirmed := max(r.settled.Load()+1, h.status.GetEpoch().GetNumber())
+	r.settled.Store(cmp.Or(h.open.GetNumber(), unconfirmed) - 1)
 	r.hold(h)
 	return h
 }
