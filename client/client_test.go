@@ -266,6 +266,21 @@ func TestExportFindsTheKeeperThatHoldsTheOpenings(t *testing.T) {
 	})
 }
 
+func TestAnExportGetsPastAllKeepersThatHang(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		for _, hung := range []int{3, 4, 5} {
+			network, mocks := startMocks(t, 5)
+			c, preferred := newClient(t, network, mocks, Options{})
+			for _, m := range preferred[:hung] {
+				m.paused.Store(true)
+			}
+			if items, err := countExport(t, c); (items == 10) != (hung < 5) || Retryable(err) != (hung == 5) {
+				t.Errorf("with %d hung, the export has %d items (%v)", hung, items, err)
+			}
+		}
+	})
+}
+
 func countExport(t *testing.T, c *Client) (items int, _ error) {
 	for _, err := range c.Export(t.Context(), 1) {
 		if err != nil {

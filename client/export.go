@@ -66,12 +66,28 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 				return nil
 			})
 		}
-		err := c.failover(ctx, new(deadline), resume)
+		err := c.failoverToAll(ctx, resume)
 		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {
 			err = c.searchKeepers(resume)
 		}
 		if err != nil && !errors.Is(err, errStop) {
 			yield(nil, err)
+		}
+	}
+}
+
+// failoverToAll is failover that goes on while the next keeper has had no turn.
+// A stream is not hedged, so a few keepers that hang can use up all its patience.
+func (c *Client) failoverToAll(ctx context.Context, try func(*endpoint) (bool, error)) error {
+	tried := map[uint64]bool{}
+	for {
+		before := len(tried)
+		err := c.failover(ctx, new(deadline), func(e *endpoint) (bool, error) {
+			tried[e.keeper()] = true
+			return try(e)
+		})
+		if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || c.namesKeeper() || len(tried) == before || tried[c.route.current().keeper()] {
+			return err
 		}
 	}
 }

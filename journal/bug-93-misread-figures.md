@@ -37,4 +37,4 @@ The hosts', amounts', fleet's and bank's files were each saved again in about 60
 
 **A reading of this,** by a model that wrote none of it. It holds that no reader can tell the two files apart. But the fix worked, and was undone for its cost, which is one flag for ordinary lists. Left to try: keep it, give that flag as a step of the upgrade, and let `assay owner apply` take a total.
 
-**That was tried.** For allowances it is kept: they now have the rule that amounts have, and `assay owner apply` takes `--total` (`TestARowThatHasAnAllowanceInBothReadingsNeedsATotal`, which fails without it). The cost is that a fleet's row such as `m1,H100,850,72` needs that flag. For weights it is again undone. A build with it failed a model tester's earlier case, in which ordinary lists such as `bravo,fra1,850,9000000` must be read with no flag. So it trades one reported bug for another.
+**That was tried.** For allowances it is kept: they now have the rule that amounts have, and `assay owner apply` takes `--total` (`TestARowThatHasAnAllowanceInBothReadingsNeedsATotal`, which fails without it). The cost is that a fleet's row such as `m1,H100,850,72` needs that flag. For weights it is again undone. A build with it failed a model tester's earlier case, in which ordinary lists such as `bravo,fra1,850,9000000` must be read with no flag: 6 of its 10 commands refused one. So it trades one reported bug for another.
