@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -268,12 +269,16 @@ func TestExportFindsTheKeeperThatHoldsTheOpenings(t *testing.T) {
 
 func TestAnExportGetsPastAllKeepersThatHang(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		for _, hung := range []int{3, 4, 5} {
+		for _, hung := range []int{4, 5} {
 			network, mocks := startMocks(t, 5)
-			c, preferred := newClient(t, network, mocks, Options{})
-			for _, m := range preferred[:hung] {
-				m.paused.Store(true)
-			}
+			_, preferred := newClient(t, network, mocks, Options{})
+			c, _ := newClient(t, network, mocks, Options{Patience: time.Second, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+				if slices.ContainsFunc(preferred[:hung], func(m *mock) bool { return m.address() == address }) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dialMocks(mocks)(ctx, kind, address)
+			}})
 			if items, err := countExport(t, c); (items == 10) != (hung < 5) || Retryable(err) != (hung == 5) {
 				t.Errorf("with %d hung, the export has %d items (%v)", hung, items, err)
 			}

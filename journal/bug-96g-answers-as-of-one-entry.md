@@ -31,3 +31,15 @@ Left to try: `Watch` could take `as_of` too (`TestKnownIssueOneKeeperLowersTheCo
 **Later names and orders.** A model tester found that an answer as of an entry showed names and orders' IDs that came after it, since their two indexes were not undone. An exact view now checks what those give against its own accounts and orders, and the search for a name that is gone skips the open epoch. Tests: `TestAnExactViewFindsNoLaterNameOrOrder`, `TestKeepersAnswerAlikeAsOfOneEntry`.
 
 **A wary `Watch` stays open** (`TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch`). No fix was tried. Its `now` belongs to no entry, and through relays one signed epoch serves all questions of a batch, so `as_of` does not fit it as it is.
+
+**Then it was tried another way:** to take no answer to `Watch` whose numbers are below all that another keeper has given during the call. That ended the known issue. But `now` is such a number, so sound keepers must be asked until their readings overlap. On mocks, with two sound keepers up:
+
+| their readings differ by | before | with it |
+| --- | --- | --- |
+| 20 ms | 2 ms | 0.2 s |
+| 0.5 s | 2 ms | 0.6 s |
+| 5 s | 2 ms | fails after 13 s |
+
+A host's commands begin with this call, so it was not kept. Left to try: the same for the counts alone.
+
+**Payouts' lists were compared whole** in the same trial, and the client's tests of liars and of busy records passed. That was not kept either, on a reading and no measurement. Keepers of version 5, and later pages after 65,536 changes, show later stakes, so sound keepers might never agree on a payout. The amounts that are paid are compared already.
