@@ -8,13 +8,21 @@
 
 **Fix.** Once the log of either of two voters holds a promotion, a cold quorum needs the newcomer too, and candidates ask for its vote.
 
-That alone stopped sound keepers. After a crash in the promotion, the newcomer can have the longest log and not yet know that it may stand. So it commits its promotion when a candidate that holds the entry asks. No log without it can win then.
+That alone stopped sound keepers. After a crash in the promotion, the newcomer can have the longest log and not yet know that it may stand. So it commits its promotion once both voters have asked with logs that hold it.
+
+**A second model tester broke the first form twice,** and found the same cause elsewhere.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| The same loss, in 6 of 7 runs, with a follower that was deaf from just before the promotion. | One voter's request made the newcomer commit, and that voter's disk then became the old one. | It takes both. |
+| After an undone addition and a restart, two sound keepers waited for one that never ran. | Its removal passed for a promotion. | The log's marks say which it is. |
+| The follower of two was removed, and killed before it heard of the commit. Much later it ran beside an old disk of the other, which then served alone. 42241152 does that too. | Their cold quorum shares only the old disk with the majority of one. | A keeper that holds its own removal from a pair leads no cold quorum. The old disk cannot get its vote. |
 
 **Options that lost, by reasoning.**
 
 - Only wait until the newcomer says that it has committed no promotion. It may have acknowledged later entries all the same.
 - Let either of two voters commit a promotion that it holds. That applies entries which only one disk has.
 
-**Cost.** If a voter restarts during that promotion and the newcomer is lost, the record needs `assay vouch`, as it would a moment later. The fix needs this release on the keeper that missed the commit.
+**Cost.** Two keepers can need `assay vouch` after a restart in the round trip that changes their number: if the newcomer is lost, or if the leader lost entries that it had sent and not yet stored. Nobody can tell that from an old disk. The fix needs this release on the keeper that missed the commit.
 
-**Tests.** `TestAnOldDiskLosesNothingBesideAKeeperThatMissedTheThirdsPromotion` fails without the first part, and `TestKeepersThatRestartDuringTheThirdsPromotionRunAgain` without the second. The tester's case passed in both of two runs.
+**Tests.** `TestAnOldDiskLosesNothingBesideAKeeperThatMissedTheThirdsPromotion`, `TestKeepersThatRestartDuringTheThirdsPromotionRunAgain`, `TestTheThirdGetsNoVoteUntilBothKeepersHoldItsPromotion` and `TestAnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` each failed without its part. `TestTwoKeepersThatRestartDuringARemovalRunAgain` has the sound keepers. The testers' four cases pass.

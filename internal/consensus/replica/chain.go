@@ -26,6 +26,9 @@ type mark struct {
 	hash  digest
 	// lastChange is the index of the last change of voters up to here, and changeBefore that of the one before. They are zero in a snapshot.
 	lastChange, changeBefore uint64
+	// The last change promotes its subject, or removes it.
+	subject  uint64
+	promotes bool
 }
 
 func (m mark) isChained() bool { return m.hash != digest{} }
@@ -40,6 +43,8 @@ func (m mark) next(e *pb.Entry, payload digest) mark {
 	}
 	if changesVoters(e) {
 		m.lastChange, m.changeBefore = e.GetIndex(), m.lastChange
+		change, _ := memberChangeOf(e)
+		m.subject, m.promotes = change.GetNodeId(), change.GetType() == pb.ConfChangeAddNode
 	}
 	if _, begins := rejoinOf(e); begins || m.isChained() {
 		place := canon.New("log-entry").Bytes(m.hash[:]).Uint(e.GetIndex()).Uint(e.GetTerm())

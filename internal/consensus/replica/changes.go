@@ -43,7 +43,7 @@ func (n *Node) expectsChanges() bool {
 func (n *Node) commitChanges() {
 	last, _ := n.chain.at(n.chain.last())
 	for _, index := range []uint64{last.changeBefore, last.lastChange} {
-		if index > n.hard.GetCommit() && (n.isCalledCommitted(index) || n.isAskedAsThird(index)) {
+		if index > n.hard.GetCommit() && (n.isCalledCommitted(index) || n.pairHolds(index)) {
 			// Raft takes a commit only from a leader.
 			n.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(phantom)), Term: n.hard.Term, Commit: &index})
 			n.forgetLeader()

@@ -227,6 +227,7 @@ func (n *Node) takeVoteRequest(m *pb.Message) {
 		n.yieldTo(m)
 	}
 	n.election.candidateEnd = logEnd(m.GetIndex(), m.GetLogTerm())
+	n.link(m.GetFrom()).stoodWith = n.election.candidateEnd
 	n.step(m)
 	n.drain()
 	if m.GetType() == pb.MsgVote && n.hard.GetVote() == m.GetFrom() && n.hard.GetTerm() == m.GetTerm() {

@@ -42,6 +42,9 @@ type link struct {
 	granted  bool
 	grantsAs standing
 
+	// stoodWith is where its log ended when it last asked for a vote.
+	stoodWith point
+
 	// On a leader, for its term.
 	answerTick    int64
 	acked         uint64 // the highest entry acknowledged

@@ -429,7 +429,7 @@ func (n *Node) drain() {
 				n.queueApply(m)
 			case pb.MsgVote, pb.MsgPreVote:
 				n.sendRaft(m)
-				n.askThirds(m)
+				n.askThird(m)
 			default:
 				n.sendRaft(m)
 			}

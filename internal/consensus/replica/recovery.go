@@ -65,6 +65,9 @@ func (n *Node) coldQuorum() int {
 	if len(n.voters()) == 1 && len(n.cfg.Members) > 1 {
 		return 2
 	}
+	if n.mayHaveLeftPair() {
+		return 3
+	}
 	voters := len(n.coldVoters())
 	majority := voters/2 + 1
 	return min(majority+1, voters) // guard: cold-quorum
