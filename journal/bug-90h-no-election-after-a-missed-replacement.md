@@ -24,7 +24,7 @@ The last two are for a keeper that restarts, and so forgets the lost leader's wo
 
 ## Open: among five, with a restart
 
-Two of the three that are left have missed the change, and the one with the longest log restarts before it has heard the third (`TestKnownIssueARestartAfterAMissedReplacementStopsElections`). It then has one word, from a keeper that is no quorum with it. By reasoning, the same holds if the leader dies between its commit and its next beat. The stop ends when any keeper that knows of the commit returns.
+Two of the three that are left have missed the change, and the one with the longest log restarts before it has heard the third (`TestKnownIssueARestartAfterAMissedReplacementStopsElections`). It then has one word, from a keeper that is no quorum with it. By reasoning, the same holds if the leader dies between its commit and its next beat. The stop ends when any keeper that knows of the commit returns. A model tester also showed it among three, in 4 of 4 runs, with a leader and a newcomer of 42241152, which give no attestations.
 
 | option | why not |
 | --- | --- |
