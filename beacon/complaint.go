@@ -1,9 +1,11 @@
 package beacon
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
@@ -36,10 +38,16 @@ func (c Ceremony) Complain(id uint64, identity Identity, deals [][]byte) ([]byte
 	return nil, errors.New("every piece is sound")
 }
 
-// Accused checks keeper id's complaint, and returns the ID of the dealer.
-func (c Ceremony) Accused(id uint64, complaint []byte) (dealer uint64, err error) {
+// Accused checks keeper id's complaint, which must be of one of some deals, and returns the ID of the dealer.
+func (c Ceremony) Accused(id uint64, complaint []byte, deals [][]byte) (dealer uint64, err error) {
 	_, d, err := c.readComplaint(id, complaint)
-	return d.dealer, err
+	if err != nil {
+		return 0, err
+	}
+	if !slices.ContainsFunc(deals, func(data []byte) bool { return bytes.Equal(data, d.data) }) {
+		return 0, errors.New("the complaint is of a deal that is not in use")
+	}
+	return d.dealer, nil
 }
 
 // Answer returns the answer to keeper id's complaint of a deal that [Ceremony.Reshare] made from an old share.

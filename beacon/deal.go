@@ -24,6 +24,7 @@ const (
 // deal is one dealer's secret, split among the keepers, whose signatures have
 // been checked.
 type deal struct {
+	data    []byte // as the dealer published it
 	dealer  uint64
 	commits publicPolynomial
 	pieces  [][]byte // encrypted, in order of keeper ID
@@ -83,6 +84,7 @@ func (t terms) readDeal(data []byte) (deal, error) {
 		return deal{}, err
 	}
 	d := deal{
+		data:    data,
 		dealer:  binary.BigEndian.Uint64(body[1+sha256.Size:]),
 		commits: commits,
 		pieces:  chunks(body[commitsEnd:], pieceSize),

@@ -29,7 +29,7 @@ func (o Operator) hearComplaint(ctx context.Context, id uint64, h *pb.Handover, 
 	if err != nil {
 		return fmt.Errorf("it gave no complaint: %w", err)
 	}
-	dealer, err := ceremony.Accused(id, reason.GetComplaint())
+	dealer, err := ceremony.Accused(id, reason.GetComplaint(), h.GetDeals())
 	if err != nil {
 		return err
 	}

@@ -158,8 +158,12 @@ func (o Operator) collectDeals(ctx context.Context, current *pb.Roster, proposal
 	dealers := slices.Concat(stayingKeepers(current, next), protocol.KeepersNotIn(current.GetKeepers(), next.GetKeepers()))
 	deals, failures := setup.AskEach(dealers, func(k *pb.Keeper) ([]byte, error) {
 		answer, err := o.Client.At(k.GetId()).Reshare(ctx, proposal.reshareRequest())
-		if err == nil {
-			_, err = keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
+		if err != nil {
+			return nil, err
+		}
+		dealer, err := keys.Ceremony(next, current.GetCommits()).Check(answer.GetDeal())
+		if err == nil && dealer != k.GetId() {
+			err = fmt.Errorf("it gave the deal of keeper %d", dealer)
 		}
 		return answer.GetDeal(), err
 	})

@@ -8,8 +8,6 @@ import (
 	"crypto/rand"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -142,11 +140,15 @@ func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.Prepar
 
 // store adds a handover's escrows to those that are stored. The operator's signature does not cover them, so none is taken on trust or dropped.
 func (s *Service) store(h *pb.Handover) error {
+	trimmed, err := keys.TrimHandover(h)
+	if err != nil {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
 	s.storing.Lock()
 	defer s.storing.Unlock()
 	stored, unreadable := s.Keys.Handover(h.GetRoster())
 	if unreadable != nil {
-		stored = proto.CloneOf(h)
+		stored = trimmed
 		stored.Escrows = nil
 	}
 	all, err := keys.Ceremony(stored.GetRoster(), stored.GetOldCommits()).AddEscrows(stored.GetDeals(), stored.GetEscrows(), h.GetEscrows()...)

@@ -11,6 +11,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -20,7 +22,9 @@ const (
 	handoverPath = "/handover/1"
 	// A keeper that has missed a change of roster asks the others every askInterval, and gives them askTimeout to answer.
 	askInterval, askTimeout = time.Second, 3 * time.Second
-	// longestTurn lets the largest handover cross a link of 400 kbit/s.
+	// maxHandoverBytes has room for an escrow of every piece among protocol.MaxKeepers, since a faulty keeper can have them all stored.
+	maxHandoverBytes = 2 << 20
+	// longestTurn lets the largest handover cross a link of 600 kbit/s.
 	longestTurn = 8 * askTimeout
 )
 
@@ -134,7 +138,7 @@ func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
 	handover, path := new(pb.Handover), fmt.Sprint(handoverPath, "?generation=", roster.GetGeneration())
 	err := askInTurn(ctx, slices.Concat(live, silent), func(ctx context.Context, id uint64) error {
 		handover.Reset()
-		err := peer.Get(ctx, g.Peers.Client(), id, path, handover)
+		err := peer.GetUpTo(ctx, g.Peers.Client(), id, path, handover, maxHandoverBytes, bounded.Small)
 		if err == nil {
 			_, err = g.Shares.Identity.OpenFor(roster, handover)
 		}
@@ -143,7 +147,11 @@ func (g *Group) fetchHandover(ctx context.Context, roster *pb.Roster) error {
 	if err != nil {
 		return errors.Join(errors.New("this keeper has no seed share, and no other keeper gave it the deals for one"), err)
 	}
-	return g.Shares.Keys.ReplaceHandover(handover)
+	trimmed, err := keys.TrimHandover(handover)
+	if err != nil {
+		return err
+	}
+	return g.Shares.Keys.ReplaceHandover(trimmed)
 }
 
 // askInTurn asks one keeper after another until one succeeds, since large answers that come at once can clog a thin link.

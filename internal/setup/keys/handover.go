@@ -46,6 +46,23 @@ func NewHandover(roster *pb.Roster, oldCommits, deals [][]byte) (*pb.Handover, e
 	return &pb.Handover{Version: handoverVersion, Roster: roster, OldCommits: oldCommits, Deals: deals}, nil
 }
 
+// TrimHandover returns a copy of a handover with only its escrows and what gives the shares.
+// No signature covers the rest, which could make it too large to pass on.
+func TrimHandover(h *pb.Handover) (*pb.Handover, error) {
+	given := h.GetRoster()
+	deals, err := Ceremony(given, h.GetOldCommits()).Counted(h.GetDeals())
+	if err != nil {
+		return nil, err
+	}
+	roster := &pb.Roster{Generation: given.GetGeneration(), Commits: given.GetCommits()}
+	for _, k := range given.GetKeepers() {
+		known := proto.CloneOf(k)
+		known.ProtoReflect().SetUnknown(nil)
+		roster.Keepers = append(roster.Keepers, known)
+	}
+	return &pb.Handover{Version: h.GetVersion(), Roster: roster, OldCommits: h.GetOldCommits(), Deals: deals, Escrows: h.GetEscrows()}, nil
+}
+
 // Open returns the keeper's share from a handover, checked against its roster.
 func (i *Identity) Open(h *pb.Handover) (beacon.Share, error) {
 	if h.GetVersion() != handoverVersion {
