@@ -26,8 +26,9 @@ type cluster struct {
 	// lookUp is nil if the caller dials, since names may then mean anything.
 	lookUp func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// direct is set if the keepers are called even where there are relays.
-	direct bool
-	seeker seeker
+	direct  bool
+	seeker  seeker
+	redials redials
 	// watchedAt is when a Watch was last begun.
 	watchedAt atomic.Pointer[time.Time]
 
@@ -69,6 +70,7 @@ func newCluster(network *pb.Network, options Options) *cluster {
 	if c.dial == nil {
 		c.dial, c.lookUp = new(net.Dialer).DialContext, net.DefaultResolver.LookupNetIP
 	}
+	c.redials.turn = make(chan struct{}, 1)
 	c.watchedAt.Store(new(time.Now()))
 	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
 	roster := &pb.Roster{Generation: max(network.GetGeneration(), 1), Keepers: network.GetKeepers(), Successions: network.GetSuccessions()}

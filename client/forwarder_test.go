@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,9 +16,9 @@ import (
 const promptReturn = tcp.RedialEvery + time.Second
 
 // returnAfterOutage returns how long a client takes to be served after an outage, in which every dial goes as given.
-func returnAfterOutage(t *testing.T, inOutage func(context.Context) (net.Conn, error)) time.Duration {
-	network, mocks := startMocks(t, 3)
-	endsAt := time.Now().Add(20 * time.Second)
+func returnAfterOutage(t *testing.T, servers int, length time.Duration, inOutage func(context.Context) (net.Conn, error)) time.Duration {
+	network, mocks := startMocks(t, servers)
+	endsAt := time.Now().Add(length)
 	c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
 		if time.Now().Before(endsAt) {
 			return inOutage(ctx)
@@ -31,7 +33,7 @@ func returnAfterOutage(t *testing.T, inOutage func(context.Context) (net.Conn, e
 
 func TestAClientIsBackSoonAfterAnOutageThatDroppedItsDials(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		took := returnAfterOutage(t, func(ctx context.Context) (net.Conn, error) {
+		took := returnAfterOutage(t, 3, 20*time.Second, func(ctx context.Context) (net.Conn, error) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		})
@@ -41,13 +43,55 @@ func TestAClientIsBackSoonAfterAnOutageThatDroppedItsDials(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDialsThatAForwarderAcceptedOutlastAnOutage(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		took := returnAfterOutage(t, func(context.Context) (net.Conn, error) {
-			near, forwarder := net.Pipe()
-			go func() { _, _ = io.Copy(io.Discard, forwarder) }()
-			return near, nil
+// swallowDial accepts a dial, as a forwarder does, and passes nothing on.
+func swallowDial(context.Context) (net.Conn, error) {
+	near, forwarder := net.Pipe()
+	go func() { _, _ = io.Copy(io.Discard, forwarder) }()
+	return near, nil
+}
+
+func TestAClientIsBackSoonAfterAnOutageInWhichAForwarderAcceptedItsDials(t *testing.T) {
+	for length := 20 * time.Second; length < time.Minute; length += 6 * time.Second {
+		t.Run(length.String(), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				var dials atomic.Int64
+				took := returnAfterOutage(t, 3, length, func(ctx context.Context) (net.Conn, error) {
+					dials.Add(1)
+					return swallowDial(ctx)
+				})
+				t.Logf("it made %d dials in the outage, and was served %v after it", dials.Load(), took)
+				if took > promptReturn || dials.Load() > int64(2*length/tcp.RedialEvery) {
+					t.Fail()
+				}
+			})
 		})
+	}
+}
+
+func TestAClientFindsTheOneServerThatIsBackBehindItsForwarder(t *testing.T) {
+	const servers = 3
+	for back := range servers {
+		t.Run(fmt.Sprint(back), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, servers)
+				endsAt := time.Now().Add(backlogSilence + time.Second)
+				c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
+					if time.Now().Before(endsAt) || address != network.GetKeepers()[back].GetAddress() {
+						return swallowDial(ctx)
+					}
+					return dialMocks(mocks)(ctx, kind, address)
+				}})
+				if err := claim(t, c); err != nil || time.Since(endsAt) > servers*promptReturn {
+					t.Errorf("%v after the server came back: %v", time.Since(endsAt), err)
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueDialsThatAForwarderAcceptedOutlastAShortOutage(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		took := returnAfterOutage(t, 1, 5*time.Second, swallowDial)
 		knownbug.Want(t, took <= promptReturn, "it was served %v after the outage", took)
 	})
 }

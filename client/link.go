@@ -62,13 +62,29 @@ type link struct {
 }
 
 type pendingDial struct {
-	cancel context.CancelFunc
+	// ctx ends with the dial.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	protocols []string
+	beganAt   time.Time
+	// beside is the silent dial whose place this one takes if it finishes first, or nil.
+	beside *pendingDial
 	done   chan struct{}
-	// acceptedAt is set once TCP has connected, so that only the handshake is left.
+	// These are set once TCP has connected, so that only the handshake is left.
+	socket     atomic.Pointer[net.Conn]
 	acceptedAt atomic.Pointer[time.Time]
-	// err is set before done is closed.
-	err error
+	// These are set before done is closed.
+	err       error
+	overtaken bool
 }
+
+// newDial returns a dial whose limit covers the name server, any proxy and the handshake.
+func newDial(ctx context.Context, limit time.Duration, protocols []string) *pendingDial {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	return &pendingDial{ctx: ctx, cancel: cancel, protocols: protocols, beganAt: time.Now(), done: make(chan struct{})}
+}
+
+func (d *pendingDial) overHTTP() bool { return !slices.Contains(d.protocols, frames.Protocol) }
 
 // use keeps the link's connections open until the matching release.
 func (l *link) use() {
@@ -221,32 +237,28 @@ func (l *link) await(ctx context.Context, protocols []string, take func() bool) 
 		l.mu.Lock()
 		taken := take()
 		if !taken && l.dialling == nil {
-			// One deadline covers the name server, any proxy and the handshake.
-			limited, cancel := context.WithTimeout(context.Background(), hedge.Limit)
-			l.dialling = &pendingDial{cancel: cancel, done: make(chan struct{})}
-			go l.connect(limited, l.dialling, protocols)
+			l.dialling = newDial(context.Background(), hedge.Limit, protocols)
+			go l.connect(l.dialling)
 		}
 		dial := l.dialling
 		l.mu.Unlock()
 		if taken {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-dial.done:
+		if err := l.awaitDial(ctx, dial); err != nil {
+			return err
 		}
-		if dial.err != nil || !l.connected() {
+		if dial.err != nil && !dial.overtaken || !l.connected() {
 			return cmp.Or(dial.err, net.ErrClosed)
 		}
 	}
 	return ctx.Err()
 }
 
-func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []string) {
+func (l *link) connect(dial *pendingDial) {
 	defer close(dial.done)
 	defer dial.cancel()
-	framed, connection, err := l.handshake(ctx, dial, protocols)
+	framed, connection, err := l.handshake(dial)
 	l.hasStranger.Store(errors.Is(err, pki.ErrOtherRelay))
 	if err == nil {
 		l.handshakeTook.Store(int64(time.Since(*dial.acceptedAt.Load())))
@@ -254,6 +266,11 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if first := dial.beside; err == nil && first != nil && first == l.dialling {
+		first.overtaken, l.dialling = true, dial
+		first.cancel()
+		l.socket.CompareAndSwap(first.socket.Load(), dial.socket.Load())
+	}
 	wanted := l.dialling == dial
 	if wanted {
 		l.dialling = nil
@@ -275,16 +292,17 @@ func (l *link) connect(ctx context.Context, dial *pendingDial, protocols []strin
 }
 
 // handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
-func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []string) (framed *frames.Client, _ *http.ClientConn, _ error) {
+func (l *link) handshake(dial *pendingDial) (framed *frames.Client, _ *http.ClientConn, _ error) {
 	overHTTP := new(atomic.Bool)
-	overHTTP.Store(!slices.Contains(protocols, frames.Protocol))
+	overHTTP.Store(dial.overHTTP())
 	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := tcp.Promptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
 		if err != nil {
 			return nil, err
 		}
+		dial.socket.Store(&conn)
 		dial.acceptedAt.Store(new(time.Now()))
-		if !overHTTP.Load() {
+		if !dial.overHTTP() && dial.beside == nil {
 			l.socket.Store(&conn)
 		}
 		return meteredConn{Conn: conn, link: l, overHTTP: overHTTP}, nil
@@ -306,8 +324,8 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial, protocols []str
 	}
 	transport.Protocols.SetHTTP1(true)
 	transport.Protocols.SetHTTP2(true)
-	transport.TLSClientConfig.NextProtos = slices.Clone(protocols)
-	connection, err := transport.NewClientConn(ctx, "https", l.address)
+	transport.TLSClientConfig.NextProtos = slices.Clone(dial.protocols)
+	connection, err := transport.NewClientConn(dial.ctx, "https", l.address)
 	if framed != nil {
 		return framed, nil, nil // the transport's error says only that it has no use for the connection
 	}

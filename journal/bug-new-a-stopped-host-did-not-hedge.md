@@ -14,10 +14,10 @@ For seed 26 that is an inference. The eleven claims that we traced came from two
 
 **Cost.** A process that is short of cores only now and then hedges sooner.
 
-## Seed 10 is open
+## Seed 10
 
 All keepers were cut off for 25 s. Two of 750 hosts heard nothing until 8 s after that, and so missed a work phase of 5 s. They came back 30 s after the outage's first dials, which is a handshake's limit. The history does not say whose each dial was, so the cause is an inference too.
 
-The rig's proxies accept a dial while they drop all packets, as a TCP forwarder would. A client repeats an unanswered dial every 3 s, but gives an accepted one 30 s. Once it has such a dial at every server, it tries nothing new. `TestKnownIssueDialsThatAForwarderAcceptedOutlastAnOutage` is served 14.5 s after an outage, and `TestAClientIsBackSoonAfterAnOutageThatDroppedItsDials` within 4 s.
+The rig's proxies accept a dial while they drop all packets, as a TCP forwarder would. A client repeats an unanswered dial every 3 s, but gives an accepted one 30 s. Once it has such a dial at every server, it tries nothing new. In a test such a client was served 14.5 s after an outage, and `TestAClientIsBackSoonAfterAnOutageThatDroppedItsDials` within 4 s.
 
-We tried no fix. A second handshake beside a silent one would have to be measured against [the dial storm](dial-storm.md).
+[A later fix](bug-new-a-forwarder-held-dials.md) mends that for long outages.
