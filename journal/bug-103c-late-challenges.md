@@ -32,3 +32,7 @@ So seed 72 passes without the restart, and its neighbours lose pay. Only a host 
 One epoch in virtual time, before these fixes: 20,000 steady hosts of weights `pareto:1.2`, 100 ms from six relays. All 20,000 claims passed, and the hosts lost 0.000%, the worst 0.23%. By cause: challenge -0.046%, margin 0.008%, weight 0.007%, and nothing by raises, votes or claims.
 
 So no timer, window or limit loses pay at that size. Virtual time charges nothing for CPU, which leaves a lack of cores as the likely cause of the 1 to 4% on one machine. Whether keepers or the swarm lack them was not traced.
+
+## Open: seed 56 again
+
+At 8d0a9013 it lost 0.129% in one run, with a late challenge, and nothing in three more. Its leader loses 30% of packets at the challenge, and hosts are 300 ms away. The cause was not traced. One suspect is the gap between polls that stays after a late answer.

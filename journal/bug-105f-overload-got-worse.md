@@ -74,3 +74,20 @@ These runs of 60,000 hosts had four cores of a machine at a load of 140 to 220.
 **Cost.** After a late answer, a challenge can reach a host up to one round trip later.
 
 **Test.** `TestAHostThatAwaitsAChallengeSendsOnePollAWaitAndLeavesNoGap` counted 38 polls in 20 waits before the fix.
+
+## The rest, traced
+
+With 60,000 hosts on four cores, one run each, both builds sealed every claim. By the midpoint 8d0a9013 had opened 30,329, and 42241152, at a higher load, 17,356. The loss shows with less CPU a host. These pairs ran side by side, each with 34,000 hosts on two cores.
+
+| pair | epoch 1 began after, s | claims sealed |
+| --- | --- | --- |
+| 42241152; 8d0a9013 | 70; 83 | 24,486; 13,852 |
+| the same, with the cores swapped | 75; 95 | 21,496; 10,085 |
+| both with counters of calls | 68; 83 | 24,290; 20,049 |
+| with counters: no poll sent ahead; as it is | 74; 82 | 21,937; 17,591 |
+
+The newer builds with counters also had the first try at [brief dials](bug-new-a-forwarder-held-dials.md).
+
+There was no storm: a host made 1.01 dials, and all hosts together under 100 hedges. From the challenge on, hosts made about a tenth more polls and second opinions, and by `perf` each poll took about a tenth more of their CPU. Both builds make seven or more of those calls for each post of a claim, so a small rise in their cost takes much from claims. By one pair, the poll that is sent ahead is a large part of it.
+
+Nothing was changed. That poll saves pay, and the only rules that we saw for dropping it sooner go by the size of the crowd, or by delays that a liar can cause. The rig's hosts share the servers' cores, as real ones do not, but we did not measure with only the servers starved. Nor was the recovery played again with real processes.

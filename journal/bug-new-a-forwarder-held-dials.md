@@ -15,3 +15,5 @@
 **Cost.** Servers that are all frozen for over 15 s get one more dial from each client every 3 s.
 
 **Tests.** `TestAClientIsBackSoonAfterAnOutageInWhichAForwarderAcceptedItsDials` is served 1 s after outages of 20 to 56 s. For the first it was 14.5 s. `TestAClientFindsTheOneServerThatIsBackBehindItsForwarder` has the turns.
+
+**Seed 10 is not shown to pass.** It was played once with the fix and once without, side by side on four cores. Both failed in epoch 1, where 136 and 160 honest claims were not accepted. That was not traced.
