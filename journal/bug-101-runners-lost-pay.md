@@ -54,6 +54,17 @@ No one figure is within a tenth of both 0.53 and 0.81, so a forecast can only be
 
 **A reading of this,** by a model that wrote none of it. It holds for one figure. Left to try: print the range of the 64 phases beside their mean, and test that the unlucky epoch lies in it.
 
+That was then tried. Each row pairs 30 epochs with 30 self-tests.
+
+| copies, latency | inside the range, of 900 | over a tenth outside | the worst |
+| --- | --- | --- | --- |
+| 8, 0.2 to 2.4 s | 810 | 0 | 8% |
+| 4, 1.5 to 3 s | 856 | 2 | 11% |
+| 1, 0 to 3 s | 740 | 47 | 24% |
+| 8, 0 to 3 s | 817 | 11 | 23% |
+
+A score can still be a quarter outside, so the range was not kept. A longer self-test was not tried.
+
 Most of what many copies lose in a minute goes to growing their requests, up to 30 s for the second row. Each step waits for the slowest answer, since copies may share a device.
 
 **Cost.** The self-test takes eight latencies more.

@@ -36,3 +36,5 @@ So no timer, window or limit loses pay at that size. Virtual time charges nothin
 ## Open: seed 56 again
 
 At 8d0a9013 it lost 0.129% in one run, with a late challenge, and nothing in three more. Its leader loses 30% of packets at the challenge, and hosts are 300 ms away. The cause was not traced. One suspect is the gap between polls that stays after a late answer.
+
+In the same run of all 100, seeds 25 and 81 lost 0.102% and 0.103%, by `margin`. In three more runs each they lost 0 to 0.076%. The report times calm pay by a host's quickest post, which may be the closing one, and no host knows that beforehand. So ten runs with no fault showed a margin of 0.030 to 0.109%, and 0.000% with the last post left out. We did not keep that change: it would loosen the checker after a failure, and undo [L13](bug-108-loosened-tests.md).

@@ -178,6 +178,14 @@ func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	knownbug.WantByChance(t, attempts == 1, "the work started again")
 }
 
+// The leader loses packets at the challenge.
+func TestKnownIssueABadDayCanCostJustOverItsLimit(t *testing.T) {
+	t.Parallel()
+	s := scenario.GenerateBadDay(56)
+	failure := soak.Judge(s, playOut(t, s), nil)
+	knownbug.WantByChance(t, failure == "", "%s", failure)
+}
+
 func TestAFile(t *testing.T) {
 	if *file == "" {
 		t.Skip("it needs -scenario")
