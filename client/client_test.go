@@ -269,13 +269,13 @@ func TestExportFindsTheKeeperThatHoldsTheOpenings(t *testing.T) {
 
 func TestAnExportGetsPastAllKeepersThatHang(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		for _, hung := range []int{4, 5} {
+		for _, hung := range []int{3, 4, 5} {
 			network, mocks := startMocks(t, 5)
 			_, preferred := newClient(t, network, mocks, Options{})
 			c, _ := newClient(t, network, mocks, Options{Patience: time.Second, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
 				if slices.ContainsFunc(preferred[:hung], func(m *mock) bool { return m.address() == address }) {
-					<-ctx.Done()
-					return nil, ctx.Err()
+					silent, _ := net.Pipe() // the port of a paused process still accepts
+					return silent, nil
 				}
 				return dialMocks(mocks)(ctx, kind, address)
 			}})
