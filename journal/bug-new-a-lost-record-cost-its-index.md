@@ -23,4 +23,4 @@
 
 **Tests.** The four in `internal/keeper/shelving/lost_test.go` fail without the fix. Both of the tester's scripts pass. Tests that stood for a lost epoch by a lost index now lose the record, or want the index back.
 
-**What is left.** An index of rules 1 or 2 cannot be rebuilt once all have lost it, since its replay needs the claims in another keeper's index.
+**What is left.** An index of rules 1 or 2 cannot be rebuilt once all have lost it, since its replay needs the claims in another keeper's index (`TestKnownIssueAnIndexOfRules1Or2IsNotRebuilt`). Those records lack the openings' outputs, and only the index has their hashes.

@@ -104,14 +104,15 @@ func (m *Mender) awaitMoves(ctx context.Context, b *backlog, within int64) error
 	for b.cramped.Load() {
 		changed := b.changed.Wait()
 		unmoved := b.unmoved.Load()
-		keepsUp := !m.movesLag.Load() && !m.stalls.has(ownBucket)
-		waits := unmoved > within && keepsUp || unmoved > 0 && m.isShort(b)
+		waits := unmoved > within && m.bucketKeepsUp() || unmoved > 0 && m.isShort(b)
 		if !waits || !wake.Sleep(ctx, bucketPause, changed) {
 			break
 		}
 	}
 	return ctx.Err()
 }
+
+func (m *Mender) bucketKeepsUp() bool { return !m.movesLag.Load() && !m.stalls.has(ownBucket) }
 
 // startMoving moves the backlog beside the copying. No move outlasts stop, so none overlaps a repair or the mover's.
 func (m *Mender) startMoving(ctx context.Context, from *donors) (stop func()) {
@@ -204,9 +205,13 @@ func (m *Mender) moveOrPutBack(ctx context.Context, from *donors, number uint64)
 		from.toMove.unmoved.Add(-1)
 		return
 	}
+	m.noteBucketFailure(from, err)
+	from.toMove.add(number, bucketPause+time.Since(start))
+}
+
+func (m *Mender) noteBucketFailure(from *donors, err error) {
 	m.moveFailure.Store(&err)
 	from.demote(ownBucket)
-	from.toMove.add(number, bucketPause+time.Since(start))
 	from.toMove.warnings.Do(func() {
 		m.Logger.Warn("the refill cannot move old epochs to the bucket, and may have to wait for it", "reason", err)
 	})

@@ -70,7 +70,7 @@ func (m *Mender) donorsOf(from *donors, f archive.File) []uint64 {
 	switch {
 	case m.Shelf == nil || f.Part.Prunable():
 		return from.list()
-	case f.Epoch < from.firstKept && !from.hasFailed(ownBucket) && !m.stalls.has(ownBucket):
+	case f.Epoch < from.firstKept && !from.hasFailed(ownBucket) && m.bucketKeepsUp():
 		return slices.Insert(from.list(), 0, ownBucket)
 	}
 	return append(from.list(), ownBucket)

@@ -75,9 +75,9 @@ func (m *Mender) trace(ctx context.Context, from *donors, end *pb.Checkpoint, se
 	last := from.end.GetEpoch() - 1
 	err := m.Core.Store().Trace(end, served, func(f archive.File, check archive.Check) error {
 		reached = f.Epoch
-		fault := m.Archive.Check(f, check)
+		fault := m.checkFilled(ctx, from, f, check)
 		switch {
-		case fault == nil:
+		case fault == nil, ctx.Err() != nil:
 			return ctx.Err()
 		case f.Part.Prunable():
 			return diskFailure(m.replace(ctx, from, f, check, fault))

@@ -428,28 +428,18 @@ func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T)
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		k.end = &pb.Checkpoint{Epoch: 1}
-		onDisk := func() (epochs int) {
-			for _, f := range get(archive.List(k.disk)) {
-				if f.Part == archive.Index && !k.Shelf.Moved(f.Epoch) {
-					epochs++
-				}
-			}
-			return epochs
-		}
-		k.Shelf.FS = measured{k.disk, func() disk.Space {
-			return disk.Space{Size: room << 20, Free: uint64(max(room-onDisk(), 0)) << 20}
-		}}
+		k.giveRoom(room)
 		k.server.Fail(buckettest.Down)
 		filled := make(chan error)
 		go func() { filled <- k.Mender.Fill(t.Context(), 2, a.end) }()
 		time.Sleep(10 * time.Minute)
-		during := onDisk()
+		during := k.indexesOnDisk()
 		if k.Status().Trouble == nil {
 			t.Error("the status does not say what the refill waits for")
 		}
 		k.server.Fail(buckettest.None)
-		if err := <-filled; err != nil || during > room || onDisk() > count-during {
-			t.Errorf("the disk had %d epochs in the outage, and has %d after the refill, which gives %v", during, onDisk(), err)
+		if err := <-filled; err != nil || during > room || k.indexesOnDisk() > count-during {
+			t.Errorf("the disk had %d epochs in the outage, and has %d after the refill, which gives %v", during, k.indexesOnDisk(), err)
 		}
 	})
 }

@@ -6,6 +6,7 @@ package shelf
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -35,15 +36,22 @@ type Shelf struct {
 	disk.FS
 	bucket    *bucket.Bucket
 	readers   *lru.Cache[stubID, *bucket.Reader]
-	badCopies atomic.Uint64
+	badCopies *atomic.Uint64
 	// missing has the names that the bucket lacked when last asked, so that one loss counts once.
-	missing sync.Map
+	missing *sync.Map
 }
 
 // New returns the shelf of a folder. With a nil bucket, reads of files that were moved fail with ErrNoBucket.
 func New(folder disk.FS, b *bucket.Bucket) *Shelf {
 	readers, _ := lru.New[stubID, *bucket.Reader](keptReaders) // it fails only for a size below 1
-	return &Shelf{FS: folder, bucket: b, readers: readers}
+	return &Shelf{FS: folder, bucket: b, readers: readers, badCopies: new(atomic.Uint64), missing: new(sync.Map)}
+}
+
+// Until returns the same shelf, with calls to the bucket that end when ctx does.
+func (s *Shelf) Until(ctx context.Context) *Shelf {
+	bound := New(s.FS, s.bucket.Until(ctx))
+	bound.badCopies, bound.missing = s.badCopies, s.missing
+	return bound
 }
 
 // Open sends nothing to the bucket.
