@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -223,4 +224,21 @@ func TestLeasedHostsAlertOnlyOnceTheyAreMany(t *testing.T) {
 	p.scrape(1).wantFiring()
 	n.play(n.Hosts[2:], n.Hosts)
 	p.scrape(1).wantFiring("AssayMuchExcused")
+}
+
+func TestKnownIssueALeasedNewcomerLowersTheWorkRate(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Newcomers: 1, Measured: true})
+	rateAfter := func(claimants []*keepertest.Host) float64 {
+		n.play(claimants, n.Hosts)
+		return n.nodes[0].value("assay_keeper_work_rate")
+	}
+	peak := rateAfter(n.Hosts)
+	get(n.AsOperator().Lease(t.Context(), "old", []string{"host-0"}, 5))
+	if rate := rateAfter(n.Hosts[1:]); rate != peak || peak == 0 {
+		t.Fatalf("leasing a host of full weight took the work rate from %v to %v", peak, rate)
+	}
+	get(n.AsOperator().Lease(t.Context(), "new", []string{"host-4"}, 5))
+	rate := rateAfter(n.Hosts[:4])
+	knownbug.Want(t, rate >= 0.9*peak, "leasing a newcomer took the work rate from %v to %v", peak, rate)
 }

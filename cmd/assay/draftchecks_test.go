@@ -39,6 +39,20 @@ func TestADraftThatHasBecomeASlipNeedsForce(t *testing.T) {
 	expectBalance(t, s.c, "golf", 100_000-5)
 }
 
+func TestAVoidDraftThatIsHeldBackIsNotCalledValid(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, new(sync.Map))
+	send := "draft send " + s.draftOf("debit --id x golf 5")
+	cmd, args := s.parse("debit --id x golf 200000 --force")
+	expectOn(t, s.c, cmd, exitBadInput, "", args...) // the refusal voids what was signed under its ID
+	s.do("payouts delay 1h; host withdraw 5")
+	cmd, args = s.parse(send)
+	expectOn(t, s.c, cmd, exitBadAnswer, "is not sent, and this does not void it:", args...)
+	cmd, args = s.parse(send + " --force")
+	expectOn(t, s.c, cmd, exitBadInput, "", args...)
+	expectBalance(t, s.c, "golf", 100_000)
+}
+
 func TestADraftedActivationNeedsForceOnceAKeeperIsDown(t *testing.T) {
 	t.Parallel()
 	s := shopOn(t, readyForRules6(t, 5), new(sync.Map))

@@ -121,7 +121,8 @@ func (l leaver) watchThroughOutages(ctx context.Context, afterRevision uint64) (
 			return now, err
 		}
 		if !told {
-			l.log.Warn("the keepers do not answer, and this command waits for them", "why", err)
+			l.log.Warn("the keepers do not answer, and this command waits for them", "why", err,
+				"advice", "If this lasts, check the link to the keepers or their relays, and run `assay status`.")
 		}
 		_ = client.Pause(ctx, leavePause, err) // the next watch notices the end of ctx
 	}

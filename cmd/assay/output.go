@@ -32,7 +32,9 @@ func spoolOutput(top *cobra.Command, args []string) (flush func()) {
 	}
 	signal.Ignore(syscall.SIGPIPE)
 	outFile, errFile := spool.StandardFiles()
-	report := func(lines uint64) { slog.Error("dropped output that was not read", "lines", lines) }
+	report := func(lines uint64) {
+		slog.Error("dropped output that was not read", "lines", lines, "advice", "Check the program that reads this log.")
+	}
 	stdout, stderr := spool.New(outFile, report), spool.New(errFile, report)
 	top.SetOut(stdout)
 	top.SetErr(stderr)

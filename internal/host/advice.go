@@ -53,10 +53,8 @@ var refusalAdvice = map[pb.Reason]string{
 }
 
 var fateAdvice = map[pb.Fate]string{
-	pb.Fate_FATE_NOT_IN_COMMITTEE: adviceVersion,
-	pb.Fate_FATE_LATE:             adviceLate,
-	pb.Fate_FATE_NO_SUCH_CLAIM:    adviceVersion,
-	pb.Fate_FATE_DAMAGED_BRIEF:    adviceRefetch,
+	pb.Fate_FATE_LATE:          adviceLate,
+	pb.Fate_FATE_DAMAGED_BRIEF: adviceRefetch,
 }
 
 // keepersAreOlder reports whether an error shows keepers of an earlier release. Of a failed handshake, the client passes on only the text.

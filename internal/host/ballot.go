@@ -229,6 +229,6 @@ func (r *round) reportFate(fate pb.Fate, votes int) {
 		}
 	default:
 		r.counters.Refusals.Add(uint64(votes))
-		r.log.Warn("votes did not count", "votes", votes, "reason", fate, "advice", fateAdvice[fate])
+		r.log.Warn("votes did not count", "votes", votes, "reason", fate, "advice", cmp.Or(fateAdvice[fate], adviceVersion))
 	}
 }

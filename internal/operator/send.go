@@ -17,8 +17,9 @@ import (
 // ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
 var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
 
-// ErrNotSent marks an objection to an order that is signed already. Whoever has its draft can still have it carried out.
-var ErrNotSent = errors.New("the signed order is not sent, and stays valid")
+// ErrNotSent marks an objection to an order that is signed already. Whoever has its draft may still have it carried out.
+// It may also be void already, which the keepers tell only when it is sent.
+var ErrNotSent = errors.New("the signed order is not sent, and this does not void it")
 
 // SendSigned has an order from a draft carried out. It needs no key.
 func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (_ *pb.PostOrderResponse, err error) {

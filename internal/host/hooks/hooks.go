@@ -80,7 +80,8 @@ func (h *Hooks) run(ctx context.Context) {
 		err := h.runGuard(ctx)
 		if ctx.Err() == nil {
 			h.failing.Store(true)
-			h.Log.Error("the process that runs the hooks has ended, and is started again", "why", err)
+			h.Log.Error("the process that runs the hooks has ended, and is started again", "why", err,
+				"advice", "Check that the job is not left paused. If this recurs, find what ends the process.")
 			wake.Sleep(ctx, repeatGap, nil)
 		}
 	}

@@ -175,7 +175,8 @@ func showAddress(log *slog.Logger, last, s host.Status) {
 	isNews := is.GetNextAddress() != was.GetNextAddress() || s.Epoch.GetNumber() != last.Epoch.GetNumber()
 	if is.GetNextAddress() != "" && isNews {
 		log.Warn("a new payout address waits", "address", is.GetNextAddress(),
-			"for", (time.Duration(is.GetNextWaitMs()) * time.Millisecond).Round(time.Second), "if_not_yours", "assay host close")
+			"for", (time.Duration(is.GetNextWaitMs()) * time.Millisecond).Round(time.Second),
+			"advice", "If it is not yours, the key is stolen: run `assay host close`.")
 	}
 	if is.GetAddress() != was.GetAddress() && is.GetAddress() != "" {
 		log.Info("payouts go to this address", "address", is.GetAddress())
@@ -216,7 +217,8 @@ func (p *progress) tell(epoch uint64, record *pb.HostRecord) {
 		if outcome := word(final.GetOutcome().String()); protocol.Accepted(final.GetOutcome()) {
 			log.Info("the claim is accepted", "outcome", outcome, "score", final.GetScore())
 		} else {
-			log.Error("the claim is not accepted", "outcome", outcome, "basis", word(final.GetBasis().String()))
+			log.Error("the claim is not accepted", "outcome", outcome, "basis", word(final.GetBasis().String()),
+				"advice", "`assay explain` shows why. Look for earlier warnings of this epoch.")
 		}
 	}
 	if payout != nil && epoch < p.last.Epoch.GetNumber() {
