@@ -9,6 +9,9 @@ import (
 
 const quote = `"`
 
+// maxDoubtful bounds the cells of a record that are read both ways. One with more is refused if a quote stands alone in it.
+const maxDoubtful = 8
+
 // numeral also matches the numbers that a row is refused for, such as 1.234.
 var numeral = regexp.MustCompile(`^\d[\d.,'’_\pZeE+]*$`)
 
@@ -27,17 +30,47 @@ func (s *sheet) asDittos(cell string) (lines [][]string) {
 }
 
 // swallowsRows reports whether a record of several lines can also be read as several rows with ditto marks.
-// It reads all cells so at once, since each moves the later ones to other columns.
+// Any cell may be soundly quoted, and each that is not moves the later ones to other columns. So it tries every choice.
 func (s *sheet) swallowsRows(cells []string) bool {
+	var doubtful []int
+	var hasMark, hasLines bool
+	for i, cell := range cells {
+		if lines := s.asDittos(cell); lines != nil {
+			doubtful = append(doubtful, i)
+			hasMark = hasMark || slices.Contains(slices.Concat(lines...), quote)
+			hasLines = hasLines || len(lines) > 1
+		}
+	}
+	if !hasMark || !hasLines {
+		return false
+	}
+	if len(doubtful) > maxDoubtful {
+		return true
+	}
+	split := make([]bool, len(cells))
+	for choice := range 1 << len(doubtful) {
+		for bit, i := range doubtful {
+			split[i] = choice>>bit&1 == 1
+		}
+		if s.splitsIntoRows(cells, split) {
+			return true
+		}
+	}
+	return false
+}
+
+// splitsIntoRows reports whether a record is several rows if the quotes of the cells to split are ditto marks.
+func (s *sheet) splitsIntoRows(cells []string, split []bool) bool {
 	type span struct{ from, to, column int }
 	var spans []span
 	rows := make([][]string, 1)
-	for _, cell := range cells {
-		at, lines := len(rows)-1, s.asDittos(cell)
-		if lines == nil {
+	for i, cell := range cells {
+		at := len(rows) - 1
+		if !split[i] {
 			rows[at] = append(rows[at], cell)
 			continue
 		}
+		lines := s.asDittos(cell)
 		if len(lines) > 1 {
 			spans = append(spans, span{at, at + len(lines) - 1, len(rows[at])})
 		}

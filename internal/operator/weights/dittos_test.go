@@ -2,6 +2,7 @@ package weights
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -44,22 +45,33 @@ func TestQuotedCellsOfSeveralLinesAreRead(t *testing.T) {
 
 func TestDittoMarksInAnyCellsAreReadRightlyOrRefused(t *testing.T) {
 	const rows, others = 3, 4
+	random := rand.New(rand.NewPCG(1, 2))
 	for _, header := range []string{"name,amount,x,y,z", "name,x,amount,y,z", "name,x,y,amount,z", "name,x,y,z,amount", "x,name,y,amount,z", "x,amount,y,name,z"} {
 		for _, end := range []string{"\n", ",\n", "\n\n"} {
 			for marks := range 1 << (rows * others) {
-				sheet, meant := withDittos(header, end, rows, marks)
-				read, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
-				if err == nil && !slices.EqualFunc(read, meant, func(a, b Amount) bool { return a.Name == b.Name && a.Amount == b.Amount }) {
-					t.Errorf("%q is read as %v", sheet, read)
-					break
+				// No cell is a note, or all that can be, or a choice that changes with the marks.
+				for _, notes := range []int{0, -1, random.Int()} {
+					sheet, meant := withDittos(header, end, rows, marks, notes)
+					read, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
+					isRight := slices.EqualFunc(read, meant, func(a, b Amount) bool { return a.Name == b.Name && a.Amount == b.Amount })
+					if !isRight && (err == nil || marks == 0) {
+						t.Fatalf("%q is read as %v (%v)", sheet, read, err)
+					}
 				}
 			}
 		}
 	}
 }
 
+func TestARowOfManyNotesIsRefusedOnlyIfAQuoteStandsAlone(t *testing.T) {
+	sheet := "name,weight" + strings.Repeat(",note", 71) + "\na,10" + strings.Repeat(",\"two\nlines\"", 70)
+	expectError(t, sheet, readAll(weightsLayout, sheet), "")
+	expectError(t, sheet, readAll(weightsLayout, sheet+",\"\nb,21,\""), "a quote mark stands alone")
+}
+
 // withDittos returns a sheet with a row that is written out, and then others. Each of their cells but the name is a ditto mark if its bit is set.
-func withDittos(header, end string, rows, marks int) (sheet string, meant []Amount) {
+// One that is neither a mark nor the amount is a quoted note of two lines if its bit is set in notes.
+func withDittos(header, end string, rows, marks, notes int) (sheet string, meant []Amount) {
 	titles, amount := strings.Split(header, ","), uint64(0)
 	marks <<= len(titles) - 1
 	for row := range rows + 1 {
@@ -71,12 +83,15 @@ func withDittos(header, end string, rows, marks int) (sheet string, meant []Amou
 			}
 			value := uint64(50 + 10*row + i)
 			cells[i] = fmt.Sprint(value)
-			if marks&1 == 1 {
+			switch {
+			case marks&1 == 1:
 				cells[i] = quote
-			} else if title == "amount" {
+			case title == "amount":
 				amount = value
+			case notes&1 == 1:
+				cells[i] = "\"two\nlines\""
 			}
-			marks >>= 1
+			marks, notes = marks>>1, notes>>1
 		}
 		sheet, meant = sheet+strings.Join(cells, ",")+end, append(meant, Amount{Name: name, Amount: amount})
 	}
