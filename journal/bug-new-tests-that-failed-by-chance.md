@@ -38,3 +38,5 @@ A call now remembers who has refused it, and cuts no stay short for them. The te
 The upgrade tests logged "RoundTripper returned a response & error; ignoring response", which looked like a fault in a keeper's transport.
 Some of the lines were dated 2000, so they came from virtual time. Two stand-ins for the keepers' peer ports, in `mendtest` and in the tests of `shelving`,
 returned their recorded answer together with the error of a cancelled request. They now return the error alone. No keeper or client was at fault.
+
+`TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` failed once in its set-up, at a load of 160 on 32 cores: an election came just as it proposed the batch. It now waits for a leader. Its checks are the same.

@@ -18,6 +18,10 @@ That alone stopped sound keepers. After a crash in the promotion, the newcomer c
 | After an undone addition and a restart, two sound keepers waited for one that never ran. | Its removal passed for a promotion. | The log's marks say which it is. |
 | The follower of two was removed, and killed before it heard of the commit. Much later it ran beside an old disk of the other, which then served alone. 42241152 does that too. | Their cold quorum shares only the old disk with the majority of one. | A keeper that holds its own removal from a pair leads no cold quorum. The old disk cannot get its vote. |
 
+**A third broke the second form.** A candidate names the log in its memory, so a leader whose disk hung made the newcomer commit, and the same loss followed in three runs. It now asks the newcomer only with a log that is stored (`TestAPromotionThatIsNotOnBothDisksGivesTheThirdNoVote`).
+
+That tester also killed both voters in the promotion, and gave the leader an old disk. All three then ran and elected nobody, where 42241152 runs on, and only a vouch for the old disk helped. Now a vouch for the sound voter does, and the status says so. The wait stays (`TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch`): the newcomer's further entries may be confirmed ones, and Raft lets it stand only once it has committed its promotion. By reasoning, such a vouch while the other voter is deaf can bring the second tester's loss back, if the vouched disk later becomes old.
+
 **Options that lost, by reasoning.**
 
 - Only wait until the newcomer says that it has committed no promotion. It may have acknowledged later entries all the same.
@@ -25,4 +29,4 @@ That alone stopped sound keepers. After a crash in the promotion, the newcomer c
 
 **Cost.** Two keepers can need `assay vouch` after a restart in the round trip that changes their number: if the newcomer is lost, or if the leader lost entries that it had sent and not yet stored. Nobody can tell that from an old disk. The fix needs this release on the keeper that missed the commit.
 
-**Tests.** `TestAnOldDiskLosesNothingBesideAKeeperThatMissedTheThirdsPromotion`, `TestKeepersThatRestartDuringTheThirdsPromotionRunAgain`, `TestTheThirdGetsNoVoteUntilBothKeepersHoldItsPromotion` and `TestAnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` each failed without its part. `TestTwoKeepersThatRestartDuringARemovalRunAgain` has the sound keepers. The testers' four cases pass.
+**Tests.** `TestAnOldDiskLosesNothingBesideAKeeperThatMissedTheThirdsPromotion`, `TestKeepersThatRestartDuringTheThirdsPromotionRunAgain`, `TestTheThirdGetsNoVoteUntilBothKeepersHoldItsPromotion` and `TestAnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` each failed without its part. `TestTwoKeepersThatRestartDuringARemovalRunAgain` has the sound keepers. The testers' five other cases pass.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // promotingAThird returns keepers 1 and 2 just as 1, the leader, has sent out the promotion of 3.
@@ -112,4 +114,31 @@ func TestAnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval(t *testing.T
 		c.sides, c.divert = nil, nil
 		c.expectStuck(1)
 	}
+}
+
+func TestAPromotionThatIsNotOnBothDisksGivesTheThirdNoVote(t *testing.T) {
+	c := promotingAThird(t, func(c *cluster) {
+		c.deafenLeader()
+		c.keepers[1].stalled = true
+	})
+	c.run(20 * time.Second)
+	c.campaign(1)
+	c.campaign(2)
+	c.expectStuck(2)
+	c.keepers[1].stalled = false
+	c.expectSurvival()
+}
+
+func TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch(t *testing.T) {
+	c := promotingAThird(t, (*cluster).deafenLeader)
+	c.run(20 * time.Millisecond)
+	c.stop(2)
+	c.propose(1, "only the third has this")
+	c.rollBack(1)
+	c.start(2)
+	c.divert = nil
+	c.run(10 * time.Second)
+	knownbug.Want(t, slices.ContainsFunc(c.ids, c.leads), "all three run, and %s", c.keepers[2].Status().Waiting)
+	must(0, c.keepers[2].Vouch())
+	c.expectSurvival()
 }
