@@ -612,6 +612,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 89 | [One keeper's false news kept its hosts unpaid](bug-89b-false-news-kept-hosts-unpaid.md) |
 | 89c | [A bad dealer left a sound keeper no share](bug-89c-a-bad-dealer-among-four.md) |
 | new | [One faulty keeper could block a change of keepers, or leave a newcomer no share](bug-new-one-keeper-spoils-a-change.md) |
+| new | [Open: a twin deal spoils stored handovers, and false complaints block a change](bug-new-twin-deals-and-false-complaints.md) |
 | 91 | [A relay refused a claim that it had got sealed](bug-91a-a-sealed-claim-was-too-late.md) |
 | 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
 | 87, 92 | [Commands said that a stolen key was out, and it was not](bug-87k-commands-left-a-stolen-key-working.md) |

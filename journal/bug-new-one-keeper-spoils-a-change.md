@@ -9,6 +9,8 @@
 | From 12 keepers on, sound escrows alone can pass 1 MiB, and any keeper can have them made and stored. | The fetch had the limit of any answer. | It allows 2 MiB. An escrow of every piece among 15 keepers takes 1.7 MB. |
 | A keeper could complain of its own deal, and give no answer. That ruled out every handover, even those without that deal. | Nothing tied a complaint to the handover. | It counts only against one of the handover's deals. |
 
+**The padded handover came from a fix:** that of [bug 89c](bug-89c-a-bad-dealer-among-four.md), which raised the size limit of `Prepare` to 1 MiB for the escrows.
+
 **Weighed.** Refusing a padded handover would be one more guard that a sound command might meet. Trimming refuses nothing that opened before.
 
 **Cost.** Each `Prepare` checks the deals' signatures once more. No format changes. A keeper of 42241152 still stores padding. The largest handover needs a link of 600 kbit/s, not 400.

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"crypto/rand"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -87,4 +89,34 @@ func TestAKeeperFetchesAHandoverWithAnEscrowOfEveryPiece(t *testing.T) {
 	if !proto.Equal(get(c.Layout.Keys(3).Handover(roster)), largest) {
 		t.Error("it has stored padding, or dropped escrows")
 	}
+}
+
+// Keeper 1 repeats the operator's call with keeper 3's piece of its deal spoilt, and its copy comes first.
+func TestKnownIssueATwinDealSpoilsTheStoredHandovers(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 4})
+	c.Stop(4)
+	c.Leader()
+	first := c.Genesis.GetRoster()
+	var mu sync.Mutex
+	deals := map[uint64][]byte{}
+	roster := removeKeeper4(t, c, func(a client.Attempt) {
+		dealt, _ := a.Response.(*pb.ReshareResponse)
+		if dealt.GetDeal() == nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if deals[a.Keeper] = dealt.GetDeal(); len(deals) < 3 {
+			return
+		}
+		spoilt := spoilPiece(deals[1], get(c.Layout.Keys(1).Share(first)), 0)
+		twin := get(keys.NewHandover(a.Request.(*pb.ReshareRequest).GetRoster(), first.GetCommits(), [][]byte{spoilt, deals[2], deals[3]}))
+		request := &pb.PrepareRequest{Handover: twin, Signature: c.Operator.Sign(protocol.ProposalHash(c.Operator.Network, twin.GetRoster()))}
+		if _, err := c.Client.At(2).Prepare(t.Context(), request); err != nil {
+			t.Logf("the twin is refused: %v", err)
+		}
+	})
+	_, err := get(c.Layout.Keys(3).Identity()).Open(get(c.Layout.Keys(2).Handover(roster)))
+	knownbug.Want(t, err == nil, "keeper 2's handover gives keeper 3: %v", err)
 }

@@ -3,11 +3,13 @@ package operator
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -65,4 +67,18 @@ func TestOneFaultyDealerBlocksNoChangeOfKeepers(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Keeper 1 complains of the sound deals of keepers 3 and 4, which run version 5 and so cannot refute it.
+func TestKnownIssueAFalseComplaintBlocksAChangeDuringAnUpgrade(t *testing.T) {
+	current, next, deals := removeLast(t, []uint64{1, 2, 3, 4, 5})
+	_, err := chooseHandover(current, next, deals, nil, func(k *pb.Keeper, h *pb.Handover) error {
+		for _, old := range []uint64{3, 4} {
+			if k.GetId() == 1 && uses(h, deals[old-1]) {
+				return errors.Join(errBadPiece, unprovenDeal{dealer: old})
+			}
+		}
+		return nil
+	})
+	knownbug.Want(t, err == nil, "the change gives: %v", err)
 }
