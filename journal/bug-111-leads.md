@@ -95,13 +95,30 @@ On real processes. The store was a mock of S3.
 
 A refill from a single keeper moves nothing to its bucket. No file has a second keeper's word, so the trace fetches them all, and it never looks at the room. In virtual time, a disk with room for 30 epochs was given all 40, and beside two keepers it stayed within its room (`TestKnownIssueARefillOnOneKeepersWordNeedsRoomForAllEpochs`). It was not played on real processes, and there was no time to try a fix.
 
+## Leads that a later model tester has played
+
+On bad901ef. The faulty keeper was a mock with keeper 1's keys, in front of the unchanged program.
+
+| lead | result |
+| --- | --- |
+| A padded handover | Played: a bug. With the operator 30 or 50 ms farther away than the liar, a newcomer or absent keeper got no share in 2 of 2 runs; 2 controls, one run with no delay, and version 5 passed. |
+| Escrows stripped from a fetched handover | Played twice. The newcomer stored the stripped copy, and a keeper with a bad piece got its share only once the sound keepers that had confirmed were back; by reading, any sound majority has one of those. |
+| `ReplaceHandover` destroys before it writes | Only read. A keeper that has lost its copy fetches it again. |
+| Changes with a lying keeper | Played: a bug. One that returns another's deal blocked 4 of 4 commands, but not its own removal. 4 changes with a bad piece, no escrow, a false rejection or a false `prepared` ended well. |
+| `release` with a faulty keeper behind relays | Played. All 540 holds and releases by a granted key exited with 0 and were in force, beside 510 false acknowledgements or refusals. |
+| `keepers remove` with a faulty keeper behind relays | Played: the operator's key passes the relays by. The liar was removed in 4 of 4 runs, though it gave false acknowledgements or refusals. |
+| Changes with offline keys | Played, with a bad dealer. 3 of 3 ended well, one with 35 s for each draft. Each took three drafts, where the docs say two. |
+| Changes with a bucket | Played once, on SeaweedFS and with a bad dealer. All five keepers then agreed on a host's results in 5 old epochs. |
+| Files over 1 GB | Played once, on SeaweedFS. A file of 1.15 GB was backed up, restored, exported and audited, and a refounding kept the balance that was checked. `keeper backup --verify`, begun while that epoch was being archived, exited with 3 for proofs that the backup had by its end; it was not repeated on a sound folder. |
+| A backlog over the ration | Played. With 172 and 246 MB of log in the open epoch, 6 replacements took 3 to 7 s, and all 471 credits beside them counted once. |
+| A resigned leader's late appends | Played only on fast links. The leader was replaced 28 times, and frozen in 14 of them; all 2,158 credits counted once, and the logs of the first 14 changes accuse nobody. |
+| `AssayWorkFell` for leased newcomers | Played: a small bug. Leasing one host of three lowered the gauge by 27% after its second epoch (2 runs), by 14% after its fifth, and not at all if it was imported. |
+| The explorer's growth | Played, and not settled. Under a crawler its live heap grew from 4 to 22 MB in 42 epochs of two hosts and 7,212 requests, with no plateau; on hold it stayed at 4 MB over 1,981 requests. Epochs alone add nothing and version 5 grows alike, so its caches of 4,096 answers may only be filling. |
+
 ## Leads that nobody has tried
 
-Other journal files have those that led to a numbered bug.
-
-- **Keepers.** Floods of spares at the seal; debits beside idle module classes on starved cores.
-- **Backups and stores.** Files over 1 GB; NFS.
-- **Clients.** `release` and `keepers remove` with a faulty keeper behind relays; the explorer's growth.
-- **Hosts.** `AssayWorkFell` for leased newcomers.
-- **Handovers, by reading.** `Finish` ignores deals past the threshold and `store` keeps the first handover, so a liar might pad one past `peer.MaxAnswerBytes`. A liar might strip others' escrows from the copy that `fetchHandover` stores. `ReplaceHandover` destroys before it writes, though power cuts did no harm.
-- **Changes of keepers.** With lying keepers, buckets or offline keys; a backlog over the ration; a resigned leader's late appends on real processes; nine untraced losses of pay in phases of 5 s on overloaded cores.
+- Floods of spares at the seal.
+- Debits beside idle module classes on starved cores.
+- NFS.
+- A resigned leader's late appends on thin links.
+- The nine untraced losses of pay in phases of 5 s.

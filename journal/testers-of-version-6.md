@@ -27,27 +27,51 @@ Every tester was a model that had written none of the code, and showed its finds
 | the next fixes of consensus | 45 changes with 81 power cuts, and 89 faults under load. It read the escrows, and found no flaw. | Five. Four were regressions, and are fixed. In the fifth, a needed keeper that catches up over a thin link stalls the record. |
 | the fixes of raises, polls and hedges | 71 epochs with outages, freezes or a liar, and 102 replays | One regression, which is fixed. |
 | the repair of those four regressions | Their four cases, and four more stories with mixed releases. It found no fork without a liar. | Two. One is a fork that 42241152 does not have, which takes a liar, a partition and two changes of keepers. In the other, two sound keepers of three elect nobody after a missed replacement. |
+| the core, at 8d0a9013 | 205,404 checks, with 406 faults and 155 changes of keepers. On overloaded cores 17 of 26 honest claims went unpaid in one run, which is not traced. | One: [an old disk lost confirmed orders](bug-new-two-keepers-became-three.md) after two keepers had become three. Two more testers broke the first two forms of its fix. |
+| clients, and eight fixes | 123 epochs in both verifiers, 915 credits and 99 payments | Five, all fixed. Two were regressions. |
+| the operator's tools, at 8d0a9013 | Two rolls from 42241152, back and forth; 24 refoundings and 16 recoveries under load | None. |
+| six fixes of orders, files and lost epochs | Drafts, refunds and 1.2 million rows | Four, all fixed. In one, refills destroyed the last copies of an epoch's verdicts. |
+| the fixes of elections and refills | 62 replacements with the leader killed | Three. Two are fixed. |
+| [leads that nobody had tried](bug-111-leads.md) | | Three. Two are fixed. |
+| the fixes of lost files, hosts and commands | 22 runs with damaged archives; 874 fleet files | Three. One was a regression that credited a wrong amount, and is fixed. |
+| the fixes of dials and deals | 11 outages; about 30 networks | Two, both open. |
 
-The fixes of the last six testers' finds have mostly had no new tester. Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
+Two more testers at 42241152 reported no find, and one of those hardly reached the operator's tools.
 
 ## Cost
 
-`assay run --report`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s. Availability was not measured.
+`assay run --report`, three runs each in turns on 32 idle cores. `module-checks.toml` ran with windows of 20 s and 6 s.
 
-| | 42241152 | ec9662cb |
+| | 42241152 | b5d0120e |
 | --- | --- | --- |
-| `kestrel.toml`, final p99, s | 0.39, 0.33, 0.51 | 0.40, 0.38, 0.38 |
-| its keepers' ms a host | 1.46, 1.20, 1.53 | 1.40, 1.45, 1.40 |
-| its largest keeper, MB | 405, 421, 403 | 488, 483, 485 |
-| its largest process of hosts, MB | 164, 164, 167 | 179, 170, 181 |
-| `module-checks.toml`, final p99, s | 5.44, 5.20, 6.62 | 5.31, 4.95, 5.15 |
-| its keepers' ms a host | 43.6, 42.0, 82.6 | 47.0, 42.0, 44.7 |
-| its samples run by keepers | 2,835, 2,141, 18,443 | 2,288, 1,956, 2,034 |
-| its largest keeper, MB | 308, 210, 211 | 212, 217, 213 |
+| `kestrel.toml`, final p99, s | 0.40, 0.34, 0.35 | 0.47, 0.49, 0.42 |
+| its keepers' ms a host | 1.53, 1.28, 1.28 | 1.67, 1.72, 1.55 |
+| its largest keeper, MB | 413, 407, 405 | 490, 489, 486 |
+| its largest process of hosts, MB | 167, 168, 171 | 179, 178, 181 |
+| `module-checks.toml`, final p99, s | 5.30, 6.86, 7.04 | 5.22, 4.89, 5.09 |
+| its keepers' ms a host | 44.5, 109.6, 90.8 | 45.5, 41.2, 45.1 |
+| its largest keeper, MB | 215, 223, 306 | 214, 218, 215 |
 
-No run lost pay. The third at 42241152 was short of processor time. Times overlap, and a keeper of `kestrel.toml` takes a fifth more memory. At de10107a keepers had run 2,635 to 5,564 of the module's samples, at 49 to 60 ms a host. That has gone, and was never traced.
+No run lost pay. The last two at 42241152 were short of processor time. At ec9662cb the times of `kestrel.toml` had overlapped: 0.38 to 0.40 s against 0.33 to 0.51. At de10107a keepers had run 2,635 to 5,564 of the module's samples, at 49 to 60 ms a host. That has gone, and was never traced.
 
 Look-ups are not in those figures. The Go client now makes each at two keepers, and one can take 0.6 s on a busy record, where it took 0.02.
+
+For availability, ten Go clients gave credits through faults of 10 s, in three runs each. This is the worst client's longest wait, in seconds.
+
+| fault | 42241152 | 8d0a9013 | with two relays: 42241152 | 8d0a9013 |
+| --- | --- | --- | --- | --- |
+| leader killed | 0.51 to 0.66 | 0.52 to 0.56 | 0.57 to 0.61 | 0.63 |
+| leader paused | 0.52 to 0.67 | 0.51 to 0.55 | 0.57 to 0.61 | 0.52 to 0.64 |
+| leader cut off | 0.51 to 0.72 | 0.78 | 0.67 to 0.72 | 0.59 to 0.65 |
+| follower paused | 0.31 to 0.57 | 0.07 to 0.58 | 0.33 to 0.52 | 0.33 to 0.34 |
+
+## First runs at b5d0120e
+
+We ran too much at once: 30 cases, eight schedules and more, on 23 cores.
+
+- `assay soak` passed 74 of seeds 1 to 100. The other 26 lost 1 to 639 honest claims, and punished nobody. All but one were among the first eleven of their process's 25, while the cases ran.
+- The finders' cases passed 314 of 329, and their controls 316. All 25 earlier reproductions that we played passed.
+- The roll from 42241152, back, forth and into rules 6 passed, with 19 faults, 120 claims and 2,047 answers compared.
 
 ## First runs at d1f0995a
 
