@@ -34,7 +34,7 @@ var labCommands = regexp.MustCompile(`^cmd/assay/(check|demo|keeperfaults|observ
 // servesTests reports whether a package is a helper of tests, as ledger/ledgertest is.
 func servesTests(pkg string) bool {
 	parent, name := path.Split(pkg)
-	return name == path.Base(parent)+"test" || name == "memdisk" || name == "knownbug"
+	return name == path.Base(parent)+"test" || name == "memdisk" || name == "knownbug" || name == "testmode"
 }
 
 // groupOf returns the group that names a package most closely, and its layer.
