@@ -20,7 +20,11 @@ That alone stopped sound keepers. After a crash in the promotion, the newcomer c
 
 **A third broke the second form.** A candidate names the log in its memory, so a leader whose disk hung made the newcomer commit, and the same loss followed in three runs. It now asks the newcomer only with a log that is stored (`TestAPromotionThatIsNotOnBothDisksGivesTheThirdNoVote`).
 
-That tester also killed both voters in the promotion, and gave the leader an old disk. All three then ran and elected nobody, where 42241152 runs on, and only a vouch for the old disk helped. Now a vouch for the sound voter does, and the status says so. The wait stays (`TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch`): the newcomer's further entries may be confirmed ones, and Raft lets it stand only once it has committed its promotion. By reasoning, such a vouch while the other voter is deaf can bring the second tester's loss back, if the vouched disk later becomes old.
+That tester also killed both voters in the promotion, and gave the leader an old disk. All three then ran and elected nobody, where 42241152 runs on, and only a vouch for the old disk helped. For one release a vouch for the sound voter did, and the status advised it. The wait stays (`TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch`): the newcomer's further entries may be confirmed ones, and Raft lets it stand only once it has committed its promotion. By reasoning, such a vouch while the other voter is deaf can bring the second tester's loss back, if the vouched disk later becomes old.
+
+**That reasoning was right, and shipping the vouch was wrong.** A fourth model tester cut the follower off between the handover and the promotion, restarted the leader and vouched for its sound disk as advised. One old disk then lost a confirmed debit and a seen verdict in 5 of 5 runs. A vouch says that one disk is not old. It cannot say that the other voter holds the promotion, and only that keeps the two founders from taking themselves for a cold quorum later. So the newcomer again needs both requests, whoever is vouched for, and the advice is gone (`TestNoVouchGivesTheThirdAVoteBesideAKeeperThatLacksItsPromotion`). The other ways to a third vote are an ordinary commit, which among two takes both disks with or without vouches, and the word of keepers that have seen one.
+
+Letting the vouch count while the other voter is merely heard lost by reasoning: it can go deaf just after. The price is the wait of the known issue, which only a vouch for both disks ends.
 
 **Options that lost, by reasoning.**
 

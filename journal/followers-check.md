@@ -99,6 +99,10 @@ That is about 0.16 ms a keeper for an append, whatever its size. The leader chec
 Each keeper also hashes each payload once, and the whole log once more at a start. A beat grew from 115 to 403 bytes, and each of Raft's messages by 114, or 112 more for each proof.
 Votes and snapshots are signed once a term and once an epoch. We have not timed a whole network before and after.
 
+## The losing side of a fork
+
+A keeper that had applied a commit which the others then lost did not halt, and its status blamed its disk. It compared only their latest commits with its log, and that never grew so far. They could tell, as its commit lay within their logs, but one differing keeper halts nobody. Now a keeper that sees such a difference reports its own hash at the other's commit, in the field that already exists. `TestAKeeperThatAppliedALostCommitHalts` failed without that, among five and six. If the others have compacted that entry, nobody can compare, and their snapshot replaces the loser's state.
+
 ## What remains
 
 - A keeper that lies about its own log, as voter or candidate, can have a committed entry replaced on keepers that do not know of the commit. Those that then differ notice it, but cannot name the keeper.

@@ -45,6 +45,16 @@ func (n *Node) report() report {
 	}
 }
 
+// reportTo shows a keeper with another history this log's hash at its own commit, as its log may never reach a later one.
+func (n *Node) reportTo(to *link) report {
+	r, theirs := n.report(), to.report.commit.index
+	ours, held := n.chain.at(theirs)
+	if to.history.differs && held && theirs < r.commit.index {
+		r.commit = point{theirs, ours.hash}
+	}
+	return r
+}
+
 func (n *Node) takeReport(from *link, r report) {
 	from.report = r
 	n.compareHead(r)

@@ -157,7 +157,7 @@ func (n *Node) sendBeat(to *link) {
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
 		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
 		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono), probeTick: to.path.probeTick,
-		ceilingMs: n.ceiling.at(mono), report: n.report(), lacksAttestation: n.lacksAttestation(to),
+		ceilingMs: n.ceiling.at(mono), report: n.reportTo(to), lacksAttestation: n.lacksAttestation(to),
 	}})
 }
 

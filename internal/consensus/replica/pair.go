@@ -21,11 +21,6 @@ func (n *Node) changeOfPair() (subject uint64, promotes bool) {
 	return last.subject, last.promotes
 }
 
-func (n *Node) pairChanges() bool {
-	subject, _ := n.changeOfPair()
-	return subject != raft.None
-}
-
 // third returns the keeper that may have become a pair's third voter, if there is one.
 func (n *Node) third() uint64 {
 	if subject, promotes := n.changeOfPair(); promotes && slices.Contains(n.learners(), subject) {
@@ -59,14 +54,14 @@ func (n *Node) askThird(m *pb.Message) {
 	}
 }
 
-// pairHolds reports whether both voters, or one that is vouched for, have asked for this keeper's vote with logs that hold its promotion.
+// pairHolds reports whether both voters have asked for this keeper's vote with logs that hold its promotion.
 // Its own log may be the only one that can win, so it must not wait for a leader to commit that entry.
+// No vouch stands in for a request: a voter that lacks the promotion would form a cold quorum with an old disk of the other.
 func (n *Node) pairHolds(promotion uint64) bool {
 	holds := func(id uint64) bool {
 		end := n.link(id).stoodWith
 		own, held := n.chain.at(end.index)
 		return held && end.index >= promotion && end == logEnd(end.index, own.term)
 	}
-	vouches := func(id uint64) bool { return holds(id) && n.link(id).standing == vouched }
-	return n.third() == n.cfg.ID && (most(n.voters(), holds) || slices.ContainsFunc(n.voters(), vouches))
+	return n.third() == n.cfg.ID && most(n.voters(), holds)
 }

@@ -139,6 +139,31 @@ func TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch(t *testing.T) {
 	c.divert = nil
 	c.run(10 * time.Second)
 	knownbug.Want(t, slices.ContainsFunc(c.ids, c.leads), "all three run, and %s", c.keepers[2].Status().Waiting)
+	must(0, c.keepers[1].Vouch())
 	must(0, c.keepers[2].Vouch())
 	c.expectSurvival()
+}
+
+// A vouch says that one disk is not old. It does not say that the other voter holds the promotion.
+func TestNoVouchGivesTheThirdAVoteBesideAKeeperThatLacksItsPromotion(t *testing.T) {
+	for _, vouchedFor := range [][]uint64{{1}, {1, 3}, {1, 2, 3}} {
+		c := withSuccessor(t, 2)
+		c.propose(1, "x")
+		wanted := c.roster.order(Members{Voters: c.ids})
+		c.commit(1)
+		c.backUp(1)
+		c.divert = func(m Message) bool { return m.To == 2 && m.raft != nil }
+		must(c.keepers[1].ChangeMembers(wanted))
+		c.until("keeper 3 to hold its promotion", func() bool { return c.keepers[3].third() == 3 })
+		c.start(vouchedFor...)
+		for _, id := range vouchedFor {
+			must(0, c.keepers[id].Vouch())
+		}
+		c.expectStuck(1)
+		if c.keepers[3].isVoter(3) {
+			t.Fatal("keeper 3 committed its promotion, so keeper 2 and an old disk of keeper 1 could undo what follows")
+		}
+		c.rollBack(1)
+		c.expectSurvival()
+	}
 }

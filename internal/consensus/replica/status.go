@@ -57,8 +57,6 @@ func (n *Node) waiting(s Status) string {
 		return "this keeper's disk is empty, and it waits for a leader to fill it"
 	case !n.isMember(n.cfg.ID):
 		return fmt.Sprintf("this keeper is not one of the members %v", s.Members)
-	case n.quorumLive() && n.pairChanges():
-		return "two keepers are electing a leader during a change; if that lasts, vouch for each disk that is not old"
 	case n.quorumLive():
 		return "the keepers are electing a leader"
 	case n.ticks <= liveTicks:
