@@ -29,3 +29,13 @@ func TestTheKeepersUnitBacksUpToAFolderThatItMayWrite(t *testing.T) {
 		t.Errorf("it backs up to %v", folders)
 	}
 }
+
+func TestTheHostsUnitRunsAJoinedHostAndWaitsForNoGuard(t *testing.T) {
+	unit := readText("systemd/assay-host.service")
+	if command := names(`\nExecStart=(.*)`, unit)[0]; strings.Contains(command, "--network") {
+		t.Errorf("%s passes over the network file that `assay host join` has kept", command)
+	}
+	if !strings.Contains(unit, "\nKillMode=process\n") {
+		t.Error("a restart waits for the process that resumes a customer's job, and then kills it")
+	}
+}

@@ -29,9 +29,23 @@ type networkFile struct{ path string }
 // networkFlag gives a command and its subcommands the --network flag.
 func networkFlag(cmd *cobra.Command) *networkFile {
 	n := new(networkFile)
-	cmd.PersistentFlags().StringVar(&n.path, "network", cmp.Or(os.Getenv(config.Variable("network")), "network.json"),
+	cmd.PersistentFlags().StringVar(&n.path, "network", cmp.Or(os.Getenv(config.Variable("network")), defaultNetworkFile()),
 		"the network `file` (environment: ASSAY_NETWORK)")
 	return n
+}
+
+// defaultNetworkFile is the one in the current folder, or else the one that `assay host join` has kept beneath it.
+func defaultNetworkFile() string {
+	here, joined := setup.Layout(".").Network(), setup.Layout(defaultHostFolder).Network()
+	if !exists(here) && exists(joined) {
+		return joined
+	}
+	return here
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, os.ErrNotExist)
 }
 
 // read returns the network that the file describes.

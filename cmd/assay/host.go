@@ -29,6 +29,8 @@ import (
 	"kestrelgrid.example/assay/puzzle/runner"
 )
 
+const defaultHostFolder = "assay-host"
+
 // hostFlags are the flags that `assay host` shares with its subcommands.
 type hostFlags struct {
 	network *networkFile
@@ -54,7 +56,7 @@ func hostCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	f := &hostFlags{network: networkFlag(cmd)}
-	cmd.PersistentFlags().StringVar(&f.dir, "dir", "assay-host", "the `folder` for the host's key and outputs")
+	cmd.PersistentFlags().StringVar(&f.dir, "dir", defaultHostFolder, "the `folder` for the host's key and outputs")
 	configFlag(cmd)
 	cmd.PersistentFlags().Var(&f.class, "class", "the class of machine to work in; a key that changes class loses its weight (default: its last, or main)")
 	f.preferJoinedNetwork(cmd)

@@ -11,7 +11,7 @@ import (
 func TestOnlyANewKeyClearsAFoldersMarkers(t *testing.T) {
 	for _, keyDeleted := range []bool{false, true} {
 		dir, _ := initHost(t)
-		markers := []string{filepath.Join(dir, "leaving"), filepath.Join(dir, "limited")}
+		markers := []string{filepath.Join(dir, "leaving"), filepath.Join(dir, "limited"), filepath.Join(dir, "leaving-0123456789abcdef")}
 		for _, marker := range markers {
 			noError(t, os.WriteFile(marker, nil, 0o600))
 		}

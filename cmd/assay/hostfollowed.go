@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -29,7 +30,7 @@ const (
 // followedFile names the file that holds, in a host's folder, a network's latest roster and list of relays.
 // The network file may be old, and read-only.
 func followedFile(network *pb.Network) string {
-	return fmt.Sprintf("followed-%.8x.bin", protocol.NetworkID(network))
+	return "followed-" + host.NetworkTag(protocol.NetworkID(network)) + ".bin"
 }
 
 // errDamagedFollowed marks a file that has nothing left to lose.

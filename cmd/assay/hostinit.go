@@ -72,11 +72,7 @@ func (f *hostFlags) initKey(ctx context.Context, replaced string) (public, advic
 
 // forgetDeletedKey clears a folder that has no key, such as one in a machine's image, of any earlier key's markers.
 func (f *hostFlags) forgetDeletedKey() error {
-	missing := func(path string) bool {
-		_, err := os.Lstat(path)
-		return errors.Is(err, fs.ErrNotExist)
-	}
-	if missing(f.dir) || !missing(f.keyPath()) {
+	if !exists(f.dir) || exists(f.keyPath()) {
 		return nil
 	}
 	dir, err := disk.OS(f.dir)

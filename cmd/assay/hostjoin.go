@@ -61,7 +61,7 @@ func (j *joining) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	if err := j.callLeavingOff(); err != nil {
+	if err := j.callLeavingOff(cmd); err != nil {
 		return err
 	}
 	if j.name == "" && j.tokenFile == "" {
@@ -109,7 +109,8 @@ func (j *joining) fetchNetwork(ctx context.Context, url string) error {
 	return disk.Replace(j.network.path, text, 0o644)
 }
 
-func (j *joining) callLeavingOff() error {
+// callLeavingOff acts on the network of the network file. If none is named or found, it acts on all.
+func (j *joining) callLeavingOff(cmd *cobra.Command) error {
 	if _, err := j.key(); err != nil {
 		return err
 	}
@@ -117,7 +118,14 @@ func (j *joining) callLeavingOff() error {
 	if err != nil {
 		return err
 	}
-	return host.Join(dir)
+	network, err := j.network.read()
+	if errors.Is(err, os.ErrNotExist) && !cmd.Flags().Changed("network") {
+		return host.JoinEverywhere(dir)
+	}
+	if err != nil {
+		return err
+	}
+	return host.Join(dir, protocol.NetworkID(network))
 }
 
 func (j *joining) enrol(cmd *cobra.Command, m *machine) error {

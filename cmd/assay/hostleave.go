@@ -37,7 +37,7 @@ func hostLeaveCommand(f *hostFlags) *cobra.Command {
 the epoch settles. If it is not running, this command does that work itself.
 
 It says when the funds will be free, and returns once they are. It is safe to
-interrupt and to repeat. The key stays out until 'assay host join'.`,
+interrupt and to repeat. The key stays out of this network until 'assay host join'.`,
 		Args: cobra.NoArgs,
 	}
 	atOnce := cmd.Flags().Bool("now", false, "say goodbye in the open epoch and return at once")
@@ -56,7 +56,7 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 		if err := l.checkNetwork(cmd.Context()); err != nil {
 			return err
 		}
-		if err := host.Leave(cmd.Context(), m.dir); err != nil {
+		if err := host.Leave(cmd.Context(), m.dir, m.signer.Network); err != nil {
 			return err
 		}
 		if *atOnce {
@@ -66,7 +66,7 @@ interrupt and to repeat. The key stays out until 'assay host join'.`,
 		}
 		if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY {
 			// The folder may hold a new key that is yet to be put in force, which should not then leave.
-			return errors.Join(err, host.Join(m.dir))
+			return errors.Join(err, host.Join(m.dir, m.signer.Network))
 		}
 		if err != nil && !errors.Is(err, errJoined) {
 			cmd.PrintErrln("The host leaves whenever it runs. If it is not running, repeat this command: " +
@@ -113,7 +113,7 @@ func (l leaver) checkKnown(ctx context.Context) error {
 // watchThroughOutages is watch, but waits for keepers that do not answer.
 func (l leaver) watchThroughOutages(ctx context.Context, afterRevision uint64) (*pb.WatchResponse, error) {
 	for told := false; ; told = true {
-		if leaving, err := host.Leaving(l.dir); err == nil && !leaving {
+		if leaving, err := host.Leaving(l.dir, l.signer.Network); err == nil && !leaving {
 			return nil, errJoined
 		}
 		now, err := l.watch(ctx, afterRevision)

@@ -68,7 +68,7 @@ func (r *hostRun) await(t *testing.T, c *keepertest.Cluster, phrase string) (sai
 
 func wantNoMarker(t *testing.T, dir string) {
 	t.Helper()
-	if _, err := os.Stat(filepath.Join(dir, "leaving")); err == nil {
+	if markers, _ := filepath.Glob(filepath.Join(dir, "leaving*")); len(markers) > 0 {
 		t.Error("the host was told to leave")
 	}
 }

@@ -1,29 +1,25 @@
 package main
 
 import (
+	"bytes"
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
 
+	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
-// lastNetworkFile holds, in a host's folder, the ID of the network that the host was last started on.
-const lastNetworkFile = "network.id"
-
 const mendFolder = "check that the host's user owns its folder, and that the disk works and has room"
 
-func (m *machine) networkLine() string { return hex.EncodeToString(m.signer.Network) + "\n" }
-
-// noteNetwork writes that file in the background, since the disk may hang. It returns a function that waits a while for that.
+// noteNetwork records the network in the host's folder, in the background since the disk may hang. It returns a function that waits a while for that.
 func (m *machine) noteNetwork(log *slog.Logger) (await func()) {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		if err := disk.WriteFile(m.dir, lastNetworkFile, []byte(m.networkLine())); err != nil {
+		if err := host.NoteNetwork(m.dir, m.signer.Network); err != nil {
 			log.Warn("cannot note the network in the host's folder", "reason", err, "advice", mendFolder)
 		}
 	}()
@@ -32,8 +28,8 @@ func (m *machine) noteNetwork(log *slog.Logger) (await func()) {
 
 // checkRunningNetwork fails if the folder's host is running on another network than the machine's.
 func (m *machine) checkRunningNetwork() error {
-	if noted, err := disk.ReadFile(m.dir, lastNetworkFile); err != nil || string(noted) == m.networkLine() {
-		return nil //nolint:nilerr // a folder without the file says nothing
+	if last := host.LastNetwork(m.dir); last == nil || bytes.Equal(last, m.signer.Network) {
+		return nil
 	}
 	running, err := m.isRunning()
 	if running {

@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -16,12 +20,16 @@ func hostPauseCommand(f *hostFlags) *cobra.Command {
 		Short: "Announce maintenance, and come back known and at full pay",
 		Long: fmt.Sprintf(`Announce maintenance, and come back known and at full pay.
 
-The pause covers the open epoch and those after it, %d at most. It stops nothing: stop
-the host yourself, and start it as soon as you like. Epochs that it misses earn nothing,
-and its voting weight fades. The next pause can begin %d epochs later for each of this one's.`, protocol.MaxPauseEpochs, protocol.PauseSpacing),
+The pause covers the open epoch and those after it, %d at most. It stops nothing.
+A claim that stays unopened pays a higher fee, so if the host is at work, the command returns
+once its claim is opened. Then stop the host yourself, and start it as soon as you like.
+
+Epochs that it misses earn nothing, and its voting weight fades.
+The next pause can begin %d epochs later for each of this one's.`, protocol.MaxPauseEpochs, protocol.PauseSpacing),
 		Args: cobra.NoArgs,
 	}
 	epochs := cmd.Flags().Uint64("epochs", 0, "how many epochs the pause covers")
+	atOnce := cmd.Flags().Bool("now", false, "return at once, even if the host has a claim to open")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *epochs < 1 || *epochs > protocol.MaxPauseEpochs {
 			return fmt.Errorf("--epochs must be from 1 to %d", protocol.MaxPauseEpochs)
@@ -35,10 +43,46 @@ and its voting weight fades. The next pause can begin %d epochs later for each o
 		if err != nil {
 			return safeToRepeat(err)
 		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), told)
-		return err
+		fmt.Fprintln(cmd.OutOrStdout(), told)
+		return safeToRepeat(m.awaitOpening(cmd.Context(), cmd.OutOrStdout(), *atOnce))
 	}
 	return cmd
+}
+
+// awaitOpening returns once stopping the host would leave no claim of the open epoch unopened. It says so if it does not wait for that.
+func (m *machine) awaitOpening(ctx context.Context, out io.Writer, atOnce bool) error {
+	var awaited uint64
+	for {
+		now, err := m.watch(ctx, 0)
+		if awaited > 0 && client.Retryable(err) && client.Pause(ctx, leavePause, err) == nil {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		running, err := m.isRunning()
+		if err != nil {
+			return err
+		}
+		e, standing := now.GetEpoch(), now.GetStanding()
+		isAtWork := running && e.GetSeal() == nil && host.BeganIn(m.dir, m.signer.Network) == e.GetNumber()
+		mustOpen := isAtWork || standing.GetScore() > 0 && !standing.GetOpened()
+		switch {
+		case !mustOpen, awaited > 0 && awaited < e.GetNumber():
+			fmt.Fprintln(out, "The host can be stopped.")
+			return nil
+		case atOnce || !running:
+			fmt.Fprintf(out, "Its claim in epoch %d earns nothing and pays a higher fee, unless the host runs after the seal to open it.\n", e.GetNumber())
+			return nil
+		case awaited == 0:
+			awaited = e.GetNumber()
+			untilSeal := time.Duration(max(e.GetSealAt()-now.GetNow(), 0)) * time.Millisecond
+			fmt.Fprintf(out, "Keep it running until it has opened its claim in epoch %d, in about %v.\n", awaited, untilSeal.Round(time.Second))
+		}
+		if err := client.Pause(ctx, leavePause, nil); err != nil {
+			return err
+		}
+	}
 }
 
 // pauseTries is in how many epochs a pause is posted, if each settles before the answer.

@@ -60,7 +60,7 @@ func (t *term) claim(working context.Context) {
 	}
 	handOn := c.holdWork()
 	defer handOn()
-	c.yieldsAt = t.jobsTurnAt()
+	c.yieldsAt = time.Now().Add(t.longestPause())
 	// A runner may need what the job holds, such as a GPU's memory, even to start.
 	if v := t.view(); v != nil && c.goal(v) > 0 {
 		c.pauseJob(working)

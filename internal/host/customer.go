@@ -28,13 +28,17 @@ func (t *term) rests(v *view) bool {
 	return t.host.config.RestWhenLeased && protocol.Leased(v.standing.GetAccount().GetAbsence(), v.epoch.GetNumber())
 }
 
-// jobsTurnAt returns when a claimant that starts now must leave the machine to the job again.
-func (t *term) jobsTurnAt() time.Time {
-	return time.Now().Add(longestPauseInPhases * millis(t.params().GetWorkMs()))
+// longestPause is how long after its start a claimant must leave the machine to the job again.
+func (t *term) longestPause() time.Duration {
+	return longestPauseInPhases * millis(t.params().GetWorkMs())
 }
 
+// isJobsTurn also holds while the work rests only on a saved challenge that is older than the longest pause.
+// That goes by the machine's date, so a keeper's word that the challenge still stands overrules it.
 func (c *claimant) isJobsTurn() bool {
-	return c.host.config.Job != nil && !time.Now().Before(c.yieldsAt)
+	v := c.host.view.Load()
+	isStale := v.recalled && time.Since(v.clock.readAt) >= c.longestPause()
+	return c.host.config.Job != nil && (isStale || !time.Now().Before(c.yieldsAt))
 }
 
 // endByJobsTurn aims the work at the job's turn if that is nearer than the seal, and returns the next step's length.

@@ -2,9 +2,7 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -15,31 +13,29 @@ import (
 )
 
 const (
-	// leavingFile is in a host's folder for as long as its owner wants the key to stay out.
-	leavingFile = "leaving"
-	leavingText = "This host makes no new claims. `assay host join` removes this file.\n"
+	leavingText = "This host makes no new claims on one network. `assay host join` removes this file.\n"
 	// begunFile has the network's ID and the number of the last epoch in which the host began to work.
 	begunFile = "begun"
 	begunText = "%x %d"
-	// leavingPoll is how often a running host looks for leavingFile.
+	// leavingPoll is how often a running host looks for leavingMarker.
 	leavingPoll = time.Second
 )
 
-// Leave tells the host of a folder to leave, now if it is running and at every
+// Leave tells the host of a folder to leave a network, now if it is running and at every
 // later start. It finishes any claim that it has begun to work on, makes no other, and says goodbye.
 // Leave returns once a running host has had time to notice.
-func Leave(ctx context.Context, dir disk.FS) error {
-	if err := disk.WriteFile(dir, leavingFile, []byte(leavingText)); err != nil {
+func Leave(ctx context.Context, dir disk.FS, network []byte) error {
+	if err := disk.WriteFile(dir, leavingMarker.on(network), []byte(leavingText)); err != nil {
 		return err
 	}
 	wake.Sleep(ctx, leavingPoll+leavingPoll/2, nil)
 	return nil
 }
 
-// Leaving reports whether the host of a folder has been told to leave.
-func Leaving(dir disk.FS) (bool, error) {
-	names, err := dir.List() // the name is enough, so the file may belong to another user
-	return slices.Contains(names, leavingFile), err
+// Leaving reports whether the host of a folder has been told to leave a network.
+func Leaving(dir disk.FS, network []byte) (bool, error) {
+	files, err := leavingMarker.find(dir, network)
+	return len(files) > 0, err
 }
 
 // BeganIn returns the last epoch in which the host of a folder began to work on a network, or 0 if the folder does not say.
@@ -53,19 +49,10 @@ func BeganIn(dir disk.FS, network []byte) (epoch uint64) {
 }
 
 // Join undoes Leave.
-func Join(dir disk.FS) error { return removeMarker(dir, leavingFile) }
+func Join(dir disk.FS, network []byte) error { return leavingMarker.remove(dir, network) }
 
-// ForgetKey removes what a folder says about its last key, so that none of it is held against a new one.
-func ForgetKey(dir disk.FS) error {
-	return errors.Join(removeMarker(dir, leavingFile), removeMarker(dir, limitedFile), removeMarker(dir, begunFile))
-}
-
-func removeMarker(dir disk.FS, name string) error {
-	if err := dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return dir.Sync()
-}
+// JoinEverywhere undoes Leave on every network.
+func JoinEverywhere(dir disk.FS) error { return leavingMarker.removeEverywhere(dir) }
 
 // followLeaving looks for the owner's word until ctx ends. It may hang with the disk, so nothing waits for it.
 func (h *Host) followLeaving(ctx context.Context) {
@@ -76,7 +63,7 @@ func (h *Host) followLeaving(ctx context.Context) {
 }
 
 func (h *Host) readLeaving() {
-	leaving, err := Leaving(h.config.Dir)
+	leaving, err := Leaving(h.config.Dir, h.config.Network)
 	if err != nil {
 		h.log.Debug("cannot list the host's folder", "why", err)
 		return

@@ -14,9 +14,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func leave(tb testing.TB, dir disk.FS) {
+func (r *record) leave(tb testing.TB, dir disk.FS) {
 	tb.Helper()
-	if err := Leave(tb.Context(), dir); err != nil {
+	if err := Leave(tb.Context(), dir, r.net.Hosts[0].Network); err != nil {
 		tb.Fatal(err)
 	}
 }
@@ -64,8 +64,8 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 				if c.restart {
 					h.stop()
 				}
-				leave(t, dir)
-				leave(t, dir)
+				r.leave(t, dir)
+				r.leave(t, dir)
 				if c.restart {
 					h = r.start(0, honest, onDisk(dir))
 				}
@@ -94,7 +94,7 @@ func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
 func TestHostThatHasLeftJoinsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := newRecord(t, equalWeights(2)...), memdisk.New()
-		leave(t, dir)
+		r.leave(t, dir)
 		r.start(0, honest, onDisk(dir))
 		r.start(1, honest)
 		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); !p.GetLeft() || p.GetFee() > 0 {
@@ -102,7 +102,7 @@ func TestHostThatHasLeftJoinsAgain(t *testing.T) {
 		}
 		r.until(claimed)
 		for range 2 {
-			if err := Join(dir); err != nil {
+			if err := Join(dir, r.net.Hosts[0].Network); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -161,7 +161,7 @@ func TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch(t *testing.T) {
 		e := r.until(working)
 		r.start(0, steadyPlan(), oneCore, onDisk(dir))
 		r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
-		leave(t, dir)
+		r.leave(t, dir)
 		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); !p.GetLeft() || p.GetPace() < uint64(unitsPerMs*e.GetParams().GetWorkMs())*98/100 {
 			t.Errorf("its payout is %v", p)
 		}
@@ -175,7 +175,7 @@ func TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts(t *testing.T) 
 			e := r.until(working)
 			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
 			r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
-			leave(t, dir)
+			r.leave(t, dir)
 			if restartsWork {
 				params := proto.CloneOf(e.GetParams())
 				params.Fee++
@@ -198,14 +198,14 @@ func TestAGoodbyeBeforeTheFirstPostCostsNoPay(t *testing.T) {
 			e := r.until(working)
 			h := r.start(0, steadyPlan(), oneCore, onDisk(dir))
 			r.sleepUntil(e.GetWorkAt() + e.GetParams().GetWorkMs()/10)
-			leave(t, dir)
+			r.leave(t, dir)
 			goodbye := r.net.Hosts[0].Goodbye(&pb.Goodbye{Epoch: e.GetNumber()})
 			if _, err := r.PostGoodbye(t.Context(), &pb.PostGoodbyeRequest{Goodbye: goodbye}); err != nil {
 				t.Fatal(err)
 			}
 			percent := uint64(98)
 			if joinsAndRestarts {
-				if err := Join(dir); err != nil {
+				if err := Join(dir, r.net.Hosts[0].Network); err != nil {
 					t.Fatal(err)
 				}
 				h.stop()

@@ -3,7 +3,6 @@ package host
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
@@ -12,9 +11,7 @@ import (
 
 const (
 	// A score that is below the one before by over one part in fallParts is worth a warning.
-	fallParts = 4
-	// limitedFile is in a host's folder while its last sealed score is limited, so that a restart clears no alert.
-	limitedFile = "limited"
+	fallParts   = 4
 	limitedText = "The funds limited this host's last sealed score to %d.\n"
 )
 
@@ -34,7 +31,7 @@ func (c *claimant) explainLowScore(v *view) {
 	now.limited = now.score < c.plan.Target && now.score >= protocol.Affordable(p, stakeable)
 	before := c.host.lastScore.Swap(now)
 	if dir := c.host.config.Dir; dir != nil && (before == nil || before.limited != now.limited || now.limited && before.score != now.score) {
-		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, now) })
+		c.host.limited.submit(c.host.life, func() error { return saveLimited(dir, c.host.config.Network, now) })
 	}
 	switch {
 	case now.score == puzzle.MaxScore:
@@ -54,23 +51,23 @@ func (c *claimant) explainLowScore(v *view) {
 	}
 }
 
-func saveLimited(dir disk.FS, last *pastScore) error {
+func saveLimited(dir disk.FS, network []byte, last *pastScore) error {
 	if last.limited {
-		return disk.WriteFile(dir, limitedFile, fmt.Appendf(nil, limitedText, last.score))
+		return disk.WriteFile(dir, limitedMarker.on(network), fmt.Appendf(nil, limitedText, last.score))
 	}
-	return removeMarker(dir, limitedFile)
+	return limitedMarker.remove(dir, network)
 }
 
 // recallLimited takes up what an earlier process knew, unless this one has seen a seal. It may hang with the disk.
 func (h *Host) recallLimited() {
-	names, err := h.config.Dir.List()
+	files, err := limitedMarker.find(h.config.Dir, h.config.Network)
 	if err != nil {
 		return
 	}
-	last := &pastScore{limited: slices.Contains(names, limitedFile)}
+	last := &pastScore{limited: len(files) > 0}
 	if last.limited {
 		// A marker whose score cannot be read counts for any target.
-		text, _ := disk.ReadFile(h.config.Dir, limitedFile)
+		text, _ := disk.ReadFile(h.config.Dir, files[0])
 		_, _ = fmt.Sscanf(string(text), limitedText, &last.score)
 	}
 	h.lastScore.CompareAndSwap(nil, last)

@@ -92,7 +92,7 @@ func TestAMarkerWithNoScoreKeepsTheShortage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, greedy, restake, _ := limitedByFunds(t)
 		dir := memdisk.New()
-		if err := disk.WriteFile(dir, limitedFile, []byte("The funds limited this host's last sealed score.\n")); err != nil {
+		if err := disk.WriteFile(dir, limitedMarker.untagged(), []byte("The funds limited this host's last sealed score.\n")); err != nil {
 			t.Fatal(err)
 		}
 		h := r.start(1, greedy, restake, onDisk(dir))

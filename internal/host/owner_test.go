@@ -88,7 +88,7 @@ func TestAMachineWithNoWeightSaysGoodbyeSoThatItsFundsReturn(t *testing.T) {
 				t.Error(err)
 			}
 		})
-		leave(t, dir)
+		r.leave(t, dir)
 		r.start(0, honest, onDisk(dir))
 		if r.departure().Done {
 			t.Error("it counts as gone while it has an allowance")

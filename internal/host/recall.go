@@ -41,7 +41,7 @@ func (h *Host) keepChallenge(answer *pb.WatchResponse) {
 		h.challenge.submit(h.life, func() error { return saveChallenge(dir, answer, date) })
 	case !works && h.kept != nil:
 		h.kept = nil
-		h.challenge.submit(h.life, func() error { return removeMarker(dir, challengeFile) })
+		h.challenge.submit(h.life, func() error { return removeFiles(dir, challengeFile) })
 	}
 }
 

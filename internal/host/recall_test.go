@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -73,4 +74,47 @@ func TestAnOvertakenAnswerSavesNoChallenge(t *testing.T) {
 	if h.kept != nil {
 		t.Errorf("it keeps %v", h.kept)
 	}
+}
+
+// The machine is down for some time from the tenth second of the work, and starts in an outage.
+func TestASavedChallengePausesAJobOnlyForTwoPhasesFromItsDate(t *testing.T) {
+	for down, pausesAtFirst := range map[time.Duration]bool{90 * time.Second: true, time.Hour: false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, dir, job := newRecord(t, testScore), memdisk.New(), new(busyJob)
+			h := r.start(0, tireless, onDisk(dir))
+			r.sleepUntil(r.until(working).GetWorkAt() + 10_000)
+			go r.outage(down + time.Minute)
+			h.stop()
+			time.Sleep(down)
+			r.start(0, tireless, onDisk(dir), job.install)
+			time.Sleep(2 * time.Second)
+			job.want(t, "at the start", pausesAtFirst)
+			time.Sleep(20 * time.Second)
+			job.want(t, "two phases after the challenge", false)
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAWrongDateCostsNoWorkOnAChallengeThatStillStands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, job := newRecord(t, testScore), memdisk.New(), new(busyJob)
+		h := r.start(0, tireless, onDisk(dir))
+		r.sleepUntil(r.until(working).GetWorkAt() + 10_000)
+		h.stop()
+		answer, date, err := loadChallenge(dir)
+		if err := errors.Join(err, saveChallenge(dir, answer, date.Add(-time.Hour))); err != nil {
+			t.Fatal(err)
+		}
+		go r.outage(2 * time.Second)
+		synctest.Wait()
+		r.start(0, tireless, onDisk(dir), job.install)
+		time.Sleep(time.Second)
+		job.want(t, "in the outage", false)
+		time.Sleep(5 * time.Second)
+		job.want(t, "once a keeper has answered", true)
+		if score := r.net.Hosts[0].In(r.settle()).GetClaim().GetScore(); score < tirelessScore*9/10 {
+			t.Errorf("the score is %d", score)
+		}
+	})
 }

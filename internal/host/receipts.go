@@ -19,7 +19,6 @@ import (
 // NETWORK is the start of the network's ID in hex.
 const (
 	receiptsFolder = "receipts"
-	networkIDBytes = 8
 	receiptsName   = "epoch-%d.jsonl"
 	// keptEpochs is for how many epochs receipts are kept: a month in production.
 	keptEpochs = 1440
@@ -55,7 +54,7 @@ func (r *receipts) writeAll() error {
 	if err != nil {
 		return err
 	}
-	folder, err := all.Sub(fmt.Sprintf("%.*x", networkIDBytes, r.network))
+	folder, err := all.Sub(NetworkTag(r.network))
 	if err != nil {
 		return err
 	}
