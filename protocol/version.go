@@ -17,9 +17,10 @@ const (
 	Version4 = 4
 	Version5 = 5
 	Version6 = 6
+	Version7 = 7
 	// Version is the newest that this program knows. A network runs under it once it is founded by this program, or
 	// its operator has activated it. So what is written or sent depends on the rules in force, and never on this.
-	Version = Version6 // guard: newest-rules
+	Version = Version7 // guard: newest-rules
 	// NetworkFileVersion is the last version that changed the network file. New ones have it, so that hosts need no upgrade for nothing.
 	NetworkFileVersion = Version4
 	// HostRules is what a host must do under rules 3 to 5, and the oldest that this program can. HostRulesUnder has later ones.

@@ -22,6 +22,8 @@ func (s *state) rules() uint32 { return max(s.summary.GetVersion(), protocol.Ver
 
 func (s *state) hasRules6() bool { return s.rules() >= protocol.Version6 }
 
+func (s *state) hasRules7() bool { return s.rules() >= protocol.Version7 }
+
 // ReadyKeepers returns the keepers of the roster in force whose last word is that they know the next rules.
 func (v *View) ReadyKeepers() []uint64 { return v.readiness.keepers }
 

@@ -5,7 +5,7 @@ import { BadInput, demand } from "./errors.js";
 import { MAX_SCORE, isModuleOf, isPuzzle, namesModule } from "./puzzle.js";
 import { periodOf } from "./timetable.js";
 
-export const LATEST_VERSION = 6;
+export const LATEST_VERSION = 7;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 export const MAX_VOTES = 4096;

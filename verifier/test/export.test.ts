@@ -127,7 +127,7 @@ const planted: [string, RegExp, (items: Item[]) => unknown][] = [
       (start.params ?? assert.fail()).maxClaims = 0;
     },
   ],
-  ["a wrong version", /version 1, but settles under rules 6/, (x) => (first(only(x, "network")).version = 1)],
+  ["a wrong version", /version 1, but settles under rules 7/, (x) => (first(only(x, "network")).version = 1)],
   ["a wrong seed", /^the summary: in seal.seed/, (x) => flip(first(only(x, "epoch")).seal?.seed ?? assert.fail())],
   ["a forged vote", /\(ballot\): it is not signed/, (x) => flip(first(logged(x, "ballot")).votes.subarray(-1))],
   ["a forged claim", /\(claim\): it is not signed/, (x) => first(logged(x, "claim")).score++],

@@ -1,0 +1,3 @@
+import { testInventedNetworks } from "./invent/agreement.js";
+
+testInventedNetworks(7);
