@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // spoilPiece spoils the piece that so many others follow.
@@ -100,7 +101,7 @@ func TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows(t *testing.T) {
 
 func TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShareUnderRules5(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 4, From: keepertest.BooksOfRules5(t)})
+	c := keepertest.New(t, keepertest.Options{Keepers: 4, From: keepertest.BooksOfRules(t, protocol.Version5)})
 	c.Stop(3)
 	c.Leader()
 	roster, refusal := removeBesideABadDealer(t, c)

@@ -179,3 +179,11 @@ func TestABatchWithAnythingOfLaterRulesIsSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestANetworkActivatesEachVersionInTurn(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Rules: protocol.Version5})
+	for range protocol.Version - protocol.Version5 {
+		n.Activate()
+	}
+	equal(t, "the rules", n.Settle().After().GetVersion(), protocol.Version)
+}

@@ -4,11 +4,10 @@ import (
 	"testing"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
-// BooksOfRules5 returns a checkpoint for Options.From that founds a cluster under rules 5.
-func BooksOfRules5(t testing.TB) (books *pb.Checkpoint) {
+// BooksOfRules returns a checkpoint for Options.From that founds a cluster under some rules, from 5 on.
+func BooksOfRules(t testing.TB, rules uint32) (books *pb.Checkpoint) {
 	t.Helper()
 	founding := New(t, Options{})
 	founding.Play()
@@ -16,6 +15,6 @@ func BooksOfRules5(t testing.TB) (books *pb.Checkpoint) {
 		founding.must(err)
 		books = item.GetAfter()
 	}
-	books.Version = protocol.Version5
+	books.Version = rules
 	return books
 }

@@ -196,7 +196,7 @@ func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
 
 func TestSlipsAreToldWithoutTheBucketUnderRules5(t *testing.T) {
 	t.Parallel()
-	if c := tellSlipsWithoutTheBucket(t, keepertest.BooksOfRules5(t)); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
+	if c := tellSlipsWithoutTheBucket(t, keepertest.BooksOfRules(t, protocol.Version5)); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
 		t.Error("the network has left rules 5")
 	}
 }
