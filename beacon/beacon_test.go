@@ -13,6 +13,8 @@ import (
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"pgregory.net/rapid"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 var (
@@ -71,6 +73,7 @@ func drawIDs(t *rapid.T, most int) []uint64 {
 }
 
 func TestAnyMajorityMakesTheSameSignature(t *testing.T) {
+	testmode.Full(t)
 	rapid.Check(t, func(t *rapid.T) {
 		ids := drawIDs(t, 7)
 		group, shares := dealt(t, ids, rapid.Byte().Draw(t, "seed"))

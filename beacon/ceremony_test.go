@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func identityOf(id uint64) (identity Identity) {
@@ -63,6 +65,7 @@ func finishAll(t fataler, c Ceremony, deals [][]byte) (group Group, shares []Sha
 }
 
 func TestGeneratedKeyOutlivesAnyChangeOfKeepers(t *testing.T) {
+	testmode.Full(t)
 	rapid.Check(t, func(t *rapid.T) {
 		c := ceremonyOf(drawIDs(t, 3), Group{})
 		group, shares := finishAll(t, c, generateAll(t, c))
@@ -80,6 +83,7 @@ func TestGeneratedKeyOutlivesAnyChangeOfKeepers(t *testing.T) {
 }
 
 func TestEveryKeeperCanBeReplacedAfterItIsGone(t *testing.T) {
+	testmode.Full(t)
 	c := ceremonyOf(five, Group{})
 	group, shares := finishAll(t, c, generateAll(t, c))
 	first := signed(t, group, shares)
@@ -151,6 +155,7 @@ func oneDealOfEachKind(t fataler) ([]Ceremony, [][]byte) {
 }
 
 func TestEveryByteOfADealIsChecked(t *testing.T) {
+	testmode.Full(t)
 	ceremonies, deals := oneDealOfEachKind(t)
 	for kind, c := range ceremonies {
 		if dealer, err := c.Check(deals[kind]); dealer != 1 || err != nil {

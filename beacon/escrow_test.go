@@ -5,9 +5,12 @@ import (
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestOnlyAnEscrowThatGivesThePieceIsAccepted(t *testing.T) {
+	testmode.Full(t)
 	const absent = 3
 	ids := []uint64{1, 2, absent}
 	first := ceremonyOf(ids, Group{})

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -20,6 +21,7 @@ func claimWithin(t *testing.T, c *Client, deadline time.Duration) error {
 }
 
 func TestShortDeadlinesKeepNoClientWithServersThatHang(t *testing.T) {
+	testmode.Full(t)
 	for _, relays := range []bool{false, true} {
 		for hung, leftAfter := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 5500 * time.Millisecond} {
 			for _, deadline := range []time.Duration{100 * time.Millisecond, probeAfter, 2 * time.Second, 5 * time.Second} {

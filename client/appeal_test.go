@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -52,6 +53,7 @@ func makeCall(ctx context.Context, c *Client, name string) error {
 }
 
 func TestNoCallEndsOnOneKeepersRefusal(t *testing.T) {
+	testmode.Full(t)
 	notTheClients := []string{"Ask", "Follow", "Forward", "Introduce", "Generate", "Install"}
 	for name, taken := range words {
 		// TestOneFaultyKeeperCostsItsHostNoPay has the refusals that a host checks.

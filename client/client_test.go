@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )
@@ -144,6 +145,7 @@ func TestReceiptThatProvesNothingIsNotReturned(t *testing.T) {
 }
 
 func TestFactsResumeInTheMiddleOf14000WithNoGap(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -86,6 +87,7 @@ func accountsAt(entry uint64) (accounts []*pb.Account) {
 }
 
 func TestALookUpInABusyRecordGivesOneKeepersWholeAnswer(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	list := func(n uint64) proto.Message { return &pb.ListAccountsResponse{Accounts: accountsAt(n)[n%100/4%40:]} }
 	figures := func(n uint64) proto.Message {
@@ -170,6 +172,7 @@ func TestALookUpInABusyRecordGivesOneKeepersWholeAnswer(t *testing.T) {
 }
 
 func TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	t.Run("version 6", func(t *testing.T) { falsifyABusyList(t, false) })
 	t.Run("version 5", func(t *testing.T) { falsifyABusyList(t, true) })
@@ -298,6 +301,7 @@ func TestALookUpThatChangesAtEveryReadNeedsTwoKeepersOfVersion6(t *testing.T) {
 }
 
 func TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		c, liar, sound := liarFirst(t)
 		for _, m := range sound {
@@ -334,6 +338,7 @@ func TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch(t *testing.T) {
 }
 
 func TestPagesThatEndEarlyAgreeAsFarAsTheyGo(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		c, first, others := liarFirst(t)
 		for _, m := range others[1:] {

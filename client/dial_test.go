@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -116,6 +117,7 @@ func TestKeepersCertificateWithoutItsKeyIsNoConnection(t *testing.T) {
 }
 
 func TestAClientOfManyRelaysDialsLessOftenWhileNoneReplies(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		dialsAMinute := func(relays int) int32 {
 			network, mocks := startRelays(t, relays)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -231,6 +232,7 @@ func TestKeeperThatAnswersProbesAndNeverTheCallIsLeft(t *testing.T) {
 
 // A host makes several calls at once, and they must not keep each other with the keepers that are lost.
 func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
+	testmode.Full(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
@@ -304,6 +306,7 @@ func TestRefusalsThatNameNoTimeAreRetriedEverMoreRarely(t *testing.T) {
 
 // After an outage the record gives hosts as long again to come back, up to 30 s.
 func TestClientFindsTheMajorityInTheTimeThatTheRecordGivesIt(t *testing.T) {
+	testmode.Full(t)
 	for _, test := range []struct {
 		outage, limit time.Duration
 		toldMs        int64

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -132,6 +133,7 @@ func startLargeFeed(t *testing.T, items int, carry func(_ context.Context, items
 }
 
 func TestAThinLinkCarriesTheFeedWithLittleWaste(t *testing.T) {
+	testmode.Full(t)
 	// All calls share a link of about 256 kbit/s.
 	const items, itemsAPacket, packetTime = 20_000, 20, 50 * time.Millisecond
 	follow := func(t *testing.T) {
@@ -161,6 +163,7 @@ func TestAThinLinkCarriesTheFeedWithLittleWaste(t *testing.T) {
 }
 
 func TestThePagesOfALargeEpochShareRoundTrips(t *testing.T) {
+	testmode.Full(t)
 	const pages, roundTrip = 5, 300 * time.Millisecond
 	for _, lastPage := range []int{1, proof.MaxFeedItems} {
 		follow := func(t *testing.T) {
@@ -176,6 +179,7 @@ func TestThePagesOfALargeEpochShareRoundTrips(t *testing.T) {
 }
 
 func TestOneKeeperCanNeitherChangeTheFeedNorHoldItBack(t *testing.T) {
+	testmode.Full(t)
 	type lie func(context.Context, *mockFeed, *pb.FeedPlace) (*pb.GetFeedResponse, error)
 	edits := func(edit func([]*pb.FeedItem) []*pb.FeedItem) lie {
 		return func(_ context.Context, f *mockFeed, from *pb.FeedPlace) (*pb.GetFeedResponse, error) {

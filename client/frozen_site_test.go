@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -51,6 +52,7 @@ func dropConnections(t *testing.T, c *Client, first []*mock) {
 
 // docs/limits.md states this bound. Only the last server is sound, every connection is dead, and the client has no hedge left.
 func TestTheLongestWaitOfAPost(t *testing.T) {
+	testmode.Full(t)
 	for _, test := range []struct{ servers, hosts int }{{1, 0}, {3, 0}, {5, 4000}, {9, 30_000}, {30, 0}, {30, 100_000}} {
 		for _, left := range []time.Duration{4 * time.Second, time.Minute, -time.Second} {
 			t.Run(fmt.Sprint(test, left), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestTheLongestWaitOfAPost(t *testing.T) {
 
 // The same bound holds among servers that are down or out of service too, in any order, and whatever pause they ask for.
 func TestTheLongestWaitOfAPostAmongServersThatFailInAnyWay(t *testing.T) {
+	testmode.Full(t)
 	refusing := func(m *mock) {
 		m.onClaim = func(context.Context) error {
 			return refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, RetryAfterMs: 30_000})

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -101,6 +102,7 @@ func TestDialsBackOffWhileEveryKeeperIsDown(t *testing.T) {
 
 // Each of a host's calls finds its own way, and long polls start dials that they do not watch.
 func TestEveryCallIsBackSoonAfterAHeal(t *testing.T) {
+	testmode.Full(t)
 	for outage := 13 * time.Second; outage < time.Minute; outage += 1700 * time.Millisecond {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {

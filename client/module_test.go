@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -149,6 +150,7 @@ func TestARelayCannotStretchAModuleBesideAPromptOne(t *testing.T) {
 }
 
 func TestASlowHonestRelayIsNotHeldUpByOthers(t *testing.T) {
+	testmode.Full(t)
 	const each, whole = 18 * time.Second, 18 * time.Second * puzzle.MaxModuleSize / modulePart
 	for name, rival := range map[string]func(*pb.GetModuleRequest) *pb.GetModuleResponse{
 		"as slow":         servesSlowly(largestModule(), each),

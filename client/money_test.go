@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -152,6 +153,7 @@ func TestAReleaseWorksWhileOnlyOneKeeperServes(t *testing.T) {
 }
 
 func TestADebitOutlastsOneKeeperUnlessThereAreTwo(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		for keepers, down := range map[int]int{1: 0, 2: 0, 3: 1, 4: 1, 5: 1, 6: 2, 7: 2} {
 			network, mocks := startMocks(t, keepers)

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -30,6 +31,7 @@ func listAround(t *testing.T, c *keepertest.Cluster, which *pb.ListAccountsReque
 }
 
 func TestAllPagesOfAListShowTheSameOrdersAndSettlements(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
@@ -110,6 +112,7 @@ func TestAPageSearchesOnlySomeOfManyAccounts(t *testing.T) {
 
 // The orders stand for those that pass while a page crosses a slow link.
 func TestKnownIssueBulkOrdersRestartASlowList(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 1000})
 	var rows []*pb.Transfer

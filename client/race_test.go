@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -15,6 +16,7 @@ import (
 
 // Each fault hits the client's home, at a random time after the last was mended, under several calls at once.
 func TestNoOneFaultyServerHoldsACallForASecond(t *testing.T) {
+	testmode.Full(t)
 	faults := []func(m *mock, on bool){
 		func(m *mock, on bool) { m.paused.Store(on) },
 		func(m *mock, on bool) { m.cut.Store(on) },

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -49,6 +50,7 @@ func pauseAt(entry uint64, d time.Duration) func(uint64) time.Duration {
 }
 
 func TestARelayCannotHoldAnExport(t *testing.T) {
+	testmode.Full(t)
 	const never = 1000 * time.Hour
 	prompt, slowLink := pauseAt(0, 0), pauseAt(2, 100*time.Second)
 	for name, c := range map[string]struct {

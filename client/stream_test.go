@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -26,6 +27,7 @@ func (m *mock) makesFacts(outcome pb.Outcome, pause time.Duration) {
 }
 
 func TestAStreamTakesOneKeepersFactsOnlyIfNoOtherServes(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const truth, lie = pb.Outcome_OUTCOME_PASSED, pb.Outcome_OUTCOME_FAILED
 	hang := func(m *mock) { m.paused.Store(true) }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -107,6 +108,7 @@ func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, co
 }
 
 func TestOneFaultyKeeperFalsifiesNoFieldOfALookUp(t *testing.T) {
+	testmode.Full(t)
 	t.Run("GetSettings", withstandsEveryLie(new(pb.GetSettingsResponse), (*Client).GetSettings))
 	t.Run("Watch", withstandsEveryLie(new(pb.WatchResponse), (*Client).Watch))
 	t.Run("GetEpoch", withstandsEveryLie(new(pb.GetEpochResponse), (*Client).GetEpoch))

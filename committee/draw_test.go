@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func seal(n int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
@@ -95,6 +97,7 @@ func invert(table *Table, draw *Draw, claims int) [][]Place {
 }
 
 func TestPlacesAreTheInverseOfCommittees(t *testing.T) {
+	testmode.Full(t)
 	for i, s := range shapes() {
 		table := mustTable(t, s.rows)
 		draw := NewDraw(seal(i), 1, s.claims, s.slots, table.Total())

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // Sampled statistics may stray this many standard deviations. Seeds are fixed.
@@ -123,6 +125,7 @@ func sampledTailExcess(l layout, newDraw func(sealID []byte) *Draw) float64 {
 }
 
 func TestSampledTailsAreNoWorseThanBinomial(t *testing.T) {
+	testmode.Full(t)
 	for _, claims := range []int{1, 2, 3, 16, 128, 4000} {
 		for _, percent := range []uint64{30, 49} {
 			for _, l := range layouts(t, claims, Slots, percent) {
@@ -176,6 +179,7 @@ func slotChances(draw *Draw, l layout) []float64 {
 // TestExactTailsAreNoWorseThanBinomial reaches the tails that sampling cannot,
 // such as the 3e-16 of capturing a second committee.
 func TestExactTailsAreNoWorseThanBinomial(t *testing.T) {
+	testmode.Full(t)
 	for _, slots := range []int{Slots, SecondSlots} {
 		for _, percent := range []uint64{10, 33, 49, 50} {
 			binomial := binomialTails(slots, float64(percent)/100)

@@ -8,9 +8,11 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestNoKeeperAddsABackupToAClosedListAndOneThatTriesSaysSo(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	feeds := true
@@ -36,6 +38,7 @@ func TestNoKeeperAddsABackupToAClosedListAndOneThatTriesSaysSo(t *testing.T) {
 
 // The list is closed so that the feeder cannot list its backup again. On an open one that takes a moment.
 func TestKeepersWithNoBackupWaitForTheSuccessorOfAForgottenOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: func(id uint64, config *keeper.Config) {

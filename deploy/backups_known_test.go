@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // withBoastingFeeder returns three keepers, of which the first alone feeds a backup, and the ID of which that keeper boasts.
@@ -34,6 +35,7 @@ func TestKnownIssueALoneFeederReleasesAPaymentEarly(t *testing.T) {
 }
 
 func TestKnownIssueAKeeperInventsABackup(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const invented = 17
 	c, boastsOf := withBoastingFeeder(t, newBackupDisk(t))

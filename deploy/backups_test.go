@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -120,6 +121,7 @@ func wantWithheld(t *testing.T, what string, err error) {
 }
 
 func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d, ctx := newBackupDisk(t), t.Context()
 	n := newNetwork(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
@@ -161,6 +163,7 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 }
 
 func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	disks := map[uint64]*backupDisk{1: newBackupDisk(t), 2: newBackupDisk(t)}
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
@@ -196,6 +199,7 @@ func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
 }
 
 func TestABackupThatHasNeverWorkedDoesNotCountAsNone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	d.fail()
@@ -207,6 +211,7 @@ func TestABackupThatHasNeverWorkedDoesNotCountAsNone(t *testing.T) {
 }
 
 func TestNoBackupIsStartedInThePlaceOfAListedOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
@@ -234,6 +239,7 @@ func TestNoBackupIsStartedInThePlaceOfAListedOne(t *testing.T) {
 }
 
 func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
@@ -253,6 +259,7 @@ func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
 }
 
 func TestAKeeperThatIsPausedWithABackupsLockHoldsUpNoEpochsCopy(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
@@ -288,6 +295,7 @@ func (b boastingBackup) Append(ctx context.Context, log backups.Log, listed back
 }
 
 func TestOneFaultyKeepersWordOnABackupReleasesNoPayment(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	d := newBackupDisk(t)
 	var fed [3]atomic.Bool
@@ -326,6 +334,7 @@ func withLostMounts(t *testing.T, keepers int, mounted uint64) (*keepertest.Clus
 }
 
 func TestKeepersWithoutTheirMountConfirmWhatTwoOthersHaveSeen(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, volume := withLostMounts(t, 5, 3)
 	get(0, debit(t, c.AsOperator(), "first"))
@@ -334,6 +343,7 @@ func TestKeepersWithoutTheirMountConfirmWhatTwoOthersHaveSeen(t *testing.T) {
 }
 
 func TestKeepersThatNeverReachedTheirBackupTakeNoOneKeepersWord(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, _ := withLostMounts(t, 3, 1)
 	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "payout"))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // The estimate shares no arithmetic with the ring, and counts cover as keepers do.
@@ -18,6 +19,7 @@ func TestRingAgreesWithDrawnCommittees(t *testing.T) {
 }
 
 func TestASecondCommitteeAddsNoMoreThanItsBound(t *testing.T) {
+	testmode.Full(t)
 	for _, c := range []struct{ done, attacker float64 }{{0.99, 0.499}, {0.9, 0.5}, {0.95, 0.6}} {
 		drawn := EstimateWithSecond(c.done, c.attacker)
 		first, bound := Accepted(c.done, c.attacker), AcceptedWithSecond(c.done, c.attacker)
@@ -55,6 +57,7 @@ func TestALyingKeeperFreesItsLargestStripe(t *testing.T) {
 }
 
 func TestChancesTooSmallToSampleGiveNoEstimate(t *testing.T) {
+	testmode.Full(t)
 	for _, done := range []float64{0, 0.5} {
 		if drawn := EstimateWithSecond(done, 0.5); drawn != nil {
 			t.Errorf("%v of the work: got %+v", done, drawn)

@@ -2,10 +2,15 @@
 
 package puzzle
 
-import "testing"
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
+)
 
 // The other tests run only the fastest path that this processor has.
 func TestSlowerProcessorsGiveTheSameResults(t *testing.T) {
+	testmode.Full(t)
 	lanes, pairs, aes := haveLanes, havePairs, haveAES
 	t.Cleanup(func() { haveLanes, havePairs, haveAES = lanes, pairs, aes })
 	haveAES = false

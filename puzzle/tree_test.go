@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func randomOutputs(score uint64) []byte {
@@ -135,6 +137,7 @@ func TestAnyPicksOpenToTheirOutputs(t *testing.T) {
 
 // At these scores many units are picked twice, so this covers every copy.
 func TestEveryByteOfAnOpeningIsChecked(t *testing.T) {
+	testmode.Full(t)
 	eachLayout(t, func(t *testing.T, layout Layout) {
 		for _, score := range []uint64{1, 1301} {
 			o := openingOf(layout, score)
@@ -152,6 +155,7 @@ func TestEveryByteOfAnOpeningIsChecked(t *testing.T) {
 }
 
 func TestVerifyRefusesMalformedOpenings(t *testing.T) {
+	testmode.Full(t)
 	eachLayout(t, func(t *testing.T, layout Layout) {
 		for name, c := range map[string]struct {
 			change func(*opening)

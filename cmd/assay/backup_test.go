@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -55,6 +56,7 @@ func backedUp(t *testing.T) (*keepertest.Cluster, string) {
 }
 
 func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, data := settledOnDisk(t)
 	folder := filepath.Join(t.TempDir(), "backup")
@@ -93,6 +95,7 @@ func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Confi
 }
 
 func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, data := withDataOnDisk(t, 2)
 	first := fileHolding(t, textOf(t, c.Layout.Network()))
@@ -106,6 +109,7 @@ func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {
 }
 
 func TestAKeeperThatIsDownConfirmsNoBackup(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		// change returns a network file that lists one keeper.
@@ -144,6 +148,7 @@ func TestAKeeperThatIsDownConfirmsNoBackup(t *testing.T) {
 }
 
 func TestADamagedManifestHasTheExitCodeOfDamage(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, folder := backedUp(t)
 	noError(t, os.WriteFile(filepath.Join(folder, "backup.json"), []byte(`{"version":2,"epoch":1,"checksum":"0"}`), 0o600))
@@ -157,6 +162,7 @@ func TestADamagedManifestHasTheExitCodeOfDamage(t *testing.T) {
 }
 
 func TestABackupsDamagedNetworkFileOrGenesisHasTheExitCodeOfDamage(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, folder := backedUp(t)
 	noError(t, os.Truncate(setup.Layout(folder).Genesis(), 10))
@@ -166,6 +172,7 @@ func TestABackupsDamagedNetworkFileOrGenesisHasTheExitCodeOfDamage(t *testing.T)
 }
 
 func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, data := withDataOnDisk(t, 1)
 	folder := filepath.Join(t.TempDir(), "backup")
@@ -187,6 +194,7 @@ func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
 }
 
 func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	server := httptest.NewServer(new(buckettest.Server))
 	t.Cleanup(server.Close)
@@ -220,6 +228,7 @@ func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
 }
 
 func TestARestoreMovesOldEpochsToTheKeepersBucket(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	server := httptest.NewServer(new(buckettest.Server))
 	t.Cleanup(server.Close)
@@ -282,6 +291,7 @@ func TestTheVeryLastOrderReachesACopyAndARefounding(t *testing.T) {
 }
 
 func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, data := settledOnDisk(t)
 	folder := filepath.Join(t.TempDir(), "backup")
@@ -311,12 +321,14 @@ func withAnEpochThatAllHaveLost(t *testing.T) (_ *keepertest.Cluster, file strin
 }
 
 func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, lost := withAnEpochThatAllHaveLost(t)
 	expectOn(t, c, statusCommand(), 0, lost, "--wait", "1m")
 }
 
 func TestKnownIssueALostEpochBlocksAPlainDebit(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, _ := withAnEpochThatAllHaveLost(t)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "marked", "--earnings", "host-0", "5")

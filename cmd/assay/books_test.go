@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,6 +25,7 @@ func decodeAll[T any](t *testing.T, text string) (values []T) {
 }
 
 func TestAccountsOrdersAndTheFeedAddUpToTheBooks(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	order := func(o *pb.Order) {
@@ -102,6 +104,7 @@ func TestTheBooksStayExactPast64Bits(t *testing.T) {
 }
 
 func TestTheBooksOfASettledEpochNeedNoQuorum(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	c.Play()

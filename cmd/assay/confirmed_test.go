@@ -9,11 +9,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // A second keeper confirms an order by taking its repeat, so no repeat may be refused.
 func TestEveryKindOfOrderCanBeConfirmed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	payments := hex.EncodeToString(protocol.Signer{Key: ledgertest.Key("payments")}.Public())

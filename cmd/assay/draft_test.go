@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -57,6 +58,7 @@ func (b *board) attend(cmd *cobra.Command, want string, args ...string) (drafts 
 }
 
 func TestAJointKeyRunsTheNetworkAndNoMemberCanAlone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	b, firstFile := newBoard(t, c), textOf(t, c.Layout.Network())

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestASentDraftEndsAsItsCommandDoes(t *testing.T) {
@@ -54,6 +55,7 @@ func TestAVoidDraftThatIsHeldBackIsNotCalledValid(t *testing.T) {
 }
 
 func TestADraftedActivationNeedsForceOnceAKeeperIsDown(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := shopOn(t, readyForRules6(t, 5), new(sync.Map))
 	send := "draft send " + s.draftOf("upgrade activate --epoch 9")
@@ -78,6 +80,7 @@ func TestDraftedSettingsNeedForceOnceTheyLockHostsOut(t *testing.T) {
 }
 
 func TestADraftedRetirementIsJudgedAsItIsSent(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	founding := keepertest.New(t, keepertest.Options{})
 	expectOn(t, founding, classCommand(), 0, "", "add", "gpu")

@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -119,6 +120,7 @@ func readyForRules6(t *testing.T, keepers int) *keepertest.Cluster {
 }
 
 func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var covered sync.Map
 	for i, kind := range slices.Concat(orderKinds, steeringKinds) {
@@ -148,6 +150,7 @@ func TestEveryKindOfOrderCountsOnceOrNever(t *testing.T) {
 
 // Each try makes a secret of its own, so a token is not among orderKinds: its file ties a repeat to the first try.
 func TestATokenIsMadeOnceOrNever(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const command = "owner token TOKEN 2 5"
 	expect := func(s *shop, code int) {

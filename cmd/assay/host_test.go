@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -111,6 +112,7 @@ func startHost(t *testing.T, args ...string) func(message string) map[string]any
 }
 
 func TestThreeHostCommandsLeadToAnAcceptedClaim(t *testing.T) {
+	testmode.Full(t)
 	dir, key := initHost(t)
 	flags := []string{"--dir", dir, "--network", startKeeperFor(t, key, 20_000), "--cores", "1", "--max-score", "300"}
 	awaitLog := startHost(t, append([]string{"--metrics", "127.0.0.1:0"}, flags...)...)
@@ -142,6 +144,7 @@ func TestThreeHostCommandsLeadToAnAcceptedClaim(t *testing.T) {
 }
 
 func TestHostLeavesWhetherOrNotItRunsAndJoinsAgain(t *testing.T) {
+	testmode.Full(t)
 	dir, key := initHost(t)
 	flags := []string{"--dir", dir, "--network", startKeeperFor(t, key, 2000), "--cores", "1", "--max-score", "300"}
 	want := func(phrase string, args ...string) {

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -23,6 +24,7 @@ type unreadable struct{ disk.FS }
 func (unreadable) Open(string) (disk.File, error) { return nil, syscall.EIO }
 
 func TestAHostThatRestartsWithItsFirstFileKnowsWhatItHadFollowed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, home := keepertest.New(t, keepertest.Options{Keepers: 3}), setup.Layout(t.TempDir())
 	flags := &hostFlags{network: &networkFile{path: home.Network()}, dir: filepath.Join(string(home), "host")}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -96,6 +97,7 @@ func TestLeaveRefusesAnotherNetworkThanTheRunningHosts(t *testing.T) {
 }
 
 func TestLeaveWaitsForAClaimThatIsOnItsWay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 2})
 	claims, idles := c.Hosts[len(c.Hosts)-1], c.Hosts[len(c.Hosts)-2]
@@ -119,6 +121,7 @@ func TestLeaveWaitsForAClaimThatIsOnItsWay(t *testing.T) {
 }
 
 func TestLeaveNowSaysTheGoodbyeOfAHostAtWork(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 1})
 	c.RunTo(1, pb.Phase_PHASE_WORK)
@@ -139,6 +142,7 @@ func TestLeaveNowSaysTheGoodbyeOfAHostAtWork(t *testing.T) {
 }
 
 func TestLeaveWaitsOutAnOutage(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Stop(1)
@@ -149,6 +153,7 @@ func TestLeaveWaitsOutAnOutage(t *testing.T) {
 }
 
 func TestLeaveWaitsForTheGoodbyeOfAMachineWithNoBond(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	ownerKey := "--owner-key=" + filepath.Join(t.TempDir(), "owner.key")
@@ -169,6 +174,7 @@ func TestLeaveWaitsForTheGoodbyeOfAMachineWithNoBond(t *testing.T) {
 }
 
 func TestLeaveWaitsForTheGoodbyeOfAKeyWithWeightAndNoBond(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	first := keepertest.New(t, keepertest.Options{})
 	first.Play()
@@ -210,6 +216,7 @@ func fundedAfterItsGoodbye(t *testing.T) (*keepertest.Cluster, string) {
 }
 
 func TestAMachineThatWasFundedAgainLeavesWhenTheCommandSays(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := fundedAfterItsGoodbye(t)
 	run := runHostOn(t, c, "leave", "--dir", dir)
@@ -219,6 +226,7 @@ func TestAMachineThatWasFundedAgainLeavesWhenTheCommandSays(t *testing.T) {
 }
 
 func TestAMachineThatWasFundedAgainCanLeaveAgainAtOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := fundedAfterItsGoodbye(t)
 	expectOn(t, c, hostCommand(), 0, "leaves when epoch 1 settles", "leave", "--now", "--dir", dir)

@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +34,7 @@ func expectOn(t *testing.T, c *keepertest.Cluster, cmd *cobra.Command, wantCode 
 }
 
 func TestStatusSaysWhatTheRecordWaitsForAndVouchEndsTheWait(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	status := new(pb.NetworkStatus)
@@ -82,6 +84,7 @@ func TestExportWritesAWholeFileOrNone(t *testing.T) {
 }
 
 func TestKeeperRefusesBadFlagsAndBusyOrDamagedFolders(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	data := c.Layout.Data(1)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestRenewalNeedsNoQuorum(t *testing.T) {
@@ -34,6 +35,7 @@ func TestRenewalNeedsNoQuorum(t *testing.T) {
 }
 
 func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	identity := func(id uint64) *keys.Identity {
@@ -70,6 +72,7 @@ func TestRenewalMendsANetworkWhoseCertificatesHaveAllExpired(t *testing.T) {
 }
 
 func TestRenewalReachesAKeeperThatIsLeaving(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Change(3, 4)

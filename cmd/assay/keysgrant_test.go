@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -87,6 +88,7 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 }
 
 func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := underRules5(t)
 	file, key := newKeyFile(t, c)
@@ -118,6 +120,7 @@ func activateRules6(t *testing.T, c *keepertest.Cluster) {
 }
 
 func TestKnownIssueAnIDTakenUnderRules5BlocksADebitAfterARefounding(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := underRules5(t)
 	file, key := newKeyFile(t, c)

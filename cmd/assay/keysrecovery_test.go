@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -45,6 +46,7 @@ func useUpSuccessions(t *testing.T, thief operator.Operator) operator.Operator {
 }
 
 func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	firstFile := textOf(t, c.Layout.Network())
@@ -89,6 +91,7 @@ func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testin
 
 // A keeper's settings may carry successions that a thief has signed and never logged, and the client would follow those.
 func TestARecoveryAsksNoKeeperThatTheThiefHasAddedForTheSettings(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	recovery := signing.AtHand(ledgertest.Key("recovery"))

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // expectKeyInForce fails unless the file holds the operator's key.
@@ -40,6 +41,7 @@ func TestAReplacementRepeatedOnAnotherNetworkKeepsTheKeyInForce(t *testing.T) {
 }
 
 func TestAReplacementSaysThatItCancelsAChangeOfKeepers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Change(3, 4)
@@ -55,6 +57,7 @@ func TestAReplacementSaysThatItCancelsAChangeOfKeepers(t *testing.T) {
 }
 
 func TestARepeatedReplacementStillSaysThatAChangeOfKeepersIsCancelled(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Change(3, 4)

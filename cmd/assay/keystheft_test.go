@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestNoGrantedKeyDebitsOnceThePaymentsKeyIsRevokedOrReplaced(t *testing.T) {
@@ -81,6 +82,7 @@ func TestRevocationsAndAppointmentsAreSafeToRepeat(t *testing.T) {
 }
 
 func TestTheRecoveryKeyVouchesAndRenewsWhileItsTakeoverWaits(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	recovery, public := newKeyFile(t, c)

@@ -9,9 +9,11 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestAKeeperThatIsLeavingIsShownAndCanBeVouchedFor(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Change(3, 4)
@@ -32,6 +34,7 @@ func TestAKeeperThatIsLeavingIsShownAndCanBeVouchedFor(t *testing.T) {
 }
 
 func TestALeavingKeeperCanBeVouchedForIfNoOtherHasAppliedTheChange(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var withoutOrder disk.FS
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {

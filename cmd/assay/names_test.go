@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -122,6 +123,7 @@ func TestAnEscapedNameCreditsNoOtherAccount(t *testing.T) {
 }
 
 func TestAMachineIsToldToAskItsOwnerForFunds(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	asOwner := ownerOn(t, c)
@@ -154,6 +156,7 @@ func TestAMachineIsToldToAskItsOwnerForFunds(t *testing.T) {
 }
 
 func TestAnOrdersStatementHasTheRowsOfItsLaterParts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	sheet := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", protocol.MaxTransfers)+"host-1,777\n")
@@ -186,6 +189,7 @@ func TestANewNameFindsOldClaims(t *testing.T) {
 }
 
 func TestACutOffKeeperGivesNoStatementByName(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	former := openAccount(t, c, "former", "lab", "777")
@@ -231,6 +235,7 @@ func TestHostInitAsksNoCreditForAReplacementKey(t *testing.T) {
 }
 
 func TestAReusedNameHasOnlyItsNewKeysHistory(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	former, founders := c.NewHost("lab"), c.Hosts

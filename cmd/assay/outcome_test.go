@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -110,6 +111,7 @@ func TestRowsOverTheKeysLimitHoldUpNoOthers(t *testing.T) {
 }
 
 func TestADebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	before := balanceOf(t, c, "host-0")
@@ -139,6 +141,7 @@ func TestOnlyATokenWithTheSameTermsIsARepeat(t *testing.T) {
 }
 
 func TestAnOwnersKeptOrderIsKnownByItsOwnNetwork(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "owner.key")
 	withdraw := []string{"withdraw", "100", "--owner-key", key}
@@ -172,6 +175,7 @@ func TestNoAddressIsSignedThatCouldOnlyCountLater(t *testing.T) {
 }
 
 func TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, draft := keepertest.New(t, keepertest.Options{Keepers: 5}), filepath.Join(t.TempDir(), "draft.json")
 	before := balanceOf(t, c, "host-0")
@@ -186,6 +190,7 @@ func TestADraftedDebitThatTooFewKeepersCouldConfirmTakesNothing(t *testing.T) {
 }
 
 func TestADebitTakesNothingIfKeepersFailWhileItIsSigned(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	before, o := balanceOf(t, c, "host-0"), c.AsOperator().With(signing.Key{Public: c.Operator.Public()})
@@ -259,6 +264,7 @@ func TestAPayoutSaysThatWithdrawalsLackAnAddress(t *testing.T) {
 }
 
 func TestAKeyThatMayOnlyDebitFinishesAFileWithAPartOfNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, receipt := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "paid")
 	keyFile, key := newKeyFile(t, c)

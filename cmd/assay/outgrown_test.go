@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -106,6 +107,7 @@ func (o *outgrown) expectRefill(t *testing.T) {
 }
 
 func TestTheFirstKeepersOldDiskStopsAndIsRefilled(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	o := outgrow(t, false)
 	o.Start(1)
@@ -113,6 +115,7 @@ func TestTheFirstKeepersOldDiskStopsAndIsRefilled(t *testing.T) {
 }
 
 func TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	o := outgrow(t, false)
 	credited := o.credited
@@ -130,6 +133,7 @@ func TestTheFirstKeepersOldDiskIsStoppedBeforeTheOthersMissIt(t *testing.T) {
 }
 
 func TestTheFirstKeepersOldDiskThatRanAloneStopsOnceItIsReached(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, copyWhileAwaited := range map[string]bool{"copied before the order": false, "copied after it": true} {
 		t.Run(name, func(t *testing.T) {
@@ -175,6 +179,7 @@ func TestStatusFailsOnTwoHistories(t *testing.T) {
 }
 
 func TestTheFirstKeeperIsRefilledFromAnEmptyDiskAndItsFirstNetworkFile(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	o := outgrow(t, false)
 	o.data = memdisk.New()

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/buildtest"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // unreadPipe returns the writing end of a pipe that is full, or whose reader has gone.
@@ -71,6 +72,7 @@ func awaitMetric(t *testing.T, c *keepertest.Cluster, base, line string) {
 }
 
 func TestOnlyServicesOutliveTheReadersOfTheirOutput(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	program, err := buildtest.Program(t.TempDir())
 	if err != nil {

@@ -10,10 +10,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAnOwnersOvertakenOrderSucceedsOnlyIfItsWorkIsDone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	keyFile := filepath.Join(dir, "owner.key")

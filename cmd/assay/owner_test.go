@@ -14,10 +14,12 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	asOwner := func(code int, text string, args ...string) string {
@@ -90,6 +92,7 @@ func TestAnOwnersCommandsAreSafeToRepeatAndSayWhatIsWrong(t *testing.T) {
 }
 
 func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	ownerKey := []string{"--owner-key", filepath.Join(dir, "owner.key")}
@@ -115,6 +118,7 @@ func TestAHostWithFundsIsAdoptedOnlyWithTheOperatorsApproval(t *testing.T) {
 
 // The host is adopted between the file and its debit, with an allowance above all that it holds, and later leaves.
 func TestAnAdoptionWithinAPayoutLosesNoEarningsAndPaysNoneTwice(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	acme, host, ctx := c.NewHost("acme"), c.Hosts[0], t.Context()

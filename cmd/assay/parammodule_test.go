@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -40,6 +41,7 @@ func foundWith(t *testing.T, args ...string) (*pb.Checkpoint, error) {
 }
 
 func TestInitAndParamsRefuseAModuleThatFailsTheCheck(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, hosts := keepertest.New(t, keepertest.Options{}), fileHolding(t, "name,weight\na,1000\n")
 	for want, flags := range map[string][]string{
@@ -75,6 +77,7 @@ func TestInitAndParamsRefuseAModuleThatFailsTheCheck(t *testing.T) {
 }
 
 func TestAnOrderedModuleIsTheNextPuzzleAndIsAudited(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, module := keepertest.New(t, keepertest.Options{}), wasmtest.Mix()
 	expectOn(t, c, paramsCommand(), 0, puzzle.ModuleKind(module), puzzleFlags(t, module)...)
@@ -101,6 +104,7 @@ func TestOtherSettingsCanChangeWhileTheModuleIsBroken(t *testing.T) {
 }
 
 func TestExplainSaysWhetherTheModuleIsWhyAClaimWasAbandoned(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for want, module := range map[string][]byte{"module fails on sample 0, which is unit": wasmtest.Traps(), "module fails on none": wasmtest.Mix()} {
 		c := keepertest.New(t, keepertest.Options{})
@@ -114,6 +118,7 @@ func TestExplainSaysWhetherTheModuleIsWhyAClaimWasAbandoned(t *testing.T) {
 }
 
 func TestInitWarnsOfAWindowTooShortForAModulesChecks(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	hosts := fileHolding(t, "name,weight\na,1000\n")
 	for window, want := range map[string]bool{"100ms": true, "12h": false} {

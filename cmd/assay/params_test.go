@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -36,6 +37,7 @@ func TestAChangeOfParamsKeepsOneThatOvertakesIt(t *testing.T) {
 }
 
 func TestAHarmfulChangeNeedsForceAndCanBeUndoneAtOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
@@ -75,6 +77,7 @@ func TestLockoutsAreListedFromEveryPageOfAccounts(t *testing.T) {
 }
 
 func TestTheMinimumScoreIsHeldAgainstScoresAndNotWeights(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 4})
 	// Keepertest's hosts score the same in any time, so a longer work phase lifts their weights above their scores.

@@ -14,11 +14,13 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/explorer"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{Keepers: 3}), t.TempDir()
 	site := httptest.NewServer(explorer.New(t.Context(), c.Client))
@@ -90,6 +92,7 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 }
 
 func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
 	in := func(name ...string) string { return filepath.Join(append([]string{dir}, name...)...) }

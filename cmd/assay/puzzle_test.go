@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 const (
@@ -19,6 +20,7 @@ const (
 )
 
 func TestPuzzleCheckPrintsTheSettingsToUse(t *testing.T) {
+	testmode.Full(t)
 	out, err := outputOf(puzzleCheckCommand(), exampleModule, "--cost", "1", "--network-cores", "100")
 	want := regexp.MustCompile(`(?s)checks a bonded sample in \d.*--puzzle ` + exampleModule + ` --cost 1 --min-score [1-9]\d+ --max-claims [1-9]\d+ --fee [1-9]\d+\n`)
 	if err != nil || !want.MatchString(out) {

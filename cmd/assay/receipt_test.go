@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -34,6 +35,7 @@ func backupOf(t *testing.T, c *keepertest.Cluster) (last *pb.Checkpoint) {
 }
 
 func TestAfterARefoundingARepeatByAFormerNameIsSaidToBeCarriedOut(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	old := keepertest.New(t, keepertest.Options{})
 	key := openAccount(t, old, "first holder", "x", "500")

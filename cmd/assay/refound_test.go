@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -77,6 +78,7 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 }
 
 func TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, deleted := range []string{"*.entries", "id", "*"} {
 		snapshot, taken := snapshotBeforeADebit(t)
@@ -110,6 +112,7 @@ func inheritance(t *testing.T, c *keepertest.Cluster, folder string) string {
 }
 
 func TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, kind := range orderKinds {
 		if kind.command == "hold" || kind.command == "release" || kind.command == "keys recovery PUBLIC" {
@@ -190,6 +193,7 @@ func withListedBackup(t *testing.T) (*keepertest.Cluster, string) {
 }
 
 func TestARepeatedRetirementWaitsForTheBackup(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, folder := withListedBackup(t)
 	expectOn(t, c, classCommand(), 0, "", "add", "old")

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // notARelay returns an address at which something else listens.
@@ -92,6 +93,7 @@ func TestAChangeOfRelaysCanBeRepeatedWhereverItStopped(t *testing.T) {
 }
 
 func TestAnOldFileChangesTheRelaysAndReplacesTheKey(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, address := keepertest.New(t, keepertest.Options{Keepers: 3}), notARelay(t)
 	firstFile := textOf(t, c.Layout.Network())

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // addKeeper returns once a new keeper votes and has its share.
@@ -24,6 +25,7 @@ func addKeeper(c *keepertest.Cluster, id uint64) {
 }
 
 func TestARepairOffersNoUndoThatRemovesASittingKeeper(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 2})
 	addKeeper(c, 3)

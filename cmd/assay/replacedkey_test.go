@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -28,6 +29,7 @@ func awaitVouching(c *keepertest.Cluster, ids ...uint64) {
 }
 
 func TestAKeeperThatMissedANewKeyAsksTheOthersBeforeItObeysTheOld(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: withOwnNetworkFiles()})
 	oldKey, oldFile := filepath.Join(t.TempDir(), "old.key"), fileHolding(t, textOf(t, c.Layout.Network()))
@@ -47,6 +49,7 @@ func TestAKeeperThatMissedANewKeyAsksTheOthersBeforeItObeysTheOld(t *testing.T) 
 }
 
 func TestTheOperatorsCallsWorkAfterTheMostReplacementsOfItsKey(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	for range protocol.MaxSuccessions {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -44,6 +45,7 @@ func TestLargeNewEarningsNeedForceButABouncedPaymentDoesNot(t *testing.T) {
 }
 
 func TestAChangeOfPuzzleThatMultipliesPayNeedsForce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	expectOn(t, c, paramsCommand(), 0, "argon2id", "--puzzle", "argon2id", "--cost", "2048", "--min-score", "1000", "--force")

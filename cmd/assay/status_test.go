@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -56,6 +57,7 @@ func stoppedWithAnOldDisk(t *testing.T) *keepertest.Cluster {
 }
 
 func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := stoppedWithAnOldDisk(t)
 	out := expectOn(t, c, statusCommand(), exitUnavailable, "Warning: keeper 1's disk ends")

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -124,6 +125,7 @@ func TestARepeatByKeyIsKnownIfAnEarlierReleaseAddedTheName(t *testing.T) {
 }
 
 func TestAFileThatHasGrownOrShrunkIsRefusedBeforeAnyRowMoves(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	file := func(rows int) string {
@@ -177,6 +179,7 @@ func TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt(t *testing.T) {
 }
 
 func TestALargeFileIsFinishedUnderItsIDOnceABadRowIsMended(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	sound, late := fmt.Sprintf("%x,,1\n", c.Hosts[0].Public()), fmt.Sprintf("%x", c.NewHost("late").Public())
@@ -225,6 +228,7 @@ func operatorThatWaits(t *testing.T, c *keepertest.Cluster, meanwhile func()) op
 }
 
 func TestARepeatSucceedsThoughTheAccountClosesWhileItRuns(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, landsLate := range []bool{false, true} {
 		for _, passesOn := range []bool{false, true} {

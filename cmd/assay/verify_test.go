@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -29,6 +30,7 @@ func fileHolding(t *testing.T, text string) string {
 }
 
 func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	e := c.Seal(c.Hosts...)
@@ -73,6 +75,7 @@ func TestAnOutsiderChecksAnEpochFromEndToEnd(t *testing.T) {
 }
 
 func TestAnAcceptanceIsProvenBeforeTheVerdictAndRevealsNoOutput(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	e := c.Seal(c.Hosts...)

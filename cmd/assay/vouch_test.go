@@ -12,10 +12,12 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestVouchingForADiskThatEndsEarlyNeedsForce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := stoppedWithAnOldDisk(t)
 	vouch := func(code int, want string, flags ...string) {
@@ -45,6 +47,7 @@ func withOwnNetworkFiles() func(uint64, *keeper.Config) {
 }
 
 func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: withOwnNetworkFiles()})
 	path, firstFile := c.Layout.OperatorKey(), textOf(t, c.Layout.Network())
@@ -70,6 +73,7 @@ func TestOnlyTheNewKeyVouchesAfterAnOutageThatFollowsAReplacement(t *testing.T) 
 }
 
 func TestADiskThatStoppedWhileTheRecordWasIdleDoesNotLookOld(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	expectOn(t, c, holdCommand(), 0, "Epoch 2 will not begin")

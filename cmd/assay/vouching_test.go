@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -52,6 +53,7 @@ func (o otherHistory) GetHead(context.Context, *pb.GetHeadRequest) (*pb.GetHeadR
 }
 
 func TestWatchVouchesForNoHeadThatItDidNotCompare(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 2})
 	c.Play()

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // expectLostAnswer runs a command whose order is carried out, and whose output is lost.
@@ -61,6 +62,7 @@ func payAllThatIsDue(t *testing.T, c *keepertest.Cluster, id string, total int) 
 }
 
 func TestARepeatedWithdrawalIsServedOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	eachCustomer(t, func(t *testing.T, c *keepertest.Cluster, u customer) {
 		u.getAddress(t, c)
@@ -93,6 +95,7 @@ func TestAWithdrawalThatNoPayoutWouldServeIsRefused(t *testing.T) {
 }
 
 func TestAWithdrawalIsNotPaidByHandAndAgain(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	eachCustomer(t, func(t *testing.T, c *keepertest.Cluster, u customer) {
 		u.getAddress(t, c)
@@ -109,6 +112,7 @@ func TestAWithdrawalIsNotPaidByHandAndAgain(t *testing.T) {
 }
 
 func TestNoOtherRequestDisplacesAKeptWithdrawal(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, amount := range []string{"777", "400"} {
 		eachCustomer(t, func(t *testing.T, c *keepertest.Cluster, u customer) {

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -73,6 +74,7 @@ func TestLostLastRaiseLeavesTheEarlierClaimToOpen(t *testing.T) {
 }
 
 func TestRestartOpensTheClaimWhateverIsLeftOnDisk(t *testing.T) {
+	testmode.Full(t)
 	for name, c := range map[string]struct {
 		harm  func(*memdisk.Disk) error
 		units uint64
@@ -163,6 +165,7 @@ func TestUnfundedHostSaysWhatToDoAndClaimsWhatACreditCovers(t *testing.T) {
 }
 
 func TestHostWarnsWhenItsScoreFalls(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
 		h := r.start(0, honest, func(c *Config) {

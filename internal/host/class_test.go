@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -35,6 +36,7 @@ func (r *record) wantAcceptedIn(class string, i int) {
 }
 
 func TestAHostMovesWithNoEpochLostAndThenStays(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := recordWithClasses(t)
 		mover := r.start(1, honest, toldToWorkIn("gpu"))
@@ -49,6 +51,7 @@ func TestAHostMovesWithNoEpochLostAndThenStays(t *testing.T) {
 }
 
 func TestAHostGivesUpNoWeightForATrialOrATypo(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := recordWithClasses(t)
 		newcomer, trying := r.start(0, honest, toldToWorkIn("gpus")), r.start(1, honest, toldToWorkIn("trial"))
@@ -66,6 +69,7 @@ func TestAHostGivesUpNoWeightForATrialOrATypo(t *testing.T) {
 }
 
 func TestAHostThatRestartsInAnotherClassStillOpensItsClaim(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := recordWithClasses(t), memdisk.New()
 		r.settle()
@@ -79,6 +83,7 @@ func TestAHostThatRestartsInAnotherClassStillOpensItsClaim(t *testing.T) {
 }
 
 func TestARestartInAnotherClassKeepsTheClaimsOutputsThroughALongOutage(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := recordWithClasses(t), memdisk.New()
 		r.settle()
@@ -117,6 +122,7 @@ func TestOutputsSavedInOneClassAreNotClaimedInAnother(t *testing.T) {
 
 // Under another class's settings, a validator could compute just what a cheat has opened, and back it.
 func TestAHostVotesUnderNoSettingsButThoseSealedForItsSeat(t *testing.T) {
+	testmode.Full(t)
 	for name, lie := range map[string]func(*pb.WatchResponse){
 		"another class":  func(w *pb.WatchResponse) { w.Standing.Account.Class = protocol.MainClass },
 		"other settings": func(w *pb.WatchResponse) { w.Epoch.Classes[0].Params.Cost = 1 },

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -29,6 +30,7 @@ func (h heldClaim) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.P
 }
 
 func TestTheClosingPostWaitsForNoEarlierOne(t *testing.T) {
+	testmode.Full(t)
 	// The safe post is due 1.5 s before the seal. It arrives just after the closing one, or never.
 	for _, delay := range []time.Duration{1450 * time.Millisecond, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {

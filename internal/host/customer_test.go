@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -49,6 +50,7 @@ const tirelessScore = 6000
 func withSurprise(p *pb.Params) { p.Surprise = true }
 
 func TestAJobIsPausedJustForTheWorkAndAHungHookCostsLittle(t *testing.T) {
+	testmode.Full(t)
 	for delay, leastPercent := range map[time.Duration]uint64{100 * time.Millisecond: 99, time.Hour: 94} {
 		synctest.Test(t, func(t *testing.T) {
 			r, job := tunedRecord(t, withSurprise, testScore), &busyJob{delay: delay}
@@ -153,6 +155,7 @@ func TestAnOutageThatEndsJustBeforeTheJobsTurnCostsARunnerNoPay(t *testing.T) {
 }
 
 func TestYieldingInASecondOutageCostsNoRequestOfARunner(t *testing.T) {
+	testmode.Full(t)
 	for _, copies := range []int{1, 3} {
 		for _, first := range []time.Duration{14 * time.Second, 15 * time.Second, 16 * time.Second} {
 			faults := func(r *record) {
@@ -179,6 +182,7 @@ func TestAJobIsResumedAsSoonAsTheScoreIsClaimed(t *testing.T) {
 }
 
 func TestALeasedHostRestsOnlyIfItsOwnerHasAgreed(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, job := newRecord(t, equalWeights(3)...), new(busyJob)
 		r.write(func() {

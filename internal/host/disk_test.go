@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -49,6 +50,7 @@ func (d *hanging) Sub(name string) (disk.FS, error)      { return d.wait().Sub(n
 
 // The hang outlasts the epoch that it began in, and the host.
 func TestHungDiskCostsNoPayAndDoesNotHoldUpAStop(t *testing.T) {
+	testmode.Full(t)
 	for name, hangsAt := range map[string]func(*pb.Epoch) bool{
 		"the read at the start": nil, "a raise": claimed, "a receipt": sealed,
 	} {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
@@ -48,6 +49,7 @@ func TestAHostVotesOnAModuleWithItsRunnerInBatches(t *testing.T) {
 }
 
 func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		const wrong = 64
 		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore, 0}, Module: unseenModule()}))
@@ -103,6 +105,7 @@ func wrongRunner() *playedRunner {
 }
 
 func TestAnOutvotedRunnerDoesNoWork(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := moduleRecord(t, unseenModule(), 3)
 		r.startFrom(1, honest)
@@ -131,6 +134,7 @@ func TestARepairedRunnerIsNotBlamedForSavedOutputs(t *testing.T) {
 }
 
 func TestARestartDoesNotForgiveARunnerThatIsTooSlowForVotes(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir, played := moduleRecord(t, unseenModule(), 3), memdisk.New(), wrongRunner()
 		e, own := r.until(working), r.net.Hosts[0]

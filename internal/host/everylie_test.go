@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -47,6 +48,7 @@ func trueAnswers(t *testing.T) (answers []proto.Message) {
 }
 
 func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
+	testmode.Full(t)
 	const midWork = "from halfway through the work"
 	truths := trueAnswers(t)
 	always := func(proto.Message) bool { return true }

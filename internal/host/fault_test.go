@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -254,6 +255,7 @@ func newOtherRules(tb testing.TB, answer func(*pb.Epoch) error) *otherRules {
 }
 
 func TestHostPostsNothingWhileTheRulesAreNotItsOwn(t *testing.T) {
+	testmode.Full(t)
 	const upgrade = "this host must be upgraded"
 	refuse := func(*pb.Epoch) error { return protocol.ErrOutdatedHost }
 	for name, c := range map[string]struct {
@@ -307,6 +309,7 @@ func TestOtherRefusalOfAWatchIsNoCallToUpgrade(t *testing.T) {
 }
 
 func TestBriefThatIsAlwaysAlteredCostsOnlyItsOwnSlots(t *testing.T) {
+	testmode.Full(t)
 	for claim := range uint32(8) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRecord(t, equalWeights(8)...)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -43,6 +44,7 @@ func TestForecastSaysWhenTheFeeWouldBeDeclined(t *testing.T) {
 }
 
 func TestNewcomerWithTheAdvisedFundsClaimsItsScoreInEveryEpoch(t *testing.T) {
+	testmode.Full(t)
 	// At the second fee, the first rewards are too small to pay it.
 	for _, fee := range []uint64{250, 5000} {
 		synctest.Test(t, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -57,6 +58,7 @@ func (p *timedProgram) WorkAloud(ctx context.Context, _ puzzle.Job, _ uint64, ou
 }
 
 func TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes(t *testing.T) {
+	testmode.Full(t)
 	const perUnit, length, ms = time.Millisecond, 10 * time.Minute, time.Millisecond
 	between := func(least, most time.Duration) latencyFunc {
 		return func(random *rand.Rand, _, _ int) time.Duration {
@@ -138,6 +140,7 @@ func (p *copiedProgram) WorkAloud(ctx context.Context, _ puzzle.Job, first uint6
 }
 
 func TestManyCopiesOfARunnerWorkAndAreNotLate(t *testing.T) {
+	testmode.Full(t)
 	const perUnit, length, ms = time.Millisecond, 5 * time.Minute, time.Millisecond
 	for _, test := range []struct {
 		copies      int

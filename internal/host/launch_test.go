@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
@@ -60,6 +61,7 @@ func (r *record) wantAllByRunner(played *playedRunner) {
 }
 
 func TestARunnersStartTakesNoPaidTimeInAnyEpoch(t *testing.T) {
+	testmode.Full(t)
 	for name, tune := range map[string]func(*pb.Params){"on a grid": nil, "by surprise": withSurprise} {
 		synctest.Test(t, func(t *testing.T) {
 			r, played, job := heldRecord(t, ledgertest.Config{Weights: equalWeights(1), Tune: tune}), new(playedRunner), &busyJob{delay: time.Millisecond}
@@ -77,6 +79,7 @@ func TestARunnersStartTakesNoPaidTimeInAnyEpoch(t *testing.T) {
 }
 
 func TestAChallengeDuringARunnersStartAndTrialCostsNoWorkOrVote(t *testing.T) {
+	testmode.Full(t)
 	const trialTime = 2 * slowStart
 	for _, ahead := range []time.Duration{0, slowStart / 2, slowStart + trialTime/2} {
 		synctest.Test(t, func(t *testing.T) {
@@ -132,6 +135,7 @@ func TestARunnerIsTestedOnNewSettingsBeforeTheirChallenge(t *testing.T) {
 }
 
 func TestARunnerIsTestedInTheHostsClassBeforeTheChallenge(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, played := recordWithClasses(t), new(playedRunner)
 		r.write(func() { r.net.Order(&pb.Order{Id: "hold", HoldEpoch: new(uint64(2))}) })
@@ -145,6 +149,7 @@ func TestARunnerIsTestedInTheHostsClassBeforeTheChallenge(t *testing.T) {
 }
 
 func TestARunnerThatCannotStartBesideAJobStartsAsSoonAsThatIsPaused(t *testing.T) {
+	testmode.Full(t)
 	for _, failure := range []error{errors.New("out of memory"), runner.ErrWrong} {
 		synctest.Test(t, func(t *testing.T) {
 			r, played, job := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)}), new(playedRunner), new(busyJob)

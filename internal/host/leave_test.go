@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -40,6 +41,7 @@ func joinLate(tb testing.TB) *record {
 }
 
 func TestLeavingCollectsAllPayAndFreesTheBondsWhenItSays(t *testing.T) {
+	testmode.Full(t)
 	waiting := func(e *pb.Epoch) bool { return e.GetPhase() == pb.Phase_PHASE_WAITING }
 	allClaimed := func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 13 }
 	for name, c := range map[string]struct {
@@ -135,6 +137,7 @@ func TestDepartureSaysWhenItsEpochIsOnHold(t *testing.T) {
 }
 
 func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
+	testmode.Full(t)
 	for name, at := range map[string]func(*pb.Epoch) bool{
 		"claimed": func(e *pb.Epoch) bool { return e.GetCounts().GetClaims() == 5 },
 		"sealed":  sealed, "decided": allDecided,
@@ -156,6 +159,7 @@ func TestHostThatIsStoppedAtAnyPhaseBurnsNothing(t *testing.T) {
 }
 
 func TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := timedRecord(t), memdisk.New()
 		e := r.until(working)
@@ -169,6 +173,7 @@ func TestAHostThatLeavesBeforeItsFirstPostIsPaidForTheEpoch(t *testing.T) {
 }
 
 func TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts(t *testing.T) {
+	testmode.Full(t)
 	for _, restartsWork := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := timedRecord(t), memdisk.New()
@@ -192,6 +197,7 @@ func TestAHostThatLeavesFinishesItsEpochThoughItOrTheWorkRestarts(t *testing.T) 
 }
 
 func TestAGoodbyeBeforeTheFirstPostCostsNoPay(t *testing.T) {
+	testmode.Full(t)
 	for _, joinsAndRestarts := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := timedRecord(t), memdisk.New()
@@ -221,6 +227,7 @@ func TestAGoodbyeBeforeTheFirstPostCostsNoPay(t *testing.T) {
 }
 
 func TestWorkOnOneNetworkBindsAHostOnNoOther(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := timedRecord(t), memdisk.New()
 		r.start(0, steadyPlan(), oneCore, onDisk(dir))

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -55,6 +56,7 @@ func limitedByFunds(t *testing.T) (r *record, greedy Plan, restake, dir func(*Co
 }
 
 func TestARestartKeepsWhetherFundsLimitedTheScore(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, greedy, restake, dir := limitedByFunds(t)
 		h := r.start(1, greedy, restake, dir)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -89,6 +90,7 @@ func TestAKeeperThatReturnsWithOldNewsAfterAnOutageEndsNoTerm(t *testing.T) {
 }
 
 func TestAKeeperThatGivesOnlyOldNewsCostsNoWork(t *testing.T) {
+	testmode.Full(t)
 	wantWorkKept(t, 400*time.Second, 5*time.Second, func(_ *record, tell func(lie)) {
 		for range 7 {
 			time.Sleep(5 * time.Second)
@@ -100,6 +102,7 @@ func TestAKeeperThatGivesOnlyOldNewsCostsNoWork(t *testing.T) {
 }
 
 func TestAFalseBalanceStopsTheWorkOnlyUntilASecondKeeperIsAsked(t *testing.T) {
+	testmode.Full(t)
 	for _, after := range []time.Duration{20 * time.Second, 45 * time.Second, 70 * time.Second} {
 		wantWorkKept(t, 200*time.Second, longestPromptDelay+2*time.Second, func(_ *record, tell func(lie)) {
 			time.Sleep(after)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -71,6 +72,7 @@ func TestHostFetchesAModuleOnceAndBeforeItsEpoch(t *testing.T) {
 }
 
 func TestHostStakesNothingOnAModuleThatAlwaysFails(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := moduleRecord(t, wasmtest.Traps(), 1)
 		h := r.start(0, Plan{Target: puzzle.MaxScore})
@@ -82,6 +84,7 @@ func TestHostStakesNothingOnAModuleThatAlwaysFails(t *testing.T) {
 }
 
 func TestHostWorksPastAFailedUnitAndLosesOnlyItsRewardIfThatIsSampled(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		const failing = 0
 		r := moduleRecord(t, wasmtest.TrapsOn(failing), 16)
@@ -178,6 +181,7 @@ func TestAHostKeepsItsModuleForARestartInAnOutage(t *testing.T) {
 }
 
 func TestAHostKeepsAModuleThatWasCompiledBefore(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		module, dir, spy := unseenModule(), memdisk.New(), new(moduleSpy)
 		r, name := moduleRecord(t, module, 1), moduleFile(puzzle.ModuleKind(module))

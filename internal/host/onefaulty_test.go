@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -208,6 +209,7 @@ func liesToHosts() map[string]lie {
 }
 
 func TestOneFaultyKeeperCostsItsHostNoPay(t *testing.T) {
+	testmode.Full(t)
 	for name, lie := range liesToHosts() {
 		t.Run("it "+name, func(t *testing.T) {
 			t.Parallel()
@@ -227,6 +229,7 @@ func TestOneFaultyKeeperCostsItsHostNoPay(t *testing.T) {
 }
 
 func TestOneFaultyKeeperGetsNoSoundOneLeft(t *testing.T) {
+	testmode.Full(t)
 	for name, lie := range liesToHosts() {
 		t.Run("it "+name, func(t *testing.T) {
 			t.Parallel()
@@ -276,6 +279,7 @@ func TestOneFaultyKeepersChallengeIsNotWorkedOn(t *testing.T) {
 }
 
 func TestSoundKeepersAreAskedSeldomAndNeverLeft(t *testing.T) {
+	testmode.Full(t)
 	const epochs, mostCallsAnEpoch = 3, 12
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, equalWeights(2)...)

@@ -6,12 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // The host reaches its limit after 80% of the phase, while the record is down.
 func TestAnOutageOverTheSealCostsACappedHostNoPay(t *testing.T) {
+	testmode.Full(t)
 	for _, cappedBy := range []string{"max-score", "funds"} {
 		for _, beginsAfter := range []time.Duration{10 * time.Second, 44 * time.Second} {
 			t.Run(fmt.Sprint(cappedBy, " from ", beginsAfter), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -37,6 +38,7 @@ func payEachEpoch(t *testing.T, epochs int, restake bool) (paid int, lastScore u
 }
 
 func TestEarningsCanBeDebitedWhileAHostThatIsShortOfFundsRuns(t *testing.T) {
+	testmode.Full(t)
 	const epochs = 8
 	for restake, want := range map[bool]int{false: epochs, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
@@ -80,6 +82,7 @@ func TestANewKeyWaitsForItsOwnersOrderAndThenFinishesTheEpoch(t *testing.T) {
 }
 
 func TestAMachineWithNoWeightSaysGoodbyeSoThatItsFundsReturn(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r, dir := joinLate(t), memdisk.New()
 		r.write(func() {

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -19,6 +20,7 @@ func (r *record) instruct(host int, i *pb.Instruction) {
 }
 
 func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
 		keepers := newFiveKeepers(r)

@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The outage holds up the early post too, so the closing one is all that the host has timed.
 // A raise at once does not count here, since hosts of version 5 make none.
 func TestTheRulesLeaveTimeToRaiseAClosingPostThatWaitedOutAnOutage(t *testing.T) {
+	testmode.Full(t)
 	for _, workMs := range []int64{20_000, 40_000, 600_000} {
 		for percent := int64(1); percent <= 30; percent++ {
 			n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}, Tune: func(p *pb.Params) { p.WorkMs = workMs }})

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -31,6 +32,7 @@ func (u unread) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.WatchRespons
 }
 
 func TestAPausedHostMakesItsLastRaises(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
 		e := r.until(working)
@@ -45,6 +47,7 @@ func TestAPausedHostMakesItsLastRaises(t *testing.T) {
 }
 
 func TestHostRaisesToWhatADebitNearTheSealLeaves(t *testing.T) {
+	testmode.Full(t)
 	// The debit comes before the reserve raise, or between that and the safe one.
 	for beforeSealMs, percent := range map[int64]int64{4000: 90, 3000: 97} {
 		synctest.Test(t, func(t *testing.T) {
@@ -68,6 +71,7 @@ func TestHostRaisesToWhatADebitNearTheSealLeaves(t *testing.T) {
 }
 
 func TestOneWrongReadingOfTheTimeCostsNoRaise(t *testing.T) {
+	testmode.Full(t)
 	for _, off := range []time.Duration{time.Hour, -time.Hour, 20 * time.Second, -20 * time.Second} {
 		t.Run(off.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -88,6 +92,7 @@ func TestOneWrongReadingOfTheTimeCostsNoRaise(t *testing.T) {
 }
 
 func TestALongWaitForTheFirstPostCostsNoRaise(t *testing.T) {
+	testmode.Full(t)
 	for _, wait := range []time.Duration{3 * time.Second, 5 * time.Second, 20 * time.Second, 35 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			r := timedRecord(t)
@@ -101,6 +106,7 @@ func TestALongWaitForTheFirstPostCostsNoRaise(t *testing.T) {
 }
 
 func TestARestartedHostMakesUpItsSafeRaise(t *testing.T) {
+	testmode.Full(t)
 	// The safe raise is due 1.5 s before the seal.
 	for _, backBeforeSealMs := range []int64{1550, 1400, 1000} {
 		synctest.Test(t, func(t *testing.T) {
@@ -120,6 +126,7 @@ func TestARestartedHostMakesUpItsSafeRaise(t *testing.T) {
 }
 
 func TestALongWaitForARestartedHostsOnlyEarlyPostCostsNoRaise(t *testing.T) {
+	testmode.Full(t)
 	for _, wait := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := timedRecord(t), memdisk.New()
@@ -146,6 +153,7 @@ func slowFirstPost(wait time.Duration) func(*Config) {
 }
 
 func TestSlowEarlyPostsCostAHostNothing(t *testing.T) {
+	testmode.Full(t)
 	const wait = 8 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
@@ -166,6 +174,7 @@ func TestSlowEarlyPostsCostAHostNothing(t *testing.T) {
 }
 
 func TestAKeeperThatHangsNearTheSealCostsAHostLittle(t *testing.T) {
+	testmode.Full(t)
 	// A client leaves a silent keeper after 2.5 s, and then needs a handshake.
 	const change = 2800 * time.Millisecond
 	for _, work := range []time.Duration{20 * time.Second, 100 * time.Second} {

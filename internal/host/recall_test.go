@@ -8,10 +8,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAHostThatRestartsInAnOutageWorksOn(t *testing.T) {
+	testmode.Full(t)
 	for _, beginsAfter := range []time.Duration{10 * time.Second, 44 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := timedRecord(t), memdisk.New()
@@ -35,6 +37,7 @@ func TestAHostThatRestartsInAnOutageWorksOn(t *testing.T) {
 }
 
 func TestAStaleOrDamagedChallengeCostsNothing(t *testing.T) {
+	testmode.Full(t)
 	for _, damage := range []byte{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := newRecord(t, equalWeights(3)...), memdisk.New()

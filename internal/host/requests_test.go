@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -34,6 +35,7 @@ func workFor(t *testing.T, w *work, units uint64, length time.Duration) uint64 {
 }
 
 func TestAFastRunnerGetsGoingAndItsScoreIsForecast(t *testing.T) {
+	testmode.Full(t)
 	const ms = time.Millisecond
 	for _, test := range []struct {
 		copies      int
@@ -86,6 +88,7 @@ func TestKnownIssueAVeryUnevenRunnersForecastIsRough(t *testing.T) {
 
 // A minute has so few requests that luck with their latency moves its score by more than a tenth. The forecast is of the mean.
 func TestAVeryUnevenRunnersMeanScoreIsForecast(t *testing.T) {
+	testmode.Full(t)
 	const epochs, ms = 16, time.Millisecond
 	for _, test := range []struct {
 		copies      int
@@ -120,6 +123,7 @@ func forecastOf(trial *work, phase time.Duration) float64 {
 
 // With some of these seeds the first answer is quick and the second slow, like those of a slow runner with no latency.
 func TestAForecastTakesNoLatencyForWork(t *testing.T) {
+	testmode.Full(t)
 	for seed := uint64(1000); seed < 1030; seed++ {
 		synctest.Test(t, func(t *testing.T) {
 			forecast := forecastOf(seeded(deviceWork(t, 1, 0, runnerLatency, 0), seed), time.Minute)

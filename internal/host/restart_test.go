@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -40,6 +41,7 @@ func paidShare(t *testing.T, least, most, phase time.Duration, outage, restart b
 
 // docs/benchmarks.md states these costs.
 func TestARunnerLosesOnlyItsLatencysShareThroughAnOutageAndARestart(t *testing.T) {
+	testmode.Full(t)
 	// Some requests are small at each start, and some shrink towards the seal.
 	const ms, smallRequests, shrinkingRequests = time.Millisecond, 4, 16
 	for _, latency := range [][2]time.Duration{{0, 0}, {100 * ms, 100 * ms}, {1500 * ms, 1500 * ms}, {3000 * ms, 3000 * ms}, {0, 3000 * ms}} {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 	"kestrelgrid.example/assay/vote"
@@ -52,6 +53,7 @@ func heavyAmong(light int) []uint64 {
 }
 
 func TestARelaysLieAboutOpeningsCostsNoPay(t *testing.T) {
+	testmode.Full(t)
 	for name, opened := range map[string]bool{"all are opened": true, "none is opened": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -91,6 +93,7 @@ func TestAValidatorWithTimeToSpareAsksForItsBriefsOnce(t *testing.T) {
 }
 
 func TestAValidatorWithFarTooMuchWorkEndsWhatItCan(t *testing.T) {
+	testmode.Full(t)
 	// A sample that takes just over a level's patience wastes the most.
 	for name, times := range map[string][]time.Duration{
 		"samples alike":     {130 * time.Millisecond},

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
@@ -86,6 +87,7 @@ func TestAWrongRunnerCostsNoBondAndIsDropped(t *testing.T) {
 }
 
 func TestAHostIsPaidThoughItsRunnerFails(t *testing.T) {
+	testmode.Full(t)
 	halfway := func(fail func(context.Context) error) *playedRunner {
 		return &playedRunner{spoil: func(ctx context.Context, first uint64, outputs []byte) error {
 			if first+uint64(len(outputs)/puzzle.OutputSize) < testScore/2 {
@@ -118,6 +120,7 @@ func TestAHostIsPaidThoughItsRunnerFails(t *testing.T) {
 }
 
 func TestARunnerWithLatencyGetsLargeRequests(t *testing.T) {
+	testmode.Full(t)
 	for latency, workTime := range map[time.Duration]time.Duration{80 * time.Millisecond: 0, 1500 * time.Millisecond: 5 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			const target = 4096
@@ -134,6 +137,7 @@ func TestARunnerWithLatencyGetsLargeRequests(t *testing.T) {
 }
 
 func TestARunnersZerosCostNothingAndAreNotBlamedOnTheModule(t *testing.T) {
+	testmode.Full(t)
 	for _, unitsPerZero := range []uint64{1, 64} {
 		synctest.Test(t, func(t *testing.T) {
 			r := moduleRecord(t, wasmtest.Mix(), 1)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -90,6 +91,7 @@ func playPosts(c crowd) (posts, late int, meanShare, leastShare float64) {
 }
 
 func TestLastPostsFitBeforeTheSealAtAnyRateOfTheKeepers(t *testing.T) {
+	testmode.Full(t)
 	for _, c := range []struct {
 		hosts     int
 		perSecond float64
@@ -112,6 +114,7 @@ func TestLastPostsFitBeforeTheSealAtAnyRateOfTheKeepers(t *testing.T) {
 }
 
 func TestManyHostsWorkNearlyAllOfAShortPhase(t *testing.T) {
+	testmode.Full(t)
 	for atKeepers, leastMean := range map[bool]float64{false: 0.97, true: 0.99} {
 		c := crowd{hosts: 100_000, perSecond: 75_000, workMs: 60_000, atKeepers: atKeepers}
 		_, late, mean, _ := playPosts(c)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -85,6 +86,7 @@ func (a aroundClaim) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb
 }
 
 func TestHostClaimsAgainOnceItsKeyIsPutBack(t *testing.T) {
+	testmode.Full(t)
 	for name, when := range map[string]struct{ beforeSeal, apart time.Duration }{
 		"early":            {3 * time.Minute, 30 * time.Second},
 		"in its last poll": {2 * time.Second, 100 * time.Millisecond},

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestClaimsOfSlowUnitsCostAValidatorNoOtherVote(t *testing.T) {
+	testmode.Full(t)
 	const hosts = 12
 	for name, c := range map[string]struct {
 		slowClaims  int
@@ -55,6 +57,7 @@ func TestClaimsOfSlowUnitsCostAValidatorNoOtherVote(t *testing.T) {
 
 // The rest of such a claim could be as slow to fail. It is still checked, as its host keeps its weight only then.
 func TestACheckThatMeetsAFailedSampleIsSetAsideAndThenFinished(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		// Two claims in five sample the failing unit, and with half the weight host 0 checks nearly all their samples.
 		weights := equalWeights(32)

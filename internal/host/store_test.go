@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -48,6 +49,7 @@ func loadFile(tb testing.TB, file []byte) (*outputs, error) {
 }
 
 func TestOutputsOfEitherFormatAreReadWholeOrNotAtAll(t *testing.T) {
+	testmode.Full(t)
 	const units, failedUnit = 300, 290
 	plain := make([]byte, units*puzzle.OutputSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(plain)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -37,6 +38,7 @@ func (d *distantPolls) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.Watch
 }
 
 func TestAHostThatAwaitsAChallengeSendsOnePollAWaitAndLeavesNoGap(t *testing.T) {
+	testmode.Full(t)
 	const waits, far, overloaded = 20, 150 * time.Millisecond, 3 * time.Second
 	for _, oneWay := range []time.Duration{far, overloaded} {
 		synctest.Test(t, func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -115,6 +116,7 @@ func TestLanesStayFullAcrossClaimsOnAllCores(t *testing.T) {
 }
 
 func TestHeavyHostVotesOnMoreClaimsThanOneRequestHolds(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		const claims = maxBriefs + 100
 		r := tunedRecord(t, func(p *pb.Params) { p.MinScore = puzzle.Samples }, append([]uint64{claims / 8}, slices.Repeat([]uint64{1}, claims)...)...)
@@ -203,6 +205,7 @@ func crashAt(t *testing.T, n int) (crashed bool) {
 }
 
 func TestHostCrashAtAnyPointLosesNothingAndCountsNothingTwice(t *testing.T) {
+	testmode.Full(t)
 	n := 0
 	for crashed := true; crashed; {
 		n++
@@ -217,6 +220,7 @@ func TestHostCrashAtAnyPointLosesNothingAndCountsNothingTwice(t *testing.T) {
 }
 
 func TestDamagedOrDriftedDataIsFetchedAgainAtNoCost(t *testing.T) {
+	testmode.Full(t)
 	briefs := func(damage func([]byte) []byte) func(proto.Message) bool {
 		return func(m proto.Message) bool {
 			response, ok := m.(*pb.GetBriefsResponse)
@@ -294,6 +298,7 @@ func TestSecondCommitteeVotesAsSoonAsItIsCalled(t *testing.T) {
 }
 
 func TestHotValidatorSaysSoEarlyVotesAsItGoesAndPutsNeededVotesFirst(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		const claims = 60
 		r := tunedRecord(t, func(p *pb.Params) { p.Cost = 1024 }, append([]uint64{1 << 20, 1 << 23}, slices.Repeat([]uint64{1}, claims)...)...)

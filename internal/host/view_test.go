@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +34,7 @@ func (l *lyingOnce) Watch(ctx context.Context, q *pb.WatchRequest) (*pb.WatchRes
 }
 
 func TestNoOneFalseAnswerWedgesAHost(t *testing.T) {
+	testmode.Full(t)
 	const mostWatches = 200
 	for name, lie := range map[string]func(*pb.WatchResponse){
 		"nothing else":  func(*pb.WatchResponse) {},

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -75,6 +76,7 @@ func TestNoHostClaimsOpensOrVotesForAnother(t *testing.T) {
 }
 
 func TestOnlyAKeeperOfTheRosterIsHeardOnThePeerPort(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	heard := func(identity *pki.Identity) bool {

@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -40,6 +41,7 @@ func TestCommitteeBeforeTheSealIsNotSealed(t *testing.T) {
 }
 
 func TestSubscriberResumesAmid14000Verdicts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const claims = 14_000
 	c, ctx := keepertest.New(t, keepertest.Options{Hosts: claims}), t.Context()
@@ -88,6 +90,7 @@ func TestSubscriberResumesAmid14000Verdicts(t *testing.T) {
 }
 
 func TestSubscriberFollowsFactsAcrossEpochs(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
 	followed := make(chan []*pb.Fact, 1)
@@ -174,6 +177,7 @@ func TestClaimantsAreListedAsAskedWhileOpenAndOnceArchived(t *testing.T) {
 }
 
 func TestNoCachedTableServesAnotherEpochsCommittee(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	committee := func(epoch uint64) *pb.GetCommitteeResponse {
@@ -211,6 +215,7 @@ func TestAccountsComeInTheOrderAskedForOrNotAtAll(t *testing.T) {
 }
 
 func TestHistoryPagesNewestFirstOverEpochsWithAPart(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Newcomers: 1}), t.Context()
 	c.RunTo(2, pb.Phase_PHASE_WORK)
@@ -230,6 +235,7 @@ func TestHistoryPagesNewestFirstOverEpochsWithAPart(t *testing.T) {
 }
 
 func TestRetryGetsTheSameReceiptAndForgeryGetsNone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	e := c.Seal(c.Hosts...)
@@ -406,6 +412,7 @@ func TestAnExportEndsWithItsStatusOverGRPC(t *testing.T) {
 }
 
 func TestAnExportOf75000AccountsFitsGRPCsDefaultLimit(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const accounts, grpcLimit = 75_000, 4 << 20
 	c := keepertest.New(t, keepertest.Options{Hosts: accounts})

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -68,6 +69,7 @@ func awaitSameFiles(c *keepertest.Cluster, got, want disk.FS, last uint64) {
 }
 
 func TestRefillPassesOverBadFilesAtTheLeader(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	other := keepertest.New(t, keepertest.Options{})
 	playArchived(t, other, 1, 1)
@@ -95,6 +97,7 @@ func TestRefillPassesOverBadFilesAtTheLeader(t *testing.T) {
 }
 
 func TestALookUpOfADamagedFileHasItFetchedAgain(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 1, 1, 2, 3)
@@ -107,6 +110,7 @@ func TestALookUpOfADamagedFileHasItFetchedAgain(t *testing.T) {
 }
 
 func TestEveryBadFileIsFoundUnaskedAndReplaced(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 3, 1, 2, 3)
@@ -122,6 +126,7 @@ func TestEveryBadFileIsFoundUnaskedAndReplaced(t *testing.T) {
 }
 
 func TestAKeeperThatLacksAnEpochIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	playArchived(t, c, 2, 1, 2, 3, 4, 5)
@@ -156,6 +161,7 @@ func TestAKeeperThatLacksAnEpochIsNotReadyWhileAnotherMayHaveIt(t *testing.T) {
 }
 
 func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	playArchived(t, c, 1, 1)
@@ -174,6 +180,7 @@ func TestALoneKeeperNamesItsDamagedFileAndGoesOn(t *testing.T) {
 }
 
 func TestAnotherNetworksEpochsAreNeverServed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, other := keepertest.New(t, keepertest.Options{}), keepertest.New(t, keepertest.Options{})
 	playArchived(t, c, 2, 1)
@@ -212,6 +219,7 @@ func forked(t *testing.T, last uint64) (c *keepertest.Cluster, otherHistory disk
 }
 
 func TestAnotherHistorysEpochsAreReplacedOrRefused(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, otherHistory := forked(t, 4)
 
@@ -235,6 +243,7 @@ func TestAnotherHistorysEpochsAreReplacedOrRefused(t *testing.T) {
 }
 
 func TestAKeeperHaltsIfItsLastEpochIsOfAnotherHistory(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, otherHistory := forked(t, 3)
 	c.Stop(1)
@@ -246,6 +255,7 @@ func TestAKeeperHaltsIfItsLastEpochIsOfAnotherHistory(t *testing.T) {
 }
 
 func TestAKeeperHaltsIfItCannotReplaceAnotherHistorysEpoch(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, otherHistory := forked(t, 5)
 	for id := uint64(1); id <= 3; id++ {
@@ -271,6 +281,7 @@ func (d fullArchive) Sub(name string) (disk.FS, error) {
 }
 
 func TestADiskThatFillsInARefillHaltsTheKeeper(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var full atomic.Bool
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) {
@@ -288,6 +299,7 @@ func TestADiskThatFillsInARefillHaltsTheKeeper(t *testing.T) {
 }
 
 func TestAMissingProofsFileIsGatheredAgain(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, proofs := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Proofs}
 	playArchived(t, c, 2, 1, 2, 3)
@@ -297,6 +309,7 @@ func TestAMissingProofsFileIsGatheredAgain(t *testing.T) {
 }
 
 func TestAnotherHistorysOlderEpochsAreNeverServed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, otherHistory := forked(t, 5)
 	want := get(verdictOf(t, c, 2, 2))
@@ -309,6 +322,7 @@ func TestAnotherHistorysOlderEpochsAreNeverServed(t *testing.T) {
 }
 
 func TestMissingOpeningsAreNotCalledPrunedAndAreFetched(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, openings := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Openings}
 	playArchived(t, c, 2, 1, 2, 3)
@@ -320,6 +334,7 @@ func TestMissingOpeningsAreNotCalledPrunedAndAreFetched(t *testing.T) {
 }
 
 func TestOpeningsThatOneKeeperGetsBackReachTheOthers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, openings := keepertest.New(t, keepertest.Options{Keepers: 3}), archive.File{Epoch: 1, Part: archive.Openings}
 	playArchived(t, c, 2, 1, 2, 3)
@@ -342,6 +357,7 @@ func TestOpeningsThatOneKeeperGetsBackReachTheOthers(t *testing.T) {
 }
 
 func TestASuccessorGetsTheOpeningsThatOnlyTheLeavingKeeperKept(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if id < 3 {

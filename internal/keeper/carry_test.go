@@ -11,10 +11,12 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAnOrderNeedsAWayToOnlyOneKeeper(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	narrow := get(client.New(c.Network, client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -15,10 +15,12 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAKeeperThatNobodyCanReachHoldsUpNoChange(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	deaf := false
 	var c *keepertest.Cluster
@@ -51,6 +53,7 @@ func without(ids []uint64, gone ...uint64) []uint64 {
 }
 
 func TestUntilItsNewKeeperStartsAChangeCostsNoFault(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, change := range map[string]struct {
 		keepers, leave uint64
@@ -84,6 +87,7 @@ func TestUntilItsNewKeeperStartsAChangeCostsNoFault(t *testing.T) {
 }
 
 func TestAChangeWhoseNewKeeperNeverStartsIsUndone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for keepers, leave := range map[uint64]uint64{1: 0, 3: 3} {
 		t.Run(fmt.Sprint(keepers), func(t *testing.T) {
@@ -120,6 +124,7 @@ func restart(c *keepertest.Cluster, ids ...uint64) {
 }
 
 func TestARestartDuringAChangeForgetsNobody(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, publish := withStillMembers(t, 3, new(atomic.Bool))
 	c.Change(3, 4)
@@ -137,6 +142,7 @@ func TestARestartDuringAChangeForgetsNobody(t *testing.T) {
 }
 
 func TestASuccessorIsFilledBesideTheLeavingKeeperWhileAThirdIsDown(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, publish := withStillMembers(t, 3, new(atomic.Bool))
 	c.Change(3, 4)
@@ -183,6 +189,7 @@ func withStillMembers(t *testing.T, keepers int, still *atomic.Bool) (c *keepert
 }
 
 func TestAVoterThatOnlyTheArchiveNamesIsFoundAfterARestart(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var still atomic.Bool
 	c, publish := withStillMembers(t, 3, &still)
@@ -207,6 +214,7 @@ func TestAVoterThatOnlyTheArchiveNamesIsFoundAfterARestart(t *testing.T) {
 }
 
 func TestALoneKeeperRestartsAtEachStepOfGettingCompany(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var still atomic.Bool
 	still.Store(true)
@@ -226,6 +234,7 @@ func TestALoneKeeperRestartsAtEachStepOfGettingCompany(t *testing.T) {
 }
 
 func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var old *memdisk.Disk
 	var published *pb.Roster
@@ -255,6 +264,7 @@ func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
 }
 
 func TestALoneKeeperRestartsBeforeItsFileShowsThatAChangeIsUndone(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var published *pb.Roster
 	var tries atomic.Int32

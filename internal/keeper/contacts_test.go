@@ -12,10 +12,12 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestOneFaultyKeeperCannotInventAnother(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	listener := get(net.Listen("tcp", "127.0.0.1:0"))
 	var dial map[uint64]string

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,6 +25,7 @@ func repeatable[Q, R pb.Dated](t *testing.T, c *keepertest.Cluster, lookUp func(
 }
 
 func TestKeepersAnswerAlikeAsOfOneEntry(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const host = "host-0"
 	c := keepertest.New(t, keepertest.Options{Keepers: 2})

@@ -16,11 +16,13 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestWithoutAQuorumOnlyFinalAnswersAreGiven(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	e := c.Seal(c.Hosts...)
@@ -83,6 +85,7 @@ func TestEpochGoesOnWithoutItsLeader(t *testing.T) {
 }
 
 func TestEmptyKeeperIsRefilledAcrossCompaction(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) { config.KeepOpenings = 1 }})
 	c.Play()
@@ -116,6 +119,7 @@ func TestEmptyKeeperIsRefilledAcrossCompaction(t *testing.T) {
 }
 
 func TestDriftedKeeperHaltsAndIsRefilled(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	drift := false
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) {
@@ -211,6 +215,7 @@ func TestWrongKeysAndFoldersAreRefusedAtStart(t *testing.T) {
 }
 
 func TestStatusSaysHowFarTheDiskReachesWithoutAQuorum(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Seal(c.Hosts...)

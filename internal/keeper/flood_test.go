@@ -18,12 +18,14 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
 // bench/flood plays the same flood against real processes, and also checks time and memory.
 func TestFloodOfEveryCallFromOneAddressCostsHostsNothing(t *testing.T) {
+	testmode.Full(t)
 	probe, err := net.ListenTCP("tcp", &net.TCPAddr{IP: flood.From})
 	if err != nil {
 		t.Skipf("this machine has no second loopback address: %v", err)
@@ -70,6 +72,7 @@ func (b *lockedBuffer) Write(p []byte) (int, error) {
 
 // Whoever has the outputs can vote without doing the work.
 func TestNothingRevealsATrueClaimsOutputsBeforeSettlement(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var logged lockedBuffer
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {

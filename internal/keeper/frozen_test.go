@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -25,6 +26,7 @@ func freezeOperator(t *testing.T, c *keepertest.Cluster) {
 }
 
 func TestWhileAKeyIsFrozenOnlyTwoKeepersPassOnItsListOfRelays(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	freezeOperator(t, c)

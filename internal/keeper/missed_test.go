@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -42,6 +43,7 @@ func leaveOnlyStrangers(c *keepertest.Cluster) beacon.Share {
 }
 
 func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
 	leaveOnlyStrangers(c)
@@ -55,6 +57,7 @@ func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
 
 // The newcomers hold what they would if a dealer had spoilt keeper 3's piece, and given a sound escrow.
 func TestKnownIssueABadPieceKeepsOutAKeeperThatKnowsNoneOfTheLiving(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const enough = 3 * time.Second // for 15 introductions
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
@@ -79,6 +82,7 @@ func TestKnownIssueABadPieceKeepsOutAKeeperThatKnowsNoneOfTheLiving(t *testing.T
 }
 
 func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var settings atomic.Pointer[replica.Config]
 	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(id uint64, config *keeper.Config) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestAKeeperWithAnEmptyDiskGetsTheModuleFromTheOthers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, module := keepertest.New(t, keepertest.Options{Keepers: 3}), wasmtest.Largest()
 	awaitModule := func(id uint64) {
@@ -62,6 +64,7 @@ func TestKeepersLogNoModuleThatIsNotValidOrIsSlowToCompile(t *testing.T) {
 }
 
 func TestAKeeperReportsAModuleThatFailsUntilItIsReplaced(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	client, url := web(t, c, true)

@@ -8,10 +8,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // An empty data folder names no network, so only the epochs that refill it can show the damage.
 func TestRefilledKeeperWithADamagedNetworkFileNamesItAndServesNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	damaged := false
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) {

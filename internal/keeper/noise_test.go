@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -85,6 +86,7 @@ func stall(ctx context.Context, web *http.Client, url string, start []byte, leng
 }
 
 func TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut(t *testing.T) {
+	testmode.Full(t)
 	for name, flood := range map[string]struct{ connections, posts, sent, declared int }{
 		"no body":     {4, 1900, 0, 100_000},
 		"half a body": {16, 32, 50_000, 100_000},
@@ -121,6 +123,7 @@ func TestUnfinishedBodiesFromTheSameAddressKeepNoHostOut(t *testing.T) {
 }
 
 func TestOverloadIsTypedAndSparesOtherConnections(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{}), t.Context()
 	subscribe := func(records api.RecordServiceClient) error {
@@ -166,6 +169,7 @@ func TestUnreadExportsBlockNeitherDownloadsNorOtherExports(t *testing.T) {
 }
 
 func TestOneKeyCannotFillTheLogWithCopies(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	opening := c.Hosts[0].Opening(c.Seal(c.Hosts[0]))

@@ -12,11 +12,13 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The leader's files are forged after it has stored them, and a keeper that missed those epochs then takes its snapshot.
 func TestOneFaultyArchiveMisleadsNoKeeperThatCatchesUp(t *testing.T) {
+	testmode.Full(t)
 	for _, keepers := range []uint64{3, 5} {
 		t.Run(fmt.Sprint(keepers, " keepers"), func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +52,7 @@ func TestOneFaultyArchiveMisleadsNoKeeperThatCatchesUp(t *testing.T) {
 
 // With so many idle accounts, only the first record starts with a whole checkpoint.
 func TestOneFaultyArchiveGetsNoFileIntoARefill(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 300})
 	c.Hosts = c.Hosts[:4]
@@ -69,6 +72,7 @@ func TestARefillEndsBesideASenderWhoseDiskHangs(t *testing.T) {
 }
 
 func TestARefillWaitsForAHungDiskOnlyOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	playArchived(t, c, 3, 1)
@@ -87,6 +91,7 @@ func TestARefillWaitsForAHungDiskOnlyOnce(t *testing.T) {
 }
 
 func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 2, 1, 2, 3)
@@ -118,6 +123,7 @@ func outcomeBy(t *testing.T, c *client.Client) pb.Outcome {
 }
 
 func TestOneFaultyKeeperFalsifiesNoVerdictForTheClient(t *testing.T) {
+	testmode.Full(t)
 	c := withForgedVerdicts(t)
 	truth := outcomeBy(t, c.Client.PatientlyAt(2))
 	outcomeBy(t, c.Client.PatientlyAt(1)) // the liar serves again
@@ -144,6 +150,7 @@ func streamedBy(t *testing.T, c *client.Client) (outcomes []pb.Outcome) {
 }
 
 func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {
+	testmode.Full(t)
 	c := withForgedVerdicts(t)
 	said, truth := outcomeBy(t, c.Client.PatientlyAt(1)), outcomeBy(t, c.Client.PatientlyAt(2))
 	knownbug.WantByChance(t, said == truth, "the client took %v for %v", said, truth)

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -32,6 +33,7 @@ func removeKeeper4(t *testing.T, c *keepertest.Cluster, observe func(client.Atte
 }
 
 func TestOneFaultyKeeperThatCopiesADealBlocksNoChange(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	first := c.Genesis.GetRoster()
@@ -68,6 +70,7 @@ func TestAKeeperStoresNoPaddingOfAHandover(t *testing.T) {
 }
 
 func TestAKeeperFetchesAHandoverWithAnEscrowOfEveryPiece(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	c.Stop(3)
@@ -93,6 +96,7 @@ func TestAKeeperFetchesAHandoverWithAnEscrowOfEveryPiece(t *testing.T) {
 
 // Keeper 1 repeats the operator's call with keeper 3's piece of its deal spoilt, and its copy comes first.
 func TestKnownIssueATwinDealSpoilsTheStoredHandovers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	c.Stop(4)

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -49,6 +50,7 @@ func removeBesideABadDealer(t *testing.T, c *keepertest.Cluster) (*pb.Roster, er
 }
 
 func TestOneFaultyDealerAmongFourLeavesEveryKeeperAShare(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	roster := get(removeBesideABadDealer(t, c))
@@ -59,6 +61,7 @@ func TestOneFaultyDealerAmongFourLeavesEveryKeeperAShare(t *testing.T) {
 
 // Keeper 3 complains if it is up. If it is down, the dealer has no escrow for it.
 func TestOneFaultyDealerThatCannotBeSparedIsNamed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, down := range []uint64{3, 4} {
 		t.Run(fmt.Sprint("without ", down), func(t *testing.T) {
@@ -75,6 +78,7 @@ func TestOneFaultyDealerThatCannotBeSparedIsNamed(t *testing.T) {
 
 // A faulty keeper has seen the operator's signature, and repeats each handover without its escrows.
 func TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4})
 	c.Stop(3)
@@ -100,6 +104,7 @@ func TestAnAbsentKeeperGetsItsShareFromTheStoredEscrows(t *testing.T) {
 }
 
 func TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShareUnderRules5(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 4, From: keepertest.BooksOfRules(t, protocol.Version5)})
 	c.Stop(3)

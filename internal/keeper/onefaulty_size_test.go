@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -38,6 +39,7 @@ func (f *oneFaulty) loggedBytes(round uint32) (size int) {
 }
 
 func TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog(t *testing.T) {
+	testmode.Full(t)
 	f := newOneFaulty(t)
 	heavy := f.batch(slices.Repeat([]*pb.Command{{Kind: &pb.Command_Order{Order: new(pb.Order)}}}, 1<<18)...)
 	f.propose(heavy)
@@ -70,6 +72,7 @@ func watchHeap(ctx context.Context) *atomic.Int64 {
 
 // It runs alone, since it watches the whole process. One such batch takes over 1 GB once decoded.
 func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
+	testmode.Full(t)
 	const entries, mostBytes = 8, 1 << 30
 	f := startOneFaulty(t)
 	leader := f.Leader().GetKeeper()
@@ -101,6 +104,7 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 
 // It runs alone, since its entries starve the keepers of other tests, and each new leader has a ration to give.
 func TestOneFaultyKeepersRulingsStopAtItsRation(t *testing.T) {
+	testmode.Full(t)
 	f := startOneFaulty(t)
 	// A smaller batch could go in a plea. Under the race detector, a larger one stalls the leader into an election.
 	const batches, batchBytes, rationBytes, refillBytes = 39, 2 << 20, 64 << 20, 2 << 20

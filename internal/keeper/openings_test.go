@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,6 +42,7 @@ func wantAllProofs(t *testing.T, c *keepertest.Cluster, keepers ...uint64) {
 }
 
 func TestProofsOutlastTheLossOfEveryDiskInOneEpoch(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	e := c.Seal(c.Hosts...)
@@ -57,6 +59,7 @@ func TestProofsOutlastTheLossOfEveryDiskInOneEpoch(t *testing.T) {
 }
 
 func TestProofsAreGatheredWhileAKeeperIsDownAndByThatKeeperLater(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 8})
 	e := c.Seal(c.Hosts...)
@@ -74,6 +77,7 @@ func TestProofsAreGatheredWhileAKeeperIsDownAndByThatKeeperLater(t *testing.T) {
 }
 
 func TestProofsPassToAKeeperThatReplacesTheOnlyOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	e := c.Seal(c.Hosts...)
@@ -98,6 +102,7 @@ func loseProofs(c *keepertest.Cluster, id uint64) {
 }
 
 func TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	e := c.Seal(c.Hosts...)
@@ -132,6 +137,7 @@ func TestAKeeperIsNotReadyWhileAnotherMayHaveTheLastCopyOfAProof(t *testing.T) {
 }
 
 func TestAProofThatNoKeeperHasKeepsNoneWaiting(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	e := c.Seal(c.Hosts...)
@@ -155,6 +161,7 @@ func TestAProofThatNoKeeperHasKeepsNoneWaiting(t *testing.T) {
 }
 
 func TestARefillTakesOpeningsFromWhoeverKeepsThemLongest(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 2, 1, 2, 3)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/halt"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -57,6 +58,7 @@ func inBackground(t *testing.T, call func(context.Context)) {
 }
 
 func TestKeepersAreNotReadyWhileNoProofCanBeStored(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, sealed, mend := hangProofs(t, 3)
 	mend()
@@ -65,6 +67,7 @@ func TestKeepersAreNotReadyWhileNoProofCanBeStored(t *testing.T) {
 }
 
 func TestAKeeperThatFailsEndsThoughAWriteStillHangs(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, _, _ := hangProofs(t, 1)
 	c.Disk(1).SetFailSync(true)

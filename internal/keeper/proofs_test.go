@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -29,6 +30,7 @@ func provenBy(t *testing.T, c *keepertest.Cluster, id, epoch uint64) (p *pb.Proo
 }
 
 func TestProofsOutlastARestartAndARefill(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Play()
@@ -55,6 +57,7 @@ func TestProofsOutlastARestartAndARefill(t *testing.T) {
 }
 
 func TestProofsVerifyAcrossAChangeOfKeepers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Play()

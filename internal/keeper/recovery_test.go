@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +34,7 @@ func (m starvedMachine) Apply(entry replica.Entry) error {
 }
 
 func TestTheEpochAfterAnOverloadLosesNoClaim(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	// A keeper takes 1,024 posts to the log at once, so it takes more to fill its queue.
 	const hosts, latecomers, hostsPerClient = 1400, 200, 50

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -49,6 +50,7 @@ func wantRelays(t *testing.T, c *keepertest.Cluster, names ...string) {
 }
 
 func TestAKeeperIsReadyOnlyWithTheLatestListOfRelays(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	var latest *pb.RelayList
@@ -79,6 +81,7 @@ func TestAKeeperIsReadyOnlyWithTheLatestListOfRelays(t *testing.T) {
 }
 
 func TestAListThatOneKeeperWasGivenReachesAll(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	list := c.Operator.Relays(&pb.RelayList{Generation: 7})

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -38,6 +39,7 @@ func secretsOf(c *keepertest.Cluster, id uint64) (names []string) {
 }
 
 func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Play()
@@ -77,6 +79,7 @@ func replaceLeaderWhileOneIsDown(t *testing.T) (c *keepertest.Cluster, members [
 }
 
 func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	// A leader that leaves hands over to the highest ID, unless that lacks an entry just then. The set-up is then made again.
 	const setUps = 20
@@ -101,6 +104,7 @@ func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
 }
 
 func TestKeeperThatIsGoneIsReplacedAndItsIDIsNeverReused(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Stop(3)
@@ -122,6 +126,7 @@ func TestKeeperThatIsGoneIsReplacedAndItsIDIsNeverReused(t *testing.T) {
 }
 
 func TestLoneKeeperGetsCompanyAndThenLeaves(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Change(0, 2)
@@ -156,6 +161,7 @@ func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
 }
 
 func TestARemovedKeeperSaysSo(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	// This client goes on asking the keeper that leaves.

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,6 +39,7 @@ func TestADamagedShareIsReportedAndReadAgain(t *testing.T) {
 }
 
 func TestAZeroedShareIsMadeAgain(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Change(3, 0)
@@ -69,6 +71,7 @@ func TestSigningNeedsNoDisk(t *testing.T) {
 }
 
 func TestAFounderWhoseShareAndHandoverAreDamagedStarts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	c.Stop(1)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -112,6 +113,7 @@ func (m stuckMachine) Apply(entry replica.Entry) error {
 }
 
 func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for role, offset := range map[string]uint64{"leader": 0, "follower": 1} {
 		t.Run(role, func(t *testing.T) {
@@ -178,6 +180,7 @@ func (h hangingArchive) Sub(name string) (disk.FS, error) {
 }
 
 func TestLeaderWhoseArchiveHangsIsSentAwayOnceItStopsApplying(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var hangs [4]sync.RWMutex
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
@@ -229,6 +232,7 @@ func (u unreadableFile) ReadAt(into []byte, offset int64) (int, error) {
 }
 
 func TestKeeperThatLagsRefusesACallThatIsInsideAHungRead(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for path, body := range map[string]string{
 		api.RecordServiceGetHostProcedure: `{"epoch": 1, "host": "host-0"}`,

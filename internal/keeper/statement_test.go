@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -39,6 +40,7 @@ func transfer(t *testing.T, c *keepertest.Cluster, id string, transfers ...*pb.T
 }
 
 func TestStatementsAddUpAndOnlyGrowThroughRestartsAndRefills(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	var shown []*pb.Line
@@ -79,6 +81,7 @@ func TestStatementsAddUpAndOnlyGrowThroughRestartsAndRefills(t *testing.T) {
 }
 
 func TestLinesAreProvenOnlyByAMajorityAndReadWithoutOneOnceSettled(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	key := c.Hosts[0].Public()

@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -22,6 +23,7 @@ func handOverOutsideTheLog(c *keepertest.Cluster, from protocol.Signer, labels .
 }
 
 func TestAKeeperTakesAListOfRelaysOnlyFromTheKeyThatTheLogHasInForce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	offer := func(signer protocol.Signer, generation uint64) error {

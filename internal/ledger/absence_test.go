@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -29,6 +30,7 @@ func isKnown(n *ledgertest.Net, h *ledgertest.Host) bool {
 }
 
 func TestAnExcusedHostLosesItsVotesButComesBackKnownAndAtFullPay(t *testing.T) {
+	testmode.Full(t)
 	for name, excuse := range map[string]func(*ledgertest.Net, uint64) ledger.Result{
 		"lease": func(n *ledgertest.Net, epochs uint64) ledger.Result { return lease(n, n.Hosts[0], epochs-1) },
 		"pause": func(n *ledgertest.Net, epochs uint64) ledger.Result { return n.Hosts[0].Pause(epochs) },

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
+	testmode.Full(t)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{steady, steady, steady}, Tune: func(p *pb.Params) { p.SmallBelow = 1 }})
 	accept(t, lease(n, n.Hosts[0], 99))
 	accept(t, lease(n, n.Hosts[1], 99))
@@ -35,6 +37,7 @@ func TestLeasedHostsComeBackAtFullPayUnderAnotherPuzzle(t *testing.T) {
 }
 
 func TestAHostThatReturnsAsThePuzzleChangesKeepsItsPay(t *testing.T) {
+	testmode.Full(t)
 	n := threeEqualHosts(t)
 	const away = 7
 	accept(t, lease(n, n.Hosts[0], away-1))

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -96,6 +97,7 @@ func formerHost(m *market, marked bool) *ledgertest.Host {
 }
 
 func TestAFormerHostsKeyBecomesNoOwnerAfterItsAccountIsEmptied(t *testing.T) {
+	testmode.Full(t)
 	for _, marked := range []bool{false, true} {
 		m := steadyMarket(t, 1)
 		h := formerHost(m, marked)

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -247,6 +248,7 @@ func TestAnEntrysBallotsRunAfterItsOtherCommands(t *testing.T) {
 
 // Once the record has no room for a validator's refused votes, a ballot of nothing but duplicates is answered unlogged.
 func TestARetryThatRacesItsBallotNeverGetsAnotherReceipt(t *testing.T) {
+	testmode.Full(t)
 	for range 20 {
 		tr := openTrial(t, score)
 		v := tr.validators[0]

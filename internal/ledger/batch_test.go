@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -207,6 +208,7 @@ func busyBatch(t *testing.T) (*ledgertest.Net, *pb.Batch) {
 
 // All the damaged copies go into one log, and the sound batch after them.
 func TestOneFaultyBitOfABatchHaltsAndAccusesNoOtherKeeper(t *testing.T) {
+	testmode.Full(t)
 	for _, beforeSigning := range []bool{false, true} {
 		t.Run(fmt.Sprint("before signing ", beforeSigning), func(t *testing.T) {
 			t.Parallel()
@@ -241,6 +243,7 @@ func TestOneFaultyBitOfABatchHaltsAndAccusesNoOtherKeeper(t *testing.T) {
 
 // Hosts and a witness may sign whatever a faulty keeper asks them to. Here no signature is checked at all.
 func TestOneFaultyKeeperWithAnySignaturesHaltsNobody(t *testing.T) {
+	testmode.Full(t)
 	n, sound := busyBatch(t)
 	n.Unsigned = true
 	data, err := proto.Marshal(sound)

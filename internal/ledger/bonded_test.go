@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestUnderAModuleOnlyTheFirstTwoSamplesBurnBonds(t *testing.T) {
+	testmode.Full(t)
 	for _, c := range []struct {
 		module []byte
 		wrong  int

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -150,6 +151,7 @@ func TestAnOwnerCannotFillTheLogWithRefusals(t *testing.T) {
 }
 
 func TestIDsOutlastOrdersAndCutoffsDoNot(t *testing.T) {
+	testmode.Full(t)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1000}})
 	n.Unsigned = true
 	gift := func() *pb.Order {

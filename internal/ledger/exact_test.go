@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -35,6 +36,7 @@ func lookUps(v *ledger.View, hosts []*ledgertest.Host) (all []proto.Message) {
 }
 
 func TestAnExactViewShowsNoLaterEntry(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const lag = 12
 	for _, seed := range []uint64{1, 2, 9} {

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,6 +39,7 @@ func TestKnownIssueAGrantedKeyGrowsTheRecordEachDayForFree(t *testing.T) {
 }
 
 func TestKnownIssueTheOperatorsRowsOfAnEpochHaveNoBound(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const orders = 100
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})

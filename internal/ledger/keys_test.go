@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -208,6 +209,7 @@ func (k *keyring) refuseEverywhere(t *testing.T, role string, cmd *pb.Command) {
 }
 
 func TestWrongReplacedAndUnderPrivilegedKeysAreRefusedForEachKindOfOrderAndPost(t *testing.T) {
+	testmode.Full(t)
 	for _, kind := range kindsOfCommand() {
 		for _, allowed := range kind.allowed {
 			for when, settles := range map[string]bool{"in the epoch of the replacements": false, "after a checkpoint": true} {

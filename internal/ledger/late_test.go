@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )
@@ -142,6 +143,7 @@ func heap() int64 {
 }
 
 func TestALateVoteTakesFewBytes(t *testing.T) {
+	testmode.Full(t)
 	const hosts, mostBytes = 1000, 16
 	n, queue := sealedQueue(t, hosts)
 	n.Stalled = true

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -131,6 +132,7 @@ func TestASpoiltClaimCostsNoExcusedWeight(t *testing.T) {
 }
 
 func TestAFailedUnitCostsTheClaimsThatSampleItOnlyTheirReward(t *testing.T) {
+	testmode.Full(t)
 	const failing, units = 7, 256
 	weights := slices.Repeat([]uint64{units / 2, units, 2 * units}, 12)
 	n := ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.TrapsOn(failing)})

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -109,6 +110,7 @@ func (h *orderHistory) settle() {
 }
 
 func TestDelayedAndReplayedOrdersCountOnceOrNeverAndUndoNothing(t *testing.T) {
+	testmode.Full(t)
 	const seeds, steps = 20, 600
 	for seed := range uint64(seeds) {
 		h := newOrderHistory(t, seed)

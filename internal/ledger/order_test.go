@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -50,6 +51,7 @@ func TestAnOrderThatFailsInPartDoesNothing(t *testing.T) {
 }
 
 func TestAccountsNeverShowPartOfAnOrder(t *testing.T) {
+	testmode.Full(t)
 	const orders, steps = 100, 200
 	n := smallNet(t)
 	view, hosts := n.Open(), []string{"host-0", "host-1"}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -24,6 +25,7 @@ type ownedChaos struct {
 
 // The network itself checks at each settlement that every account's lines add up.
 func TestMoneyIsConservedAndOwnersLoseOnlyByOrdersWhateverKeysDo(t *testing.T) {
+	testmode.Full(t)
 	underEachRules(t, playOwners)
 }
 

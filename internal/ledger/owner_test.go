@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -129,6 +130,7 @@ func TestAReplacementUndoesAThiefsClaimAndGoodbye(t *testing.T) {
 }
 
 func TestAThiefWhoIsNeverStoppedCostsAtMostTheAllowance(t *testing.T) {
+	testmode.Full(t)
 	for name, opens := range map[string]bool{"false claims": true, "unopened claims": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t)

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -178,6 +179,7 @@ func TestACreditPaysNeitherFeesNorBondsWhileItsRewardsAreCashed(t *testing.T) {
 }
 
 func TestACreditIsHeldHoweverItPassesThroughAnOwner(t *testing.T) {
+	testmode.Full(t)
 	const own, credit = 100_000, 5_000_000
 	for name, launder := range map[string]func(b *bazaar, o *ledgertest.Owner, machine []byte){
 		"by a machine's allowance": func(b *bazaar, o *ledgertest.Owner, machine []byte) {

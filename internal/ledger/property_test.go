@@ -12,13 +12,15 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 150, "how many seeds of random orders, outages and faults to play")
+var seeds = flag.Uint64("seeds", testmode.Pick[uint64](3, 150), "how many seeds of random orders, outages and faults to play")
 
 func TestTheRulesHoldInAnyOrderThroughOutagesAndKeepersMistakes(t *testing.T) {
+	testmode.Full(t)
 	underEachRules(t, playAnyOrder)
 }
 

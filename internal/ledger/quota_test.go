@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -33,6 +34,7 @@ func leaveRoomFor(t *testing.T, n *ledgertest.Net, key protocol.Signer, orders i
 }
 
 func TestAKeyCannotSwellTheRecord(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, empower := range map[string]func(*ledgertest.Net, protocol.Signer){
 		"with refusals, under a grant": func(n *ledgertest.Net, key protocol.Signer) { grantTo(t, n, key, 1, pb.Right_RIGHT_DEBIT) },
@@ -60,6 +62,7 @@ func TestAKeyCannotSwellTheRecord(t *testing.T) {
 }
 
 func TestDepositsOverAKeysLimitUseUpItsQuota(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const room, tries = 20, 2000
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
@@ -76,6 +79,7 @@ func TestDepositsOverAKeysLimitUseUpItsQuota(t *testing.T) {
 }
 
 func TestAQuotaHoldsThroughRacesReplaysAndChanges(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	clerk, other := inOperatorsName(n, "clerk"), inOperatorsName(n, "other")

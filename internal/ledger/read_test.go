@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -15,6 +16,7 @@ import (
 
 // Readers file early tags before the log says which vote of a slot comes first, or whether its entry counts at all.
 func TestTheFirstVoteInTheLogCountsInWhateverOrderEntriesAreRead(t *testing.T) {
+	testmode.Full(t)
 	rapid.Check(t, func(random *rapid.T) {
 		tr := sealedTrial(t, score)
 		v := tr.validators[0]

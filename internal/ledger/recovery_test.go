@@ -12,11 +12,12 @@ import (
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-var keyGames = flag.Int("key-games", 8, "how many seeds each random test of keys plays")
+var keyGames = flag.Int("key-games", testmode.Pick(1, 8), "how many seeds each random test of keys plays")
 
 const recoveryDelayMs = 72 * anHourMs
 

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -52,6 +53,7 @@ func TestSpendingOutlastsARevocationAndCountsForJustADay(t *testing.T) {
 }
 
 func TestAQuotaReturnsUnderAHold(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := smallNet(t)
 	clerk := inOperatorsName(n, "clerk")

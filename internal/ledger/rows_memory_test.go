@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -40,6 +41,7 @@ func creditAndLeaseAll(t *testing.T, n *ledgertest.Net, orders int) {
 }
 
 func TestARowOfAnOrderKeepsLittleMemory(t *testing.T) {
+	testmode.Full(t)
 	const orders, mostBytes = 54, 300
 	n := netOfAThousand(t)
 	creditAndLeaseAll(t, n, orders)
@@ -52,6 +54,7 @@ func TestARowOfAnOrderKeepsLittleMemory(t *testing.T) {
 }
 
 func TestAListIsExactUntilItSaysThatItIsOvertaken(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := netOfAThousand(t)
 	list := func(v *ledger.View) []*pb.Account { return slices.Collect(v.AllAccounts(ledger.Range{})) }
@@ -69,6 +72,7 @@ func TestAListIsExactUntilItSaysThatItIsOvertaken(t *testing.T) {
 }
 
 func TestGrantedKeysTogetherCannotFillOneEpoch(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, rules := range []uint32{protocol.Version5, protocol.Version6} {
 		n := ledgertest.New(t, ledgertest.Config{Rules: rules, Weights: []uint64{score}})

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
@@ -27,6 +28,7 @@ func TestOneKeepersMistakePunishesNobody(t *testing.T) {
 }
 
 func TestOneFaultyKeeperCoversOnlyItsStripe(t *testing.T) {
+	testmode.Full(t)
 	for _, keepers := range []int{2, 3, 5} {
 		for place := range keepers {
 			tr, keeper := trialWithKeepers(t, keepers, 0, 1), uint64(place+1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -29,6 +30,7 @@ func scaleOf(t *testing.T, weights, scores []uint64) float64 {
 }
 
 func TestNoKeyWithUnderATwelfthOfTheWeightSetsTheScale(t *testing.T) {
+	testmode.Full(t)
 	dice := rand.New(rand.NewPCG(1, 2))
 	for range 40 {
 		small, others := 1+dice.Uint64N(firstWeights/12-1), firstWeights/2+dice.Uint64N(firstWeights*5/12)>>dice.IntN(6)
@@ -40,6 +42,7 @@ func TestNoKeyWithUnderATwelfthOfTheWeightSetsTheScale(t *testing.T) {
 }
 
 func TestHalfTheWeightMovesTheScaleOnlySoFarWhileATwelfthOfTheRestScores(t *testing.T) {
+	testmode.Full(t)
 	dice := rand.New(rand.NewPCG(3, 4))
 	for range 40 {
 		cartel, honest := firstWeights/2-dice.Uint64N(20), firstWeights/12+20+dice.Uint64N(firstWeights/3)>>dice.IntN(6)

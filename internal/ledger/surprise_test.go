@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -47,6 +48,7 @@ func skipToNextWork(n *ledgertest.Net) {
 }
 
 func TestSurprisesAverageOneAPeriodAndHaveNoMemory(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const epochs = 2000
 	for name, outageMs := range map[string]int64{"calm": 0, "every third epoch overruns": 200_000} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -29,6 +30,7 @@ func changed(t *testing.T, hosts int, tune func(*pb.Params)) *market {
 func otherPuzzle(p *pb.Params) { p.Puzzle = puzzle.KindArgon2id }
 
 func TestShuttingOutAllButOnePercentBurnsNothingAndWinsUnderTwo(t *testing.T) {
+	testmode.Full(t)
 	const hosts = 100
 	starts := map[string]func(*testing.T) *market{
 		"a steady epoch":        func(t *testing.T) *market { return steadyMarket(t, hosts) },
@@ -268,6 +270,7 @@ func TestATableThatEveryValidatorLeavesStandsAndThenCountsAsZero(t *testing.T) {
 
 // Absence is much like a flood, so the bound is what the same absence and flood give in ordinary epochs.
 func TestACartelsLowClaimsInEpoch1DoNotMakeTheNextFloodWorse(t *testing.T) {
+	testmode.Full(t)
 	const least = 4
 	// shareAfter plays an epoch with low claims and then a flood. One small honest host is as slow as can be.
 	shareAfter := func(ordinary bool, absent, claimed uint64) float64 {

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -68,6 +69,7 @@ type stoppedEpoch struct {
 }
 
 func TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies(t *testing.T) {
+	testmode.Full(t)
 	var closedOut, restarted, checked, caught atomic.Int64
 	t.Cleanup(func() {
 		if counts := []int64{closedOut.Load(), restarted.Load(), checked.Load(), caught.Load()}; slices.Contains(counts, 0) {

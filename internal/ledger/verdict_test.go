@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -184,6 +185,7 @@ func forEachCapture(t *testing.T, done uint64, outputs func(*trial) *vote.Output
 }
 
 func TestACapturedCommitteeCannotPassAClaimWithNoWork(t *testing.T) {
+	testmode.Full(t)
 	forEachCapture(t, 0, (*trial).opened, func(tr *trial, round uint32, _ int) {
 		tr.wantFacts(undecided, rejected)
 		tr.wantOffence(pb.Offence_OFFENCE_BAD_CLAIM, tr.claimant)
@@ -194,6 +196,7 @@ func TestACapturedCommitteeCannotPassAClaimWithNoWork(t *testing.T) {
 }
 
 func TestACapturedCommitteeCannotFailAnHonestClaim(t *testing.T) {
+	testmode.Full(t)
 	forEachCapture(t, score, func(*trial) *vote.Outputs { return guessed }, func(tr *trial, _ uint32, _ int) {
 		tr.want(undecided, upheld)
 		tr.wantOffence(noOffence, tr.Hosts...)

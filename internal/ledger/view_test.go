@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -80,6 +81,7 @@ func TestAReceiptDoesNotSayWhetherAVoteIsValid(t *testing.T) {
 
 // The race detector does most of this test's work.
 func TestViewsCanBeReadBesideApply(t *testing.T) {
+	testmode.Full(t)
 	for _, seed := range []uint64{1, 2, 9} {
 		c := newChaos(t, protocol.Version, seed)
 		for range 3 {

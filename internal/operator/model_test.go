@@ -13,11 +13,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-var histories = flag.Uint64("histories", 60, "how many seeded histories of payouts and refoundings to play")
+var histories = flag.Uint64("histories", testmode.Pick[uint64](3, 60), "how many seeded histories of payouts and refoundings to play")
 
 func TestEachUnitOfEarningsIsPaidOnceInAnyHistory(t *testing.T) {
 	for seed := range *histories {

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -42,6 +43,7 @@ func uses(h *pb.Handover, deal []byte) bool {
 
 // Keeper 5 is removed, and each keeper in turn deals pieces that some of the others cannot use.
 func TestOneFaultyDealerBlocksNoChangeOfKeepers(t *testing.T) {
+	testmode.Full(t)
 	ids := []uint64{1, 2, 3, 4, 5}
 	current, next, deals := removeLast(t, ids)
 	for dealer, bad := range deals {

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -172,6 +173,7 @@ func TestTheLoserOfTwoChangesIsRefused(t *testing.T) {
 }
 
 func TestADealerThatCannotBeReachedIsNotBlamedForItsDeal(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
 		change := m.planSecondKeeper()

@@ -12,11 +12,13 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestFiveHundredMachinesEnrolAtOnceDirectlyAndThroughARelay(t *testing.T) {
+	testmode.Full(t)
 	const machines, allowance = 500, 1000
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	acme := protocol.Signer{Network: protocol.NetworkID(n.Network), Key: protocol.DeriveKey([]byte("acme"), true)}

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -50,6 +51,7 @@ func exportOverShortConnections(t *testing.T, file *pb.Network, direct bool, con
 }
 
 func TestAnExportOutlastsItsConnections(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const connectionBytes = 96 << 10
 	n := newNetwork(t, keepertest.Options{Hosts: 150}, 1)
@@ -66,6 +68,7 @@ func TestAnExportOutlastsItsConnections(t *testing.T) {
 }
 
 func TestAnExportGoesOnInsideAMessageThatOutlastsEveryConnection(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, order := newNetwork(t, keepertest.Options{}, 1), &pb.Order{Id: "long", Epoch: 1}
 	for i := range 3000 {

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -67,6 +68,7 @@ func (k holdingKeeper) run(t *testing.T, running *sync.WaitGroup) *uplink {
 }
 
 func TestStrangersLeaveKnownHostsRoomAtAKeeper(t *testing.T) {
+	testmode.Full(t)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	keeper := holdingKeeper{held: make(chan struct{})}

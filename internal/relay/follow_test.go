@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -32,6 +33,7 @@ func (f steadyFeed) Follow(_ context.Context, _ *pb.FollowRequest, stream *conne
 }
 
 func TestARelayLeavesAFeedOnlyIfAllOtherKeepersContradictIt(t *testing.T) {
+	testmode.Full(t)
 	truth, lie := &pb.Epoch{Revision: 5, Phase: pb.Phase_PHASE_WORK}, &pb.Epoch{Revision: 4, Phase: pb.Phase_PHASE_WORK}
 	for name, test := range map[string]struct {
 		fed    *pb.Epoch

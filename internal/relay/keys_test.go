@@ -9,11 +9,13 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{}, 1), t.Context()
 	players := n.players(func(int) string { return n.address(1) })
@@ -68,6 +70,7 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 }
 
 func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	firstFile := n.file()
@@ -82,6 +85,7 @@ func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T
 }
 
 func TestAClientBehindARelayLearnsThatANewKeyHasCancelledAChange(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	l := n.connect(n.file(), n.address(1), false)

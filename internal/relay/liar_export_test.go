@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -46,6 +47,7 @@ func exportThrough(ctx context.Context, c *client.Client, epoch uint64) (items e
 }
 
 func TestAnExportArrivesWholeBesideARelayThatCutsOrRefusesIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{}, 2)
 	n.Play()

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/puzzle"
@@ -196,6 +197,7 @@ func (n *network) startLiar(told lie) (*liar, *line) {
 }
 
 func TestNoLieOfARelayCostsAHostAnything(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: len(lies)}, 2)
 	var players []*player

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -81,6 +82,7 @@ func TestAHostFindsTheRelayThatTookItsOwnRelaysAddress(t *testing.T) {
 }
 
 func TestAFileWhoseRelaysAreGoneWorksWhileOneOfItsKeepersIsUp(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
 	old := n.file()
@@ -111,6 +113,7 @@ func TestACallForOneKeeperGoesToNoOtherOnceTheLastRelayIsRemoved(t *testing.T) {
 }
 
 func TestARelayGoesOnWhileItCannotStoreARoster(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, storing := newNetwork(t, keepertest.Options{Keepers: 3}, 0), make(chan struct{}, 1)
 	id := n.addRelayAt(listen(), relay.Config{OnRoster: func(*pb.Roster) {
@@ -129,6 +132,7 @@ func TestARelayGoesOnWhileItCannotStoreARoster(t *testing.T) {
 }
 
 func TestARelayReachesKeepersThroughASlowNameServer(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{}, 0)
 	id := n.addRelayAt(listen(), relay.Config{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -151,6 +155,7 @@ func TestAnIdleClientThatKeepsUpOutlivesItsRelay(t *testing.T) {
 }
 
 func TestARemovedRelayHasTheLatestListAfterEveryKeeperIsReplaced(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{}, 0)
 	stored := make(chan *pb.Roster, 2)

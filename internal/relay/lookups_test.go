@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -90,6 +91,7 @@ func (c thinConn) Read(p []byte) (int, error) {
 }
 
 func TestAPageThatTakesSecondsPassesAThinLink(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, order := newNetwork(t, keepertest.Options{}, 0), &pb.Order{Id: strings.Repeat("x", 100), Epoch: 1}
 	for i := range uint64(2000) {
@@ -112,6 +114,7 @@ func TestAPageThatTakesSecondsPassesAThinLink(t *testing.T) {
 }
 
 func TestAHungBucketHoldsUpOnlyTheLookUpsThatNeedIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const readers = 64
 	store := new(buckettest.Server)

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/relay"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -29,6 +30,7 @@ func TestOnlyTheOperatorRenewsARelaysCertificate(t *testing.T) {
 }
 
 func TestARelayThatMissedANewKeyTakesNoRenewalFromTheOld(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{}, 0), t.Context()
 	linked, cut := context.WithCancel(ctx)

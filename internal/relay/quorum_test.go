@@ -8,10 +8,12 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestARelayServesWhatOneKeeperCan(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
 	n.Play()

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	"kestrelgrid.example/assay/proof"
@@ -47,6 +48,7 @@ func (n *network) fetch(address, path string) (status int, body string) {
 }
 
 func TestHostsLoseNothingWhenARelayAndAKeeperStop(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 8}, 2)
 	players := n.players(n.spread)
@@ -58,6 +60,7 @@ func TestHostsLoseNothingWhenARelayAndAKeeperStop(t *testing.T) {
 }
 
 func TestARelaysOwnBriefsAndProgressAreAKeepers(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 6, Newcomers: 3}, 1)
 	// One host with weight stays out, one does not open, and so does one newcomer.
@@ -86,6 +89,7 @@ func TestARelaysOwnBriefsAndProgressAreAKeepers(t *testing.T) {
 }
 
 func TestReadersGetWhatKeepersGive(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
 	n.Play()
@@ -143,6 +147,7 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 }
 
 func TestRunningHostsFollowTheOperatorsList(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{}, 0)
 	keeper := n.Network.GetKeepers()[0].GetAddress()
@@ -215,6 +220,7 @@ func TestKeepersRefuseWhatNoListedRelayMaySend(t *testing.T) {
 }
 
 func TestAnOpeningCanBeSealedWithoutARelay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3}, 0)
 	sealing := n.Client.Share(client.Options{SealOpenings: true, Patience: patience})
@@ -266,6 +272,7 @@ func TestAHostAsksNothingAboutSecondCommitteesUntilOneIsCalled(t *testing.T) {
 }
 
 func TestAFloodThatFillsOneRelayCostsHostsNothing(t *testing.T) {
+	testmode.Full(t)
 	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 6}, 2)
 	players := n.players(n.spread)
 	n.play(players, func() {})

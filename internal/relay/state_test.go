@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -43,6 +44,7 @@ func TestASealInTheFeedReservesNoMemory(t *testing.T) {
 
 // A sound table may be that large too, so the relay goes on serving, and copies the next one.
 func TestAnEndlessTableIsNotKept(t *testing.T) {
+	testmode.Full(t)
 	s, rows := new(state), &pb.FollowResponse{TableId: []byte{1}, TableKeys: make([]byte, maxTableRows/4*keySize)}
 	claim := func(table byte, keys []byte) *pb.FollowResponse {
 		return &pb.FollowResponse{
@@ -65,6 +67,7 @@ func TestAnEndlessTableIsNotKept(t *testing.T) {
 }
 
 func TestAFeedEndsAtMoreClaimsThanAnEpochCanHave(t *testing.T) {
+	testmode.Full(t)
 	const half = protocol.MaxClaims / 2
 	s, claims := new(state), &pb.FollowResponse{Steps: make([]int32, half), Scores: make([]uint64, half), OtherKeys: make([]byte, half*keySize)}
 	for _, fits := range []bool{true, true, false} {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -23,6 +24,7 @@ func (c slowUplink) Write(bytes []byte) (int, error) {
 }
 
 func TestALargeOrderArrivesOverASlowLink(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	dial := func(ctx context.Context, kind, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, kind, address)

@@ -13,12 +13,14 @@ import (
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // Each reader returns what a file stands for, which no damage may change unnoticed.
 func TestNoFlippedBitChangesWhatAFoundingFileStandsFor(t *testing.T) {
+	testmode.Full(t)
 	dealt := get(Deal(t.TempDir(), three))
 	layout, network, folder := dealt.Layout, dealt.Network, dealt.Layout.Keys(1)
 	certified := func(path string, loadErr error) ([]byte, error) {
@@ -62,6 +64,7 @@ func TestNoFlippedBitChangesWhatAFoundingFileStandsFor(t *testing.T) {
 }
 
 func TestOfTwoFoundingsInOneFolderOneIsWhole(t *testing.T) {
+	testmode.Full(t)
 	for range 10 {
 		dir, errs := t.TempDir(), make([]error, 2)
 		var founders sync.WaitGroup

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -30,6 +31,7 @@ func TestABugInAnyOneEngineChangesNoConfirmedOutput(t *testing.T) {
 }
 
 func TestOneEnginesWordConfirmsNothing(t *testing.T) {
+	testmode.Full(t)
 	sound := load(wasmtest.Mix())
 	for name, m := range map[string]*wasm.Module{
 		"two with bugs":            sound.Spoilt(wasm.Compiler, flip(0)).Spoilt(wasm.Interpreter, flip(1)),
@@ -43,6 +45,7 @@ func TestOneEnginesWordConfirmsNothing(t *testing.T) {
 }
 
 func TestTheInterpreterKeepsTheLimitsExactly(t *testing.T) {
+	testmode.Full(t)
 	const lastCost, lastIndex = wasm.MaxSteps/100 - 1, 82
 	for _, c := range []struct {
 		module string
@@ -85,6 +88,7 @@ func deepFrames() []byte {
 }
 
 func TestAUnitThatOverflowsTheCompilersStackFailsByTheRules(t *testing.T) {
+	testmode.Full(t)
 	m := load(deepFrames())
 	if _, err := m.With(wasm.Compiler).Run(t.Context(), puzzle.Job{}, 0, 1); err == nil {
 		t.Fatal("the compiler has a result, so this module no longer tests anything")
@@ -107,6 +111,7 @@ func TestMemoryInitOfAnActiveSegmentTraps(t *testing.T) {
 }
 
 func TestAnEngineThatCannotGoDeepEnoughIsNotAskedAgain(t *testing.T) {
+	testmode.Full(t)
 	asked := 0
 	m := load(deepFrames()).Spoilt(wasm.Compiler, func(*puzzle.Output) { asked++ })
 	for range 3 {

@@ -7,13 +7,14 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 0, "the seed of the first random module")
-	randomCount = flag.Uint64("modules", 1000, "how many random modules to try")
+	randomCount = flag.Uint64("modules", testmode.Pick[uint64](30, 1000), "how many random modules to try")
 )
 
 // randomCase is a module, and the jobs on which it is run.
@@ -82,6 +83,7 @@ func compareEngines(t *testing.T, c randomCase, want []string) {
 }
 
 func TestEnginesAgreeOnRandomModules(t *testing.T) {
+	testmode.Full(t)
 	for c := range randomCases() {
 		compareEngines(t, c, nil)
 	}

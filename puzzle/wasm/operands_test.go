@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
 // The meter and wazero each split code into instructions. If wazero read less of an operand, the rest would run
 // unmetered, and if it read more, it would skip the meter's code. Here either gives another output, or no module.
 func TestWazeroReadsEveryOperandAsTheMeterDoes(t *testing.T) {
+	testmode.Full(t)
 	const end, depth = 0x0b, 12
 	zero, padded := []byte{0x80, 0x80, 0}, []byte{0x80 | end, 0x80, 0}
 	operands := [][]byte{

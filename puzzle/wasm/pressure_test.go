@@ -9,10 +9,11 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 )
 
-var layouts = flag.Int("layouts", 8, "in how many layouts of locals to try each operator")
+var layouts = flag.Int("layouts", testmode.Pick(1, 8), "in how many layouts of locals to try each operator")
 
 // setting writes a module around one operator. Its locals are the operands, then one for the result, then others.
 type setting struct {

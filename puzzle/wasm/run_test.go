@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -32,6 +33,7 @@ func run(m *wasm.Module, index uint64, cost uint32) wasm.Result {
 }
 
 func TestNothingCarriesOverBetweenUnits(t *testing.T) {
+	testmode.Full(t)
 	state, grows := load(wasmtest.Named("state")), load(wasmtest.Grows())
 	var group sync.WaitGroup
 	for range 2 {
@@ -80,6 +82,7 @@ func TestTheStackIsCountedExactly(t *testing.T) {
 }
 
 func TestARuntimesOwnLimitIsNoFailureOfTheUnit(t *testing.T) {
+	testmode.Full(t)
 	m := load(deepFrames()).With(wasm.Compiler)
 	if got, err := m.Run(t.Context(), puzzle.Job{}, 0, 1); err == nil {
 		t.Errorf("the compiler has too little stack, but gave %+v", got)

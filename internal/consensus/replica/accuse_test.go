@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // No ordinary fault accuses a sound leader.
@@ -37,6 +39,7 @@ func (c *cluster) expectNoAccusation() {
 }
 
 func TestAShortOneWayCutAccusesNoLeader(t *testing.T) {
+	testmode.Full(t)
 	for _, cutMs := range []int64{1300, 2100, 2600, 4100, 8100, 8600, 17_100} {
 		t.Run(fmt.Sprint(cutMs, " ms"), func(t *testing.T) {
 			c := running(t, 5)
@@ -49,6 +52,7 @@ func TestAShortOneWayCutAccusesNoLeader(t *testing.T) {
 }
 
 func TestKeepersThatReachNoMajorityAccuseNoLeader(t *testing.T) {
+	testmode.Full(t)
 	c := running(t, 5)
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To < 4 }
 	c.insist(3*time.Minute, small, 4, 5)
@@ -88,6 +92,7 @@ func missedWrongClocks(t *testing.T) *cluster {
 }
 
 func TestFollowersThatMissedWrongClocksAccuseNoLeader(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := missedWrongClocks(t)
 	c.expectNoAccusation()

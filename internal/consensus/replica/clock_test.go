@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // expectTrueStamp commits through a keeper and compares the stamp with true
@@ -19,6 +21,7 @@ func (c *cluster) expectTrueStamp(via uint64) {
 }
 
 func TestOneWrongClockMovesNothing(t *testing.T) {
+	testmode.Full(t)
 	for _, size := range []struct{ keepers, up int }{{5, 5}, {5, 4}, {5, 3}, {3, 3}, {3, 2}} {
 		for _, wrong := range []uint64{1, 2} { // the leader, and a follower
 			t.Run(fmt.Sprintf("keeper %d of %v", wrong, size), func(t *testing.T) {
@@ -39,6 +42,7 @@ func TestOneWrongClockMovesNothing(t *testing.T) {
 }
 
 func TestTwoWrongClocksOfFiveMoveNothingWhileOthersAreCutOff(t *testing.T) {
+	testmode.Full(t)
 	for _, skew := range []int64{15_000, -15_000} {
 		for _, wrong := range [][]uint64{{1, 2}, {2, 3}} {
 			for _, cutOff := range [][]uint64{{4, 5}, {1, 5}, {5}} {
@@ -167,6 +171,7 @@ func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
 }
 
 func TestABareMajorityRunsOnThoughOneClockDrifts(t *testing.T) {
+	testmode.Full(t)
 	for _, keepers := range []int{2, 3} {
 		for _, drift := range []int64{500, -500} {
 			t.Run(fmt.Sprintf("%d keepers, and the leader gains %d ppm", keepers, drift), func(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestTheLeaderStaysThroughLongTripsAndStalls(t *testing.T) {
@@ -121,6 +123,7 @@ func BenchmarkOutage(b *testing.B) {
 }
 
 func TestKeepersLearnToWaitForASlowLeaderAndThenForget(t *testing.T) {
+	testmode.Full(t)
 	c := newCluster(t, 5, 1)
 	c.delayMs = 75
 	c.settle()
@@ -146,6 +149,7 @@ func TestKeepersLearnToWaitForASlowLeaderAndThenForget(t *testing.T) {
 }
 
 func TestDistantKeepersThatNeedEveryVoteSoonStopSplittingThem(t *testing.T) {
+	testmode.Full(t)
 	const mostTerms = 5
 	for seed := range uint64(150) {
 		c := newCluster(t, 5, seed)

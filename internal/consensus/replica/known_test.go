@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // Keepers 4 and 5 get just the messages that they would if 2 and 3 were down, and must then serve.
@@ -36,6 +37,7 @@ func TestKnownIssueAKeeperThatLiesAboutItsLogUndoesACommit(t *testing.T) {
 }
 
 func TestKnownIssueMissedWrongClocksStopABareMajority(t *testing.T) {
+	testmode.Full(t)
 	c := missedWrongClocks(t)
 	knownbug.Want(t, len(c.applied(4)) > 0, "three sound keepers of five have committed nothing in 20 s")
 }

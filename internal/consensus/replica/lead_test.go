@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // leading returns keepers of which a majority had clocks that were ahead, and have just been put right.
@@ -61,6 +63,7 @@ func TestRecordTimeKeepsItsPaceThroughARestartANewLeaderAndAnOutage(t *testing.T
 }
 
 func TestRecordTimeComesBackToTheClocks(t *testing.T) {
+	testmode.Full(t)
 	const ahead = 12 * time.Second
 	c := leading(t, 3, ahead)
 	for range catchUpDivisor {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // missedChange is a change of keepers that keeper 3 misses. Keeper 1 leads.
@@ -64,6 +65,7 @@ func (m missedChange) survivorsElect(c *cluster, restarts bool) bool {
 }
 
 func TestAKeeperThatIsCatchingUpOnAChangeOutlivesItsLeader(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, m := range map[string]missedChange{
 		"a replacement among three": replacementAmongThree,

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // insist has keepers propose an item each, and again every second until it is applied, as their cores do.
@@ -75,6 +77,7 @@ func TestOneFaultyLeadersOnlyVictimSendsItsHostsElsewhere(t *testing.T) {
 
 // One host's post comes through one follower at a time, and each has given it up before the next tries.
 func TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed(t *testing.T) {
+	testmode.Full(t)
 	for between, isDeposed := range map[time.Duration]bool{time.Minute: true, 11 * time.Minute: false} {
 		c := naming(t, 3)
 		c.divert = censor(2, 3)
@@ -101,6 +104,7 @@ func (c *cluster) forbidRelief() {
 }
 
 func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
+	testmode.Full(t)
 	c := naming(t, 5)
 	c.divert = c.feignSlowness
 	c.forbidRelief()
@@ -110,6 +114,7 @@ func TestOneFaultyLeaderThatFeignsASlowLinkIsDeposedInTheEnd(t *testing.T) {
 }
 
 func TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed(t *testing.T) {
+	testmode.Full(t)
 	for limit, itemOf := range map[time.Duration]func(string) string{10 * time.Second: small, 3 * time.Minute: large} {
 		c := naming(t, 5)
 		c.divert = func(m Message) bool {
@@ -136,6 +141,7 @@ func TestOneFaultyLeaderThatFeignsASlowLinkAndPassesSomeProposalsIsDeposed(t *te
 }
 
 func TestOneFaultyLeaderThatFeignsASlowLinkAndCommitsEverythingLateIsDeposed(t *testing.T) {
+	testmode.Full(t)
 	for name, releaseMs := range map[string]func(nowMs int64) int64{
 		"each after 20 s":   func(nowMs int64) int64 { return nowMs + 20_000 },
 		"all once a minute": func(nowMs int64) int64 { return nowMs - nowMs%60_000 + 60_000 },
@@ -198,6 +204,7 @@ func TestOneFaultyFollowersComplaintDeposesNobody(t *testing.T) {
 }
 
 func TestNoFollowerComplainsOfALeaderThatIsOnlySlow(t *testing.T) {
+	testmode.Full(t)
 	narrow := func(c *cluster, isNarrow func(Message) bool) {
 		const bytesAMs = 1000
 		freeMs := map[[2]uint64]int64{}

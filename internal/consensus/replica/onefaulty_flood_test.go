@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // leftBytes is what these tests leave of each ration, so that they need few entries.
@@ -56,6 +58,7 @@ func TestOneFaultyFollowerFillsNoDisk(t *testing.T) {
 }
 
 func TestOneFaultyLeaderFillsNoDiskAndIsDeposed(t *testing.T) {
+	testmode.Full(t)
 	for _, commits := range []bool{true, false} {
 		c := naming(t, 5)
 		c.nearlyUseUpRations(c.ids...)
@@ -85,6 +88,7 @@ func TestUsefulEntriesUseUpNoRation(t *testing.T) {
 
 // The backlog is of no use, so it refills no ration.
 func TestABacklogUsesUpNoRation(t *testing.T) {
+	testmode.Full(t)
 	for name, fault := range map[string]func(*cluster){
 		"all are up":               func(*cluster) {},
 		"its holders are down":     func(c *cluster) { c.stop(2, 3) },

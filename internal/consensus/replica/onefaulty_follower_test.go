@@ -8,9 +8,12 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestOneFaultyFollowerCausesNoEndlessElections(t *testing.T) {
+	testmode.Full(t)
 	for kind, mostElections := range map[pb.MessageType]int{
 		pb.MsgVote: 0, pb.MsgTimeoutNow: 0, pb.MsgVoteResp: 0, pb.MsgPreVoteResp: 0, pb.MsgHeartbeatResp: 0, pb.MsgReadIndexResp: 0,
 		pb.MsgAppResp: 4 * unseatBurst, // each of the others may lead, and allows it so many

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // sendAppend has keeper 1, as a faulty leader, sign and send an append of one proposal, after an entry of its own log.
@@ -76,6 +78,7 @@ func TestOneFaultyLeaderCannotStampFromBeforeItsElection(t *testing.T) {
 }
 
 func TestOneFaultyLeaderThatStampsAheadIsDeposedAndStaysOut(t *testing.T) {
+	testmode.Full(t)
 	for _, count := range []int{3, 5} {
 		c := naming(t, count)
 		faulty := c.keepers[1]

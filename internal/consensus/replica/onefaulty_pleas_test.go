@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 const spareOfASafePost = 1500 * time.Millisecond
@@ -31,6 +33,7 @@ func TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers(t *testing.T) {
 }
 
 func TestOneFaultyLeaderThatLeavesOutOnePostIsWaitedOutByAllFollowers(t *testing.T) {
+	testmode.Full(t)
 	for _, itemOf := range []func(string) string{small, large} {
 		// The post comes at each point between two probes.
 		for wait := time.Duration(0); wait < time.Second; wait += 2 * TickInterval {
@@ -75,6 +78,7 @@ func (c *cluster) pleadFalsely(from uint64, item string, to ...uint64) {
 }
 
 func TestOneFaultyFollowersPleasHoldNoHeartbeatAndFillNoLog(t *testing.T) {
+	testmode.Full(t)
 	c := naming(t, 5)
 	for i := range 100 {
 		c.pleadFalsely(5, large(fmt.Sprint("junk ", i)), 2, 3, 4)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // Each test has one faulty node among five, in virtual time. It fails if that does harm.
@@ -34,6 +36,7 @@ func TestOneFaultyFollowersCopiesForkNoLog(t *testing.T) {
 }
 
 func TestOneFaultyFollowerCannotLeadUnelected(t *testing.T) {
+	testmode.Full(t)
 	withControl(t, func(t *testing.T, c *cluster, control bool) {
 		faulty, term := c.keepers[5], c.keepers[1].hard.GetTerm()+1
 		for range 600 {

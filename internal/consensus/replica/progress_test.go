@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 const (
@@ -56,6 +58,7 @@ func (c *cluster) load(d time.Duration, starved ...uint64) (first map[uint64]tim
 }
 
 func TestAKeeperThatGetsNothingDoneLagsAndGivesUpTheLead(t *testing.T) {
+	testmode.Full(t)
 	for _, fault := range []struct {
 		name, reason string
 		strike       func(k *member)
@@ -136,6 +139,7 @@ func takes(d time.Duration) func(Entry) int64 {
 }
 
 func TestALongApplyOnEveryKeeperTakesNoMajorityOut(t *testing.T) {
+	testmode.Full(t)
 	for _, test := range []struct {
 		name       string
 		seconds    [5]time.Duration
@@ -162,6 +166,7 @@ func TestALongApplyOnEveryKeeperTakesNoMajorityOut(t *testing.T) {
 }
 
 func TestNoKeeperLagsWhenAllAreStarvedOrOnePausesOnce(t *testing.T) {
+	testmode.Full(t)
 	c := running(t, 5)
 	c.keepers[2].paused = true
 	c.load(20 * time.Second)

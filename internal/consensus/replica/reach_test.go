@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // packetBytes is the most that a link with a wrong MTU lets through.
@@ -48,6 +50,7 @@ func (c *cluster) slowDown(toMs int64, matches func(Message) bool) {
 }
 
 func TestAKeeperWithABadLinkSaysSoAndTheOthersCarryOn(t *testing.T) {
+	testmode.Full(t)
 	from := func(id uint64) func(Message) bool { return func(m Message) bool { return m.From == id } }
 	to := func(id uint64) func(Message) bool { return func(m Message) bool { return m.To == id } }
 	for name, strike := range map[string]func(*cluster, uint64){
@@ -168,6 +171,7 @@ func TestALeaderWaitsForTheSnapshotThatItsQuorumNeeds(t *testing.T) {
 }
 
 func TestLeadersStopResigningWhenEveryCommitIsSlow(t *testing.T) {
+	testmode.Full(t)
 	c := running(t, 3)
 	c.divert = c.delay(7000, func(m Message) bool { return m.raft.GetType() == pb.MsgAppResp })
 	statusAfter := func(d time.Duration) Status {
@@ -194,6 +198,7 @@ func TestFollowersAreNotReadyUnderALeaderThatCommitsNothing(t *testing.T) {
 }
 
 func TestAFollowersSlowCopiesDoNotHoldUpTheLog(t *testing.T) {
+	testmode.Full(t)
 	c := naming(t, 5)
 	var longestMs int64
 	for delayMs := int64(0); delayMs <= 1500; delayMs += 50 {
@@ -209,6 +214,7 @@ func TestAFollowersSlowCopiesDoNotHoldUpTheLog(t *testing.T) {
 }
 
 func TestLastingSlowPathsBetweenFollowersDoNotHoldUpTheLog(t *testing.T) {
+	testmode.Full(t)
 	const lengthMs, gap = 35_000, 500 * time.Millisecond
 	c := naming(t, 5)
 	c.slowDown(1500, func(m Message) bool { return m.From == 2 && m.To != 1 || m.To == 2 && m.From != 1 })

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // feignSlowness has keeper 1 drop all proposals, and pretend that probes take long.
@@ -42,6 +44,7 @@ func TestTwoBadLinksDeposeNoLeader(t *testing.T) {
 }
 
 func TestLeadersThatAreAllSlowAreRelievedEverMoreRarely(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := running(t, 3)
 	c.divert = c.delay(7000, func(m Message) bool { return isProposed(m) || m.kind == kindProbe })

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // throttle lets a keeper's bulk lanes to another carry so many bytes a second, in order, and counts the snapshots among them.
@@ -71,6 +73,7 @@ func TestASnapshotThatIsLostIsSentAgain(t *testing.T) {
 }
 
 func TestKeepersWithVerySlowDisksElectOnceAndKeepTheirLeader(t *testing.T) {
+	testmode.Full(t)
 	slowed := map[string]func(c *cluster) []uint64{
 		"the leader dies":          func(c *cluster) []uint64 { c.stop(1); return c.ids },
 		"all restart":              func(c *cluster) []uint64 { c.start(c.ids...); return c.ids },

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // stampGaps returns the times between the stamps in keeper 1's log, from an entry on.
@@ -29,6 +31,7 @@ func (c *cluster) stallProofs(stalled bool, ids ...uint64) {
 }
 
 func TestPostsDoNotHideAHangOfAllKeepers(t *testing.T) {
+	testmode.Full(t)
 	for _, hang := range []time.Duration{20 * time.Second, 90 * time.Second} {
 		for _, count := range []int{1, 3, 5} {
 			c := running(t, count)
@@ -47,6 +50,7 @@ func TestPostsDoNotHideAHangOfAllKeepers(t *testing.T) {
 }
 
 func TestBusyKeepersAndAStuckMinorityLeaveNoGap(t *testing.T) {
+	testmode.Full(t)
 	for name, strike := range map[string]func(*cluster){
 		"each entry takes all the time that there is": func(c *cluster) {
 			c.setApply(func(Entry) int64 { return loadStep.Milliseconds() }, c.ids...)

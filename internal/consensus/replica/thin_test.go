@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // thinLinks carry 800 kbit/s from each keeper. As under TCP, the lanes share that unevenly, and differently every few seconds.
@@ -85,6 +86,7 @@ func playThinLinks(t *testing.T, seed uint64) (elections uint64) {
 }
 
 func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for seed := range uint64(9) {
 		playThinLinks(t, seed)
@@ -92,6 +94,7 @@ func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
 }
 
 func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	elections := playThinLinks(t, 2)
 	knownbug.Want(t, elections == 0, "%d elections in a minute, with no fault", elections)
@@ -141,6 +144,7 @@ func TestALeaderStaysWhileItsSnapshotTravelsToANeededKeeper(t *testing.T) {
 }
 
 func TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	elections, committed := awaitSlowSnapshot(t, []uint64{4, 5}, []uint64{3})
 	knownbug.Want(t, elections == 0 && committed, "%d elections; committed: %t", elections, committed)

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
 
 // In the class "slow", every job lasts for ever.
 func TestAClassWhoseJobsHoldEveryWorkerDelaysNoOther(t *testing.T) {
+	testmode.Full(t)
 	const workers, inMain, inSlow = 8, 30, 10
 	for trial, mainWorkers := range map[bool]int{false: workers * inMain / (inMain + inSlow), true: workers} {
 		n := ledgertest.New(t, ledgertest.Config{Keepers: 1, Weights: make([]uint64, inMain+inSlow), Tune: func(p *pb.Params) { p.SmallBelow = 1 }})

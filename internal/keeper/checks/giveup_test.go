@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -87,6 +88,7 @@ func wrongOutput(_ context.Context, output *puzzle.Output) error {
 }
 
 func TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther(t *testing.T) {
+	testmode.Full(t)
 	// Of three hosts, the last does no work.
 	const honest, fake = 0, 2
 	for name, c := range map[string]struct {

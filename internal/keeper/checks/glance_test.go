@@ -5,11 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // The twin looks at every claim in every survey.
 func TestGlancesChangeNoJob(t *testing.T) {
+	testmode.Full(t)
 	const hosts, fakes, keepers = 60, 2, 3
 	play := func(t *testing.T, voters int, glances bool) []run {
 		w := newWorld(t, keepers, equalWeights(hosts), fakes)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -21,6 +22,7 @@ func (w *world) wantUnderATenthRun() {
 
 // All ballots are ready at once, and the log takes one a millisecond, which is half of the window in all.
 func TestBallotsThatQueueForTheKeepersAreNoSilence(t *testing.T) {
+	testmode.Full(t)
 	const hosts = 1000
 	n := ledgertest.New(t, ledgertest.Config{Weights: equalWeights(hosts), Tune: func(p *pb.Params) { p.ValidationMs = 2 * hosts }})
 	var claims []*pb.Command

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -18,6 +19,7 @@ import (
 const ms = time.Millisecond
 
 func TestInACalmEpochKeepersRunUnderATenthOfTheSamples(t *testing.T) {
+	testmode.Full(t)
 	const hosts = 300
 	for name, c := range map[string]struct {
 		silent   int
@@ -291,6 +293,7 @@ func shortOfTime(t *testing.T, silent int, answer bool) *world {
 }
 
 func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
+	testmode.Full(t)
 	helped, alone := shortOfTime(t, 25, true), shortOfTime(t, 25, false)
 	if helped.counts().GetCalled() == 0 || 4*helped.now > 3*alone.now {
 		t.Errorf("it took %v with %d calls, and %v if none was answered", helped.now, helped.counts().GetCalled(), alone.now)
@@ -298,6 +301,7 @@ func TestKeepersThatAreShortOfTimeCallSecondCommittees(t *testing.T) {
 }
 
 func TestWhileSecondCommitteesWorkKeepersRunWhatThoseCannotCover(t *testing.T) {
+	testmode.Full(t)
 	const hosts, silent, answersAt = 200, 60, 4 * time.Second
 	w := newWorld(t, 3, equalWeights(hosts), 0)
 	w.sampleTime = 4 * ms
@@ -313,6 +317,7 @@ func TestWhileSecondCommitteesWorkKeepersRunWhatThoseCannotCover(t *testing.T) {
 }
 
 func TestAFloodOfFalseClaimsDoesNotPassForSilence(t *testing.T) {
+	testmode.Full(t)
 	const hosts, fakes = 100, 300
 	for silent, wantCalls := range map[int]bool{25: true, 40: false} {
 		w := newWorld(t, 3, append(equalWeights(hosts), make([]uint64, fakes)...), fakes)

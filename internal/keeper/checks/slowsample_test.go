@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -30,6 +31,7 @@ func (e twoEngines) Compiled() bool            { return e.compiled }
 func (twoEngines) Effort() uint64              { return 1 }
 
 func TestOnlyAUnitThatIsSlowWhenCompiledIsGivenUp(t *testing.T) {
+	testmode.Full(t)
 	const over = puzzle.UnitLimit + time.Second
 	decided, givenUp := [...]pb.Outcome{upheld, rejected}, [...]pb.Outcome{abandoned, abandoned}
 	for name, c := range map[string]struct {

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -180,6 +181,7 @@ func TestExportHoldsTheWholeEpochInOrder(t *testing.T) {
 }
 
 func TestLogIsCompactedOnlyOnceTheArchiveIsDurable(t *testing.T) {
+	testmode.Full(t)
 	r := newRecord(t)
 	for changes, finished := 0, false; !finished; changes++ {
 		folder := memdisk.New()

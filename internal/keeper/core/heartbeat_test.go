@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -90,6 +91,7 @@ func TestALogThatStaysSlowCountsAsAnOutageOnlyAtFirst(t *testing.T) {
 }
 
 func TestALogThatIsSlowFromTheStartRestartsNoWork(t *testing.T) {
+	testmode.Full(t)
 	for window, delay := range map[time.Duration]time.Duration{2 * time.Second: 400 * time.Millisecond, 5 * time.Minute: 12 * time.Second} {
 		r := newSlowRig(window, delay)
 		r.wantSealLate(t, 0, delay)
@@ -158,6 +160,7 @@ func TestOverloadProlongsAnEpochOnlySoFar(t *testing.T) {
 }
 
 func TestAnIdleEpochHasFewEntries(t *testing.T) {
+	testmode.Full(t)
 	r := newRig(10 * time.Minute)
 	r.runUntil(pb.Phase_PHASE_CHALLENGE, time.Hour)
 	t.Logf("%d entries", len(r.log))

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -86,6 +87,7 @@ func recordBytes(s *Store, epoch uint64) (size int) {
 }
 
 func TestIdleAccountsAddNothingToAStoredEpoch(t *testing.T) {
+	testmode.Full(t)
 	const epochs, idle = 12, 5000
 	h := playHistory(t, idle, epochs)
 	s, _ := h.store(1)
@@ -98,6 +100,7 @@ func TestIdleAccountsAddNothingToAStoredEpoch(t *testing.T) {
 }
 
 func TestWholeCheckpointsBoundAReadAndRecordsOfTwoKeepersMix(t *testing.T) {
+	testmode.Full(t)
 	const epochs, idle = 12, 300
 	h := playHistory(t, idle, epochs)
 	ours, _ := h.store(1)

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -114,6 +115,7 @@ func (h history) underRules3() history {
 }
 
 func TestEpochsAreTracedToTheLogOnceAndNotAfterEachStart(t *testing.T) {
+	testmode.Full(t)
 	const epochs = 3 * saveEvery
 	h, data := playHistory(t, 0, epochs).underRules3(), memdisk.New()
 	_, files := h.store(1)
@@ -166,6 +168,7 @@ func TestEpochsAreTracedToTheLogOnceAndNotAfterEachStart(t *testing.T) {
 }
 
 func TestALookUpLeavesALongWalkToTheBackground(t *testing.T) {
+	testmode.Full(t)
 	h := playHistory(t, 0, longestWalk+3)
 	_, files := h.store(1)
 	r := h.startRun(files, memdisk.New())

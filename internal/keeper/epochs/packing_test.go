@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/basis"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -158,6 +159,7 @@ func TestStoredFilesUnpackAsWhenTheyWereWritten(t *testing.T) {
 }
 
 func TestEveryDamagedByteOfAPackedFileIsFound(t *testing.T) {
+	testmode.Full(t)
 	const stride = 13
 	for _, f := range keptParts {
 		sound := get(disk.ReadFile(get(disk.OS("testdata")), f.Name()))

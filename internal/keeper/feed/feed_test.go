@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -118,6 +119,7 @@ func playBusyEpoch(r record, random *rand.Rand) {
 }
 
 func TestItemsKeepTheirPlacesOnceTheirEpochIsStoredAndAddUpToTheBooks(t *testing.T) {
+	testmode.Full(t)
 	r := newRecord(t, 5)
 	live, random := r.newReader(), rand.New(rand.NewPCG(1, 2))
 	live.record = unarchived{r}
@@ -198,6 +200,7 @@ func TestASettledEpochThatDiffersFromWhatWasServedIsRefused(t *testing.T) {
 }
 
 func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
+	testmode.Full(t)
 	r := newRecord(t, 1)
 	for range proof.MaxFeedEpochs + 2 {
 		r.Settle()

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/bounded"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -69,6 +70,7 @@ func takeRecord(t *testing.T, memory uint64, snapshot *pb.Checkpoint, row []byte
 }
 
 func TestNoRowOfADonorsPassesTheLeastMemory(t *testing.T) {
+	testmode.Full(t)
 	for name, row := range map[string][]byte{
 		"large when unpacked": endingWith(64<<20, leastMemory),
 		"large when decoded":  endingWith(16<<20, leastMemory/4),

@@ -29,6 +29,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -149,6 +150,7 @@ func (n *inBuckets) refillAndFoundAgain() {
 }
 
 func TestANetworkInBuckets(t *testing.T) {
+	testmode.Full(t)
 	store := new(buckettest.Server)
 	server := httptest.NewServer(store)
 	t.Cleanup(server.Close)
@@ -190,11 +192,13 @@ func TestANetworkInBuckets(t *testing.T) {
 }
 
 func TestSlipsAreToldFromPlainDebitsWithoutTheBucket(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	tellSlipsWithoutTheBucket(t, nil)
 }
 
 func TestSlipsAreToldWithoutTheBucketUnderRules5(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	if c := tellSlipsWithoutTheBucket(t, keepertest.BooksOfRules(t, protocol.Version5)); protocol.RulesOf(c.Epoch()) != protocol.Version5 {
 		t.Error("the network has left rules 5")

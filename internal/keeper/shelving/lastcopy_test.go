@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -21,6 +22,7 @@ func (a *archives) emptied() *shelver {
 }
 
 func TestKnownIssueALostRecordBlocksLaterIndexes(t *testing.T) {
+	testmode.Full(t)
 	record, index := archive.File{Epoch: 3, Part: archive.Record}, archive.File{Epoch: 4, Part: archive.Index}
 	withHistory(t, 10, 300, func(t *testing.T, a *archives) {
 		a.startWithout(2, a.sound, record, index)
@@ -57,6 +59,7 @@ func TestKnownIssueADamagedLastCopyOfARecordBlocksARefill(t *testing.T) {
 }
 
 func TestKnownIssueARefillOnOneKeepersWordNeedsRoomForAllEpochs(t *testing.T) {
+	testmode.Full(t)
 	const count, room = 40, 30
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
 		refill := func() int {

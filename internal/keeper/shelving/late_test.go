@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -61,6 +62,7 @@ func (a *archives) failingLate(room int, fault buckettest.Fault) *shelver {
 }
 
 func TestAStoreThatHangsLateInARefillIsWaitedForOnce(t *testing.T) {
+	testmode.Full(t)
 	const count = 20
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
 		k, start := a.failingLate(0, buckettest.Hung), time.Now()
@@ -76,6 +78,7 @@ func TestAStoreThatHangsLateInARefillIsWaitedForOnce(t *testing.T) {
 }
 
 func TestAStoreThatFailsLateInARefillFillsNoDisk(t *testing.T) {
+	testmode.Full(t)
 	const count, room = 40, 25
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
 		for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.Hung, buckettest.Slow} {
@@ -94,6 +97,7 @@ func TestAStoreThatFailsLateInARefillFillsNoDisk(t *testing.T) {
 }
 
 func TestAStoreOnWhichAMoveHasStalledIsNotWaitedForAsADonor(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		k.end = &pb.Checkpoint{Epoch: 1}

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,6 +34,7 @@ func (a *archives) startWithout(id uint64, from *memdisk.Disk, files ...archive.
 }
 
 func TestTheIndexOfALostRecordIsRepairedAndReachesTheBucket(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.startWithout(1, a.sound, secondRecord, secondIndex)
 		a.startWithout(2, a.sound, secondRecord)
@@ -50,6 +52,7 @@ func TestTheIndexOfALostRecordIsRepairedAndReachesTheBucket(t *testing.T) {
 }
 
 func TestAnIndexOnOneWordIsNeitherTakenNorCalledLost(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		k := a.startWithout(1, a.sound, secondRecord, secondIndex)
 		a.startWithout(2, a.sound, secondRecord, secondIndex)
@@ -69,6 +72,7 @@ func TestAnIndexOnOneWordIsNeitherTakenNorCalledLost(t *testing.T) {
 }
 
 func TestAnIndexThatAllHaveLostIsRebuilt(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, settled, 300, func(t *testing.T, a *archives) {
 		thirdIndex := archive.File{Epoch: 3, Part: archive.Index}
 		a.runAWhile(a.keepers[:]...)

@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -30,6 +31,7 @@ func (a *archives) forged() *memdisk.Disk {
 }
 
 func TestNoEpochLeavesTheDiskWhileTheStoreFails(t *testing.T) {
+	testmode.Full(t)
 	for _, fault := range buckettest.Faults {
 		withArchives(t, func(t *testing.T, a *archives) {
 			k := a.keepers[0]
@@ -55,6 +57,7 @@ func TestNoEpochLeavesTheDiskWhileTheStoreFails(t *testing.T) {
 }
 
 func TestAStoreThatFailsLaterIsReportedAndNothingIsLost(t *testing.T) {
+	testmode.Full(t)
 	for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.Hung, buckettest.Wrong} {
 		withArchives(t, func(t *testing.T, a *archives) {
 			a.runAWhile(a.keepers[:]...)
@@ -91,6 +94,7 @@ func TestABucketThatIsEmptiedIsFilledAgainFromTheOthers(t *testing.T) {
 }
 
 func TestAForgedCopyIsNeitherServedNorDestroyed(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[:]...)
 		k, forged := a.restartFirst(), get(disk.ReadFile(a.forged(), secondIndex.Name()))
@@ -121,6 +125,7 @@ func TestADamagedFileIsRepairedBeforeItIsMoved(t *testing.T) {
 }
 
 func TestAKeeperRefillsFromItsBucketOnTheWordOfTwoOthers(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[:]...)
 		server := a.keepers[0].server
@@ -200,6 +205,7 @@ func TestAStoreThatCutsEveryReadShortHasLostNothing(t *testing.T) {
 }
 
 func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
+	testmode.Full(t)
 	for _, lost := range [][]archive.File{
 		{{Epoch: 1, Part: archive.Record}}, {{Epoch: 3, Part: archive.Index}}, append(archive.KeptFilesOf(2), archive.KeptFilesOf(3)...),
 	} {
@@ -236,6 +242,7 @@ func TestARefillGoesOnWithoutAnOldFileThatEveryStoreHasLost(t *testing.T) {
 }
 
 func TestAnEpochThatAllHaveLostIsNoLastingFailureOfTheBucket(t *testing.T) {
+	testmode.Full(t)
 	for idle, lost := range map[int][]archive.File{300: {{Epoch: 3, Part: archive.Record}}, 0: append(archive.KeptFilesOf(2), archive.KeptFilesOf(3)...)} {
 		withHistory(t, 10, idle, func(t *testing.T, a *archives) {
 			a.runAWhile(a.keepers[:]...)
@@ -273,6 +280,7 @@ func TestAnEpochThatAllHaveLostIsNoLastingFailureOfTheBucket(t *testing.T) {
 }
 
 func TestTheRecordBeforeALostEpochIsRepairedOnTwoKeepersWord(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[:]...)
 		a.loseEverywhere(archive.KeptFilesOf(3))
@@ -287,6 +295,7 @@ func TestTheRecordBeforeALostEpochIsRepairedOnTwoKeepersWord(t *testing.T) {
 }
 
 func TestKeptEpochsNeedNoBucketThoughManyAccountsAreIdle(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, settled, 1000, func(t *testing.T, a *archives) {
 		refilled := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		refilled.end = &pb.Checkpoint{Epoch: 1}
@@ -307,6 +316,7 @@ func TestKeptEpochsNeedNoBucketThoughManyAccountsAreIdle(t *testing.T) {
 }
 
 func TestRecordsLeaveTheDiskOnceNoKeptEpochNeedsThem(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 10, 300, func(t *testing.T, a *archives) {
 		k := a.keepers[0]
 		for _, kept := range []uint64{9, 2} {
@@ -336,6 +346,7 @@ func (a *archives) serveFirst(k *shelver) {
 }
 
 func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		a.serveFirst(k)
@@ -349,6 +360,7 @@ func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
 }
 
 func TestAllTriesOfARefillThatFitsWaitOnceForAHungBucket(t *testing.T) {
+	testmode.Full(t)
 	const stall = 5 * time.Second
 	for name, served := range map[string]bool{"an empty disk": false, "one that must move epochs": true} {
 		t.Run(name, func(t *testing.T) {
@@ -377,6 +389,7 @@ func TestAllTriesOfARefillThatFitsWaitOnceForAHungBucket(t *testing.T) {
 }
 
 func TestARefillThatIsGivenUpEndsAtOnceThoughItsBucketHangs(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
 		for _, claimTakes := range []time.Duration{0, time.Minute} {
 			k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
@@ -399,6 +412,7 @@ func TestARefillThatIsGivenUpEndsAtOnceThoughItsBucketHangs(t *testing.T) {
 }
 
 func TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		k.end = &pb.Checkpoint{Epoch: 1}
@@ -410,6 +424,7 @@ func TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk(t *testing.T) {
 }
 
 func TestARefillWithRoomEndsThoughItsBucketIsDown(t *testing.T) {
+	testmode.Full(t)
 	withHistory(t, 90, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
 		k.end = &pb.Checkpoint{Epoch: 1}
@@ -424,6 +439,7 @@ func TestARefillWithRoomEndsThoughItsBucketIsDown(t *testing.T) {
 }
 
 func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T) {
+	testmode.Full(t)
 	const count, room = 90, 75
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
 		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
@@ -445,6 +461,7 @@ func TestARefillNeitherFillsTheDiskWhileItsBucketFailsNorGivesItUp(t *testing.T)
 }
 
 func TestWhicheverCallToItsStoreFailsARefillEndsWhole(t *testing.T) {
+	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[0])
 		store := a.keepers[0].server

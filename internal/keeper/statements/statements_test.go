@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -140,6 +141,7 @@ func (h *history) readsForIdleAccount() int {
 }
 
 func TestPagesHoldTheLedgersLinesWhateverTheStateOfTheIndex(t *testing.T) {
+	testmode.Full(t)
 	h := playHistory(t)
 	for key, lines := range h.lines {
 		if held := get(protocol.AddUp(0, lines)); held != protocol.Total(h.net.Open().Standing(key[:]).GetAccount()) {
@@ -193,6 +195,7 @@ func largestOwner(tb testing.TB) (*history, Query) {
 }
 
 func TestAPageCountsAllTheLinesThatItRead(t *testing.T) {
+	testmode.Full(t)
 	h, query := largestOwner(t)
 	if page := get(h.List(query)); len(page.Lines) != 1 || page.LinesRead != readsAtOnce*protocol.MaxMachines {
 		t.Errorf("a page of %d lines counts %d as read", len(page.Lines), page.LinesRead)
@@ -219,6 +222,7 @@ func (h *history) copyLatestTransfers(t *testing.T) {
 }
 
 func TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged(t *testing.T) {
+	testmode.Full(t)
 	const paidIn = 2 * fanOut * fanOut
 	h := playHistory(t)
 	q := Query{Key: protocol.Key(h.seldom.Public()), First: paidIn, Last: paidIn, Size: 100, TransfersOnly: true}
@@ -236,6 +240,7 @@ func TestTheLatestTransfersAreReadFromCopiesUnlessThoseAreDamaged(t *testing.T) 
 }
 
 func TestALostEpochCostsTheIndexOnlyTheFilesThatNeedIt(t *testing.T) {
+	testmode.Full(t)
 	const lost = settledEpochs - fanOut
 	h := playHistory(t)
 	get(0, h.archive.Remove(archive.File{Epoch: lost, Part: archive.Index}))

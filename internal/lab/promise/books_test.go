@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/history"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestTheFeedAndTheBooksAreJudged(t *testing.T) {
+	testmode.Full(t)
 	credit := func(index uint32, total uint64) *pb.FeedItem {
 		line := &pb.Line{Epoch: 1, Index: index, Stamp: 10 * int64(index+1), Kind: pb.LineKind_LINE_KIND_CREDIT, Amount: 5, Total: total}
 		return &pb.FeedItem{Kind: &pb.FeedItem_Line{Line: line}}

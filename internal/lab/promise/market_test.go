@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/history/historytest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,6 +25,7 @@ func (p patient) readTills(source, counter uint64) {
 }
 
 func TestOrdersAndFundsAreJudged(t *testing.T) {
+	testmode.Full(t)
 	step := &pb.Order{Id: history.Till + "1"}
 	expectOf(t, newLoggedPatient, "orders", []ailment{
 		{"confirmed and lost", "listed 0 times", func(p patient) { p.give(step) }},
@@ -50,6 +52,7 @@ func TestOrdersAndFundsAreJudged(t *testing.T) {
 }
 
 func TestKeysOwnersAndModulesAreJudged(t *testing.T) {
+	testmode.Full(t)
 	replace := &pb.PostOrderRequest{OwnerOrder: &pb.OwnerOrder{Nonce: 1, Machine: historytest.Key(1), NewSigner: historytest.Key(2)}}
 	expectOf(t, newLoggedPatient, "keys", []ailment{
 		{"a thief's order", "should happen 0 times", func(p patient) { p.carryOut(&pb.Order{Id: history.Stolen + "1"}) }},

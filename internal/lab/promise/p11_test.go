@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/history/historytest"
 	"kestrelgrid.example/assay/internal/lab/promise"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -34,6 +35,7 @@ func (p patient) status(keeper int) *pb.GetStatusResponse {
 }
 
 func TestP11CatchesHarmByOneKeeper(t *testing.T) {
+	testmode.Full(t)
 	expectOf(t, withFaultyKeeper, "P11", []ailment{
 		{"an honest bond burns", "burnt", func(p patient) { p.hosts[2].Payout.Burnt = 1 }},
 		{"a fake passes", "the fake claim", func(p patient) { p.Roles[2].Behaviour = "fake" }},

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/history/historytest"
 	"kestrelgrid.example/assay/internal/lab/promise"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -143,6 +144,7 @@ func expectOf(t *testing.T, sound func(*testing.T) patient, name string, ailment
 }
 
 func TestP1CatchesDifferentCommittees(t *testing.T) {
+	testmode.Full(t)
 	expect(t, "P1", []ailment{
 		{"a keeper draws otherwise", "that the seal does not yield", func(p patient) { last(p.CommitteeReads).GetCommitteeRead().Members[0]++ }},
 		{"a host is told another seal", "was told seal", func(p patient) { p.Seats[3].GetSeated().SealId = []byte{1} }},
@@ -157,6 +159,7 @@ func TestP1CatchesDifferentCommittees(t *testing.T) {
 }
 
 func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
+	testmode.Full(t)
 	expect(t, "P2", []ailment{
 		{"one tick late", "after the deadline", func(p patient) { p.Ballots[0].Receipt.Stamp = p.summary.GetDeadline() + 1 }},
 		{"late but back-dated", "FLAW_LATE", func(p patient) { p.Ballots[0].Flaw = history.Flaw_FLAW_LATE }},
@@ -195,6 +198,7 @@ func TestP2CatchesVotesThatMustNotCount(t *testing.T) {
 }
 
 func TestP3CatchesUnearnedOutcomes(t *testing.T) {
+	testmode.Full(t)
 	expect(t, "P3", []ailment{
 		{"passed on 85", "needs over two thirds valid", func(p patient) { p.keepValid(85) }},
 		{"a tally too high", "the receipts give", func(p patient) { p.claim(2).Verdict.ValidSlots++ }},
@@ -243,6 +247,7 @@ func TestP4CatchesVerdictsThatDoNotStay(t *testing.T) {
 }
 
 func TestP5CatchesLostPosts(t *testing.T) {
+	testmode.Full(t)
 	expect(t, "P5", []ailment{
 		{"a vote", "is not on the record", func(p patient) { clear(p.claim(2).GetFirstVotes()) }},
 		{"a second-round vote", "round 2", func(p patient) { p.claim(historytest.Upheld).SecondVotes = nil }},
@@ -276,6 +281,7 @@ func TestP7CatchesDivergence(t *testing.T) {
 }
 
 func TestP8CatchesWrongOutcomes(t *testing.T) {
+	testmode.Full(t)
 	expect(t, "P8", []ailment{
 		{"a fake passes", "fake claim of host-2 has OUTCOME_PASSED", func(p patient) { p.Roles[2].Behaviour = "fake" }},
 		{"a tenth of padding is upheld", "has OUTCOME_UPHELD", func(p patient) {
@@ -363,6 +369,7 @@ func (p patient) account() *pb.Account {
 }
 
 func TestP10CatchesLostBonds(t *testing.T) {
+	testmode.Full(t)
 	ailments := []ailment{
 		{"an offence with nothing to burn", "OFFENCE_BAD_CLAIM", func(p patient) {
 			p.hosts[2].Payout.Offence = pb.Offence_OFFENCE_BAD_CLAIM
@@ -392,6 +399,7 @@ func TestP10CatchesLostBonds(t *testing.T) {
 }
 
 func TestTooLittleObservedDoesNotPass(t *testing.T) {
+	testmode.Full(t)
 	const want = "too little was observed"
 	everyEpoch := func(drop func(*history.Observed)) func(patient) {
 		return func(p patient) {

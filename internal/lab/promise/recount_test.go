@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/promise"
 	"kestrelgrid.example/assay/internal/lab/sim"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
 )
@@ -73,6 +74,7 @@ func (p patient) call(request, response proto.Message) *history.Event {
 }
 
 func TestAKeptHistoryOfTheSimulationIsJudgedAgainAndPasses(t *testing.T) {
+	testmode.Full(t)
 	for _, result := range promise.Check(newLoggedPatient(t).History) {
 		if result.Violations > 0 || result.Checked == 0 {
 			t.Errorf("%s checked %d and found %q", result.Promise, result.Checked, result.Details)
@@ -81,6 +83,7 @@ func TestAKeptHistoryOfTheSimulationIsJudgedAgainAndPasses(t *testing.T) {
 }
 
 func TestTheLogIsCountedAgain(t *testing.T) {
+	testmode.Full(t)
 	expectOf(t, newLoggedPatient, "P1", []ailment{
 		{"a seat that is not the checkpoint's", "in the checkpoints", func(p patient) { p.Log().Before.Accounts[0].Weight++ }},
 		{"a next weight that is not stored", "in the checkpoints", func(p patient) { p.Log().After.Accounts[0].Weight++ }},
@@ -126,6 +129,7 @@ func TestTheLogIsCountedAgain(t *testing.T) {
 }
 
 func TestWholeCallsAreJudged(t *testing.T) {
+	testmode.Full(t)
 	readEpoch := func(p patient, phase pb.Phase) {
 		p.call(new(pb.GetEpochRequest), &pb.GetEpochResponse{Epoch: &pb.Epoch{Number: p.Number, Phase: phase}})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // bugs are planted in the real code, one at a time. The simulation must catch each.
@@ -72,6 +73,7 @@ func inNextRelease(bug bt.Mutation) []bt.Mutation {
 }
 
 func TestEveryBugFitsTheCode(t *testing.T) {
+	testmode.Full(t)
 	for name, bug := range bugs {
 		if _, err := bt.Overlay(t.TempDir(), bug...); err != nil {
 			t.Errorf("%s: %v", name, err)

@@ -3,10 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // A storm seldom flips a bit in the very copy of a large proposal that a follower uses.
 func TestBurstsFromBadMemory(t *testing.T) {
+	testmode.Full(t)
 	const seeds = 8
 	plan := func(w *world) {
 		flip := w.flipFault(1)

@@ -3,10 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // The schedule's own checks see to it that every prompt host is paid for all its slots.
 func TestAnEpochOfTheDefaultLengthSettlesInTimeOnBadDisks(t *testing.T) {
+	testmode.Full(t)
 	const (
 		window = 10 * time.Minute
 		// usual is when an epoch settles in which all vote.

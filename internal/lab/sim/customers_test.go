@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/customers"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -34,6 +35,7 @@ func (w *world) serveCustomers() {
 }
 
 func TestCustomersServeThemselvesBesideFaults(t *testing.T) {
+	testmode.Full(t)
 	const seeds = 30
 	total := tally{counts: map[string]int{}}
 	t.Cleanup(func() {

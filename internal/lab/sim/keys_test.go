@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/promise"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -112,11 +113,13 @@ func (a *auditor) logs() (logs []*history.Log) {
 }
 
 func TestKeysKeepToTheirGrantsBesideFaults(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	playKeys(t, (*world).planStorm, 0, *keySchedules)
 }
 
 func TestKeysKeepToTheirGrantsBesideALoneGrayFault(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	playKeys(t, (*world).planGrayFault, *keySchedules, *keySchedules*2/3)
 }

@@ -6,9 +6,11 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-var markets = flag.Uint64("markets", 20, "how many schedules TestMarkets runs")
+var markets = flag.Uint64("markets", testmode.Pick[uint64](1, 20), "how many schedules TestMarkets runs")
 
 func TestMarkets(t *testing.T) {
 	if *replay >= 0 {

@@ -14,11 +14,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 var (
-	schedules = flag.Uint64("schedules", 180, "how many schedules TestSchedules runs")
+	schedules = flag.Uint64("schedules", testmode.Pick[uint64](3, 180), "how many schedules TestSchedules runs")
 	firstSeed = flag.Uint64("first", 0, "the seed of the first schedule")
 	stopAfter = flag.Int("violations", 10, "stop after this many schedules have failed")
 	replay    = flag.Int64("replay", -1, "trace this seed's schedule, and run no other")
@@ -61,6 +62,7 @@ func keep(result Result) string {
 
 // Only one in a hundred of the usual schedules has a second committee, and one in eight of these.
 func TestSlowKeepersCallSecondCommitteesBesideFaults(t *testing.T) {
+	testmode.Full(t)
 	const seeds, jobTime = 48, 1500 * time.Millisecond
 	called := 0
 	for seed := range uint64(seeds) {
@@ -94,6 +96,7 @@ func TestTwoAndSixKeepersBearStorms(t *testing.T) {
 
 // No keeper rules before the second deadline, when the votes are over and the claims still open.
 func TestAnEpochWaitsForKeepersThatRuleLate(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		result, err := run(seed, nil, phase, func(w *world) {
@@ -109,6 +112,7 @@ func TestAnEpochWaitsForKeepersThatRuleLate(t *testing.T) {
 
 // Each stall would earn more grace than the rest after it uses up, so only the bound on grace lets the epoch end.
 func TestAnEpochSettlesThroughLongStalls(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		result, err := run(seed, nil, phase, func(w *world) {
@@ -181,6 +185,7 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	testmode.Full(t)
 	for seed := range uint64(10) {
 		var first, second bytes.Buffer
 		a, _ := Run(seed, &first)

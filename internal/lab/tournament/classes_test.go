@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestNoUseOfClassesBeatsStayingInOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	epochs := sized(10, 40)
 	main, other, both := []string{protocol.MainClass}, []string{tournament.OtherClass}, []string{protocol.MainClass, tournament.OtherClass}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -40,6 +41,7 @@ func periodMs(work time.Duration) int64 {
 }
 
 func TestWithTheAdvisedSettingsNoCartelMakesAnEpochLateOrGains(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	var all []tournament.Strategy
 	for _, s := range tournament.Strategies() {
@@ -74,6 +76,7 @@ func TestWithTheAdvisedSettingsNoCartelMakesAnEpochLateOrGains(t *testing.T) {
 
 // These are a hundredth of the hosts, with keepers that are as much slower.
 func TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	defaults := protocol.DefaultParams()
 	setting := tournament.Setting{Hosts: productionHosts / 100, Share: half, Epochs: 1}
@@ -90,6 +93,7 @@ func TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody(t *testing.T) 
 
 // This is why the advice names the keepers' cores.
 func TestWithSmallerKeepersDustMakesAnEpochLateButCostsNoHostItsPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const work = 10 * time.Minute
 	setting := advised(work, sized(80, 400))
@@ -103,6 +107,7 @@ func TestWithSmallerKeepersDustMakesAnEpochLateButCostsNoHostItsPay(t *testing.T
 }
 
 func TestDustDisplacesNoOneCoreNewcomer(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	setting := advised(10*time.Minute, 80)
 	// Machines change their owners, and so their keys.

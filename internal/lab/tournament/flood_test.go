@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -13,6 +14,7 @@ import (
 var mostAfterOneFlood = map[float64]float64{0.01: 0.02, half: 0.56}
 
 func TestNoSingleFloodLiftsHalfAbove56PercentOrOnePercentAboveTwo(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	type moment struct {
 		name   string
@@ -55,6 +57,7 @@ func TestNoSingleFloodLiftsHalfAbove56PercentOrOnePercentAboveTwo(t *testing.T) 
 }
 
 func TestOutagesAddNothingToAFloodInEpoch1(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	tried := []int{1, 4, 29}
 	rows := table(t, "| outages | peak weight % from 1% | from 49.9% |", len(tried))
@@ -76,6 +79,7 @@ func TestOutagesAddNothingToAFloodInEpoch1(t *testing.T) {
 
 // Under rules 2, changes of key kept the weights in unknown units, and a flood in epoch 41 then took 80%.
 func TestChangingKeysDoesNotKeepTheWeightsInUnknownUnits(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const floodIn = 41
 	for _, from := range []tournament.Step{tournament.Claiming, tournament.Raising} {
@@ -107,6 +111,7 @@ func alerts(epochs []tournament.Settlement) (unbacked, paceFell uint64) {
 }
 
 func TestACalmNetworkRaisesNoAlert(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, scale := range []float64{0.001, 1, 1000} {
 		setting := tournament.Setting{Hosts: 40, Share: half, Epochs: sized(12, 100), GenesisScale: scale}
@@ -119,6 +124,7 @@ func TestACalmNetworkRaisesNoAlert(t *testing.T) {
 
 // Under rules 2 a flood that grew by a tenth an epoch took the whole table in seven epochs, with no alert.
 func TestACreepingFloodMovesAFifthOfTheWayAlertsAndHeals(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const first, healing = 2, 25
 	growths := sized([]float64{0.19, 0.05}, []float64{0.19, 0.05, 0.0125})
@@ -151,6 +157,7 @@ func TestACreepingFloodMovesAFifthOfTheWayAlertsAndHeals(t *testing.T) {
 
 // After a long flood its victims are newcomers. Under rules 2, unopened fakes then kept them out for a small fee.
 func TestLockingOutAFloodsVictimsCostsMoreThanTheCartelEarnsAndTheyComeBack(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const floodEnds, fakesEnd, healing = 1 + protocol.RecentEpochs, 8, 20
 	// The fakes outbid only the slowest machines, which is the cheapest crowding that keeps anyone out.

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 var (
@@ -48,6 +49,7 @@ func payAndUptime(t *testing.T, s tournament.Strategy, honestPlay *baselines) (p
 }
 
 func TestAMachineThatIsUpATenthOfTheTimeEarnsUnderAQuarter(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	all := []tournament.Strategy{
 		{Name: "round the time when the epoch is due", Up: whenDue},
@@ -76,6 +78,7 @@ func TestAMachineThatIsUpATenthOfTheTimeEarnsUnderAQuarter(t *testing.T) {
 
 // These are the figures of docs/market.md, and the control of the test above.
 func TestWhatSurpriseCannotStop(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	honestPlay := &baselines{setting: longMatch()}
 	for _, c := range []struct {
@@ -97,6 +100,7 @@ func TestWhatSurpriseCannotStop(t *testing.T) {
 }
 
 func TestUnderAPoolNeitherRestingRivalsNorASurgePays(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	setting, pool := small(0.33), tournament.Events{Pool: true}
 	setting.Steady = true
@@ -116,6 +120,7 @@ func TestUnderAPoolNeitherRestingRivalsNorASurgePays(t *testing.T) {
 
 // A flood can keep the rate from falling further, by keeping out a record. It can never raise it.
 func TestKeepingOthersOutOfAPoolRaisesNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	pool := tournament.Events{Pool: true}
 	for _, steady := range []bool{true, false} {
@@ -138,6 +143,7 @@ func TestKeepingOthersOutOfAPoolRaisesNoPay(t *testing.T) {
 }
 
 func TestKnownIssueAFloodKeepsAPoolsRateUp(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	pool := tournament.Events{Pool: true}
 	honest, best := tournament.Play(t, tournament.Strategy{Events: pool}, small(half)), 0.0

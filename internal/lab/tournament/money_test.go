@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -15,6 +16,7 @@ import (
 
 // Under rules 2, one outage an epoch paid everybody 1.25 times as much an hour.
 func TestOutagesPayNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	// Hosts stop a second before the seal, which is a smaller part of a longer work phase.
 	const mostPercent = 100.2
@@ -84,6 +86,7 @@ func (m market) funds(h *ledgertest.Host) uint64 {
 
 // Under rules 2, pay that was still owed vanished with an absence, or with a goodbye at the wrong time.
 func TestNothingIsOwedLater(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const later = 24
 	for _, leaves := range []bool{false, true} {

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestPaddedClaimsAreAcceptedAtTheStatedOdds(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const epochsAWorker = 25
 	type trial struct {
@@ -52,6 +54,7 @@ func TestPaddedClaimsAreAcceptedAtTheStatedOdds(t *testing.T) {
 }
 
 func TestOneFaultyKeeperPassesPaddingAtTheStatedOdds(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const claims, keepers, padding = 1500, 5, 2
 	a := tournament.Adversary{Share: half, PadPercent: padding, Liar: true}
@@ -61,6 +64,7 @@ func TestOneFaultyKeeperPassesPaddingAtTheStatedOdds(t *testing.T) {
 }
 
 func TestHonestVotesHelpNoPaddedClaim(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const claims = 1000
 	for _, second := range []bool{false, true} {
@@ -175,6 +179,7 @@ func TestACapturedCommitteePassesAFakeIfKeepersSkipTheirSamples(t *testing.T) {
 }
 
 func TestCapturedCommitteesFailNoHonestClaim(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	forEachCapture(t, func(t *testing.T, slots int, second bool) {
 		for name, outputs := range map[string]*vote.Outputs{"the zero tag": nil, "wrong tags": {1}} {

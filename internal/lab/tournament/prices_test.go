@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -18,6 +19,7 @@ const (
 func seconds(ms int64) int64 { return (ms + 999) / 1000 }
 
 func TestNoStrategyPushesSettlementPastThePeriodAt4000Hosts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	all := sized([]tournament.Strategy{strategy(t, lateDust)}, tournament.Strategies())
 	rows := table(t, "| strategy | claims | keepers' samples an epoch | longest epoch, s |", len(all))
@@ -41,6 +43,7 @@ func TestNoStrategyPushesSettlementPastThePeriodAt4000Hosts(t *testing.T) {
 
 // These strategies are made worse than honest play, or than doing nothing, only by a fee or a bond.
 func TestWhatEachFeeAndBondDeters(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	names := []string{
 		"dust", "huge fakes in every place, unopened", "fakes, opened and backed", "padding 1%",

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // allMoves returns each thing that a cartel with two sets of keys can do
@@ -59,6 +60,7 @@ func describe(moves []tournament.Move) string {
 // The listed strategies are the ones that somebody thought of. This tries every short cycle
 // of keys and goodbyes, with and without a change of puzzle. Keys vote only when they have pay to lose.
 func TestEveryCycleOfKeysAndGoodbyesEarnsLessThanHonestPlay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	setting := tournament.Setting{Hosts: 4, Share: half, Epochs: sized(8, 16), Steady: true}
 	moves := allMoves()

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/odds"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -65,6 +66,7 @@ func (q *quiet) playEpoch() ledger.Record {
 }
 
 func TestAt30PercentSilentKeepersRunWhatTheOddsSay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const silent, tolerance = 0.3, 0.1
 	hosts := sized(2000, 20_000)
@@ -86,6 +88,7 @@ func TestAt30PercentSilentKeepersRunWhatTheOddsSay(t *testing.T) {
 }
 
 func TestAnEpochSettlesOnTimeHoweverManyAreSilent(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, silent := range []float64{0.3, 0.4, 0.6, 1} {
 		if counts := newQuiet(t, 200, silent, true).playEpoch().Summary().GetCounts(); counts.GetUndecided() == 0 {
@@ -119,6 +122,7 @@ func TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores(t *testing.T) {
 
 // It is not parallel, because it measures the whole heap.
 func TestMemoryAndOpenClaimsStayFlatOver200SilentEpochs(t *testing.T) {
+	testmode.Full(t)
 	q := newQuiet(t, 20, 0.3, true)
 	heapAfter := func(epochs int) int64 {
 		for range epochs {

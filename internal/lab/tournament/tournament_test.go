@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -78,6 +79,7 @@ func (b *baselines) under(t *testing.T, events tournament.Events) tournament.Res
 }
 
 func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const header = "| strategy | earns % | others earn % | peak weight % | slots voted % | padded paid | expected | " +
 		"displaced | keepers' samples an epoch |"
@@ -137,6 +139,7 @@ func checkGain(t *testing.T, s tournament.Strategy, r, honest tournament.Result)
 const doublingByABug = "padding 100%, by a bug in every engine"
 
 func TestKnownIssueASharedEngineBugPassesPadding(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := strategy(t, doublingByABug)
 	r, honest := tournament.Play(t, s, small(half)), tournament.Play(t, tournament.Strategy{Events: s.Events}, small(half))
@@ -211,6 +214,7 @@ func checkBait(t *testing.T, r, honest tournament.Result) {
 
 // These lie between the listed strategies, and have no rows of their own.
 func TestNoVariantOfAStrategyEarnsMoreThanHonestPlay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	timed := func(name string, at tournament.Moment) tournament.Strategy {
 		s := strategy(t, name)
@@ -238,6 +242,7 @@ func TestNoVariantOfAStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 }
 
 func TestDustThatOverfillsTheListDisplacesNoHonestHost(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	dust, setting := strategy(t, "dust"), small(half)
 	honest := tournament.Play(t, tournament.Strategy{}, setting)
@@ -252,6 +257,7 @@ func TestDustThatOverfillsTheListDisplacesNoHonestHost(t *testing.T) {
 }
 
 func TestACartelThatAbstainsGainsNoWeightShareOver50Epochs(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, share := range shares {
 		setting := tournament.Setting{Hosts: 8, Share: share, Epochs: 50}

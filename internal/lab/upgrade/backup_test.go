@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,6 +39,7 @@ func TestAReleasedBackupExportsAsBefore(t *testing.T) {
 }
 
 func TestAReleasedBackupRestoresAKeeper(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, b := unpackPhase(t, format, "waiting"), openReleasedBackup(t, format)
 		check(t, os.RemoveAll(s.layout.Data(2)))
@@ -52,6 +54,7 @@ func TestAReleasedBackupRestoresAKeeper(t *testing.T) {
 }
 
 func TestAReleasedBackupFoundsANetwork(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, answers := unpackPhase(t, format, "waiting"), unpackFolder(t, format, "answers")
 		founded := found(t, get(openReleasedBackup(t, format).Books(t.Context())).Checkpoint)
@@ -73,6 +76,7 @@ func TestAReleasedBackupFoundsANetwork(t *testing.T) {
 }
 
 func TestANetworkFoundedFromAnOldBackupHasTheEarningsOfItsStatements(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, b := unpackPhase(t, format, "waiting"), openReleasedBackup(t, format)
 		books := get(b.Books(t.Context()))
@@ -113,6 +117,7 @@ func TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised(t *
 
 // The backup lacks an adoption, whose fee rules 3 took from the deposit, and a payout after it.
 func TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, format := range []uint32{protocol.Version3, protocol.Version4} {
 		s, b := unpackPhase(t, format, "market"), openReleasedBackup(t, format)
@@ -148,6 +153,7 @@ func TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption(t *testing.T) {
 }
 
 func TestAReleasedBackupGoesOnUnderTheNewRules(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, b := unpackPhase(t, format, "validation"), openReleasedBackup(t, format)
 		n := startKeepers(t, s.layout, s.atMs)

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -78,6 +79,7 @@ func (n *network) followFeed(last uint64) (expectUnchanged func()) {
 }
 
 func TestAnUpgradeInEpoch1ChangesNoItemOfTheFeed(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s := unpackPhase(t, format, "waiting")
 		// The fixture's keepers have changed their shares since, so its genesis gets new ones.

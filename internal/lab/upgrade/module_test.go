@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -29,6 +30,7 @@ func (a moduleAlarms) Handle(_ context.Context, r slog.Record) error {
 }
 
 func TestAnUpgradeCallsNoSoundModuleBroken(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s, alarms := unpackPhase(t, protocol.Version4, "market"), moduleAlarms{slog.DiscardHandler, new(atomic.Int32)}
 	n := startKeepers(t, s.layout, s.atMs, func(c *keeper.Config) { c.Logger = slog.New(alarms) })

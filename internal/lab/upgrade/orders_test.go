@@ -15,11 +15,13 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestOrdersOfRules3KeepTheirMeaningAfterAnUpgrade(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version3, "market")
 	n := startKeepers(t, s.layout, s.atMs)
@@ -75,6 +77,7 @@ func (n *network) unpaidByStatements() map[string]int64 {
 }
 
 func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
+	testmode.Full(t)
 	for _, format := range upgrade.Formats {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/recall"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -31,6 +32,7 @@ func loseFirstEpoch(t *testing.T, s stopped, keepers ...uint64) {
 }
 
 func TestKeepersFetchTheEpochsThatTheyLackBeforeTheyRecall(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version2, "waiting")
 	loseFirstEpoch(t, s, 1, 2)

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -42,6 +43,7 @@ func TestKnownIssueAnIndexOfRules1Or2IsNotRebuilt(t *testing.T) {
 }
 
 func TestOneFaultyArchiveOfAReleaseGetsNoFileIntoARefill(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		network, sound, last := upgradedArchive(t, format)
 		mendtest.Run(t, network, sound, last)

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/upgrade"
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -52,6 +53,7 @@ func TestReleasedExportsAuditAsBefore(t *testing.T) {
 }
 
 func TestReleasedProofsAndReceiptsAreBorneOut(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s, answers := unpackPhase(t, format, "waiting"), unpackFolder(t, format, "answers")
 		options := audit.Options{Network: get(client.ReadNetwork(s.layout.Network())), Receipts: s.receipts}
@@ -80,6 +82,7 @@ func TestKeepersAnswerForReleasedEpochsAsBefore(t *testing.T) {
 }
 
 func TestAnOutdatedHostIsToldToUpgrade(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		s := unpackPhase(t, format, "work")
 		n := startKeepers(t, s.layout, s.atMs)

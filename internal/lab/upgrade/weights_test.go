@@ -6,11 +6,13 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAnUpgradeFromRules1TakesAFifthOfAnAbsentHostsWeight(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version1, "waiting")
 	n := startKeepers(t, s.layout, s.atMs)

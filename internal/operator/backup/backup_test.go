@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -32,6 +33,7 @@ func wantError(t *testing.T, text string, err error) {
 }
 
 func TestBackupGrowsWithARunningKeeperAndRestoresOnlyWhereItIsSafe(t *testing.T) {
+	testmode.Full(t)
 	data, dir, ctx := "", t.TempDir(), t.Context()
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
 		data = filepath.Join(filepath.Dir(string(config.Keys)), "data")
@@ -77,6 +79,7 @@ func FuzzManifest(f *testing.F) {
 }
 
 func TestARestoredKeeperHasTheModule(t *testing.T) {
+	testmode.Full(t)
 	data, ctx, module := "", t.Context(), wasmtest.Mix()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 		if id == 1 && data != "" {

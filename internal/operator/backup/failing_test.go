@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // savePoint returns a function that puts a store back as it is now.
@@ -26,6 +27,7 @@ func savePoint(store *buckettest.Server) func() {
 }
 
 func TestWhicheverCallToTheStoreFailsABackupKeepsAllThatWasConfirmed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx := newMarket(t), t.Context()
 	early := m.debit("first")

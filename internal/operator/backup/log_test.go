@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // history is a made-up log. Like Raft's, it has no entry at some indexes.
@@ -59,6 +60,7 @@ func readBack(t *testing.T, d disk.FS) (h history, _ error) {
 }
 
 func TestNoEntryThatWasReportedIsLostToKillsAndPowerCuts(t *testing.T) {
+	testmode.Full(t)
 	for seed := range uint64(300) {
 		rng, d := rand.New(rand.NewPCG(seed, 0)), memdisk.New()
 		h, reported := newHistory(rng, 40), 0
@@ -132,6 +134,7 @@ func (m *market) debit(id string) string {
 }
 
 func TestAnEpochReplacesItsOwnPiecesAndNoOtherHistorys(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, dir := newMarket(t), t.TempDir()
 	early := m.settle(1)
@@ -163,6 +166,7 @@ func FuzzPiece(f *testing.F) {
 }
 
 func TestOfTwoSurvivorsTailsTheOneOfTheLaterTermIsReplayed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m := newMarket(t)
 	m.settle(1)

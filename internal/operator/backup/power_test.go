@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -22,6 +23,7 @@ func (m *market) onDisk(dir string, d *memdisk.Disk) *Backup {
 }
 
 func TestAPowerCutAtAnyStepOfABackupLosesNothingThatItHad(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx := newMarket(t), t.Context()
 	begun, begunDir := memdisk.New(), t.TempDir()
@@ -54,6 +56,7 @@ func TestAPowerCutAtAnyStepOfABackupLosesNothingThatItHad(t *testing.T) {
 }
 
 func TestARestoreIsCompletedAfterAPowerCutAtAnyStep(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx := newMarket(t), t.Context()
 	b := m.onDisk(t.TempDir(), memdisk.New())

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -31,6 +32,7 @@ func booksIn(t *testing.T, place string) Books {
 }
 
 func TestAFeederMendsWhatRotsInItsBackup(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx := newMarket(t), t.Context()
 	m.settle(2)
@@ -60,6 +62,7 @@ func TestAFeederMendsWhatRotsInItsBackup(t *testing.T) {
 }
 
 func TestARottenRetentionIsNamedAndStopsOnlyThePruning(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, dir := newMarket(t), t.TempDir()
 	get(0, m.streamTo(dir, m.settle(1)).CopyEpochs(t.Context(), listing()))
@@ -76,6 +79,7 @@ func without(t *testing.T, data string, f archive.File) string {
 }
 
 func TestALostOldFileCostsABackupOnlyItsEpoch(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const last = 4
 	m := newMarket(t)
@@ -97,6 +101,7 @@ func TestALostOldFileCostsABackupOnlyItsEpoch(t *testing.T) {
 }
 
 func TestAGapJoinsNoOtherHistoryAndReplacesNoEntries(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ahead, logged := newMarket(t), t.TempDir(), t.TempDir()
 	early := m.settle(1)
@@ -144,6 +149,7 @@ func TestAFlippedDigitMakesNoSecondBackup(t *testing.T) {
 }
 
 func TestABackupWhoseLogEndsInALostEpochGoesOnAndKeepsThatLog(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const lost, last = 2, 4
 	m, ctx, dir := newMarket(t), t.Context(), t.TempDir()

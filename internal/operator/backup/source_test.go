@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -96,6 +97,7 @@ func (m *market) expectWhole(dir string, last uint64) {
 }
 
 func TestAfterAnyDamageToItsSourceABackupIsWholeOrFails(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const last = 3
 	m := newMarket(t)
@@ -141,6 +143,7 @@ func TestAfterAnyDamageToItsSourceABackupIsWholeOrFails(t *testing.T) {
 }
 
 func TestABackupTakesNoSecondHistory(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, dir := newMarket(t), t.TempDir()
 	early, first := m.settle(1), m.settle(3)
@@ -169,6 +172,7 @@ func TestABackupTakesNoSecondHistory(t *testing.T) {
 }
 
 func TestABackupOfAKeeperThatLacksEpochsOrProofsIsIncomplete(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m := newMarket(t)
 	sound := m.settle(2)

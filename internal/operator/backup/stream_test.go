@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -156,6 +157,7 @@ func TestKeepersWithNoLockGiveABackupOneID(t *testing.T) {
 }
 
 func TestABackupKeepsItsProofsUntilItIsToldToKeepFewer(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m := newMarket(t)
 	data := m.settle(3)
@@ -179,6 +181,7 @@ func TestABackupKeepsItsProofsUntilItIsToldToKeepFewer(t *testing.T) {
 }
 
 func TestAnEpochReplacesAnEntryThatItLacksOnlyIfTheRulesSkipThat(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m := newMarket(t)
 	early := m.settle(1)
@@ -230,6 +233,7 @@ func TestAKeeperThatIsBehindTheBackupConfirmsOnlyItsOwnHistory(t *testing.T) {
 }
 
 func TestStreamingLosesNothingWhicheverCallToTheStoreFails(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx := newMarket(t), t.Context()
 	first := m.debit("first")
@@ -281,6 +285,7 @@ func TestStreamingLosesNothingWhicheverCallToTheStoreFails(t *testing.T) {
 }
 
 func TestAFailedCopyToABucketGoesOnWhereItStopped(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, store := newMarket(t), new(buckettest.Server)
 	var mended atomic.Bool
@@ -333,6 +338,7 @@ func TestPiecesAreReadSideBySideAndOnlyOnce(t *testing.T) {
 }
 
 func TestABucketVerifiesWhileKeepersPruneIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, url := newMarket(t), bucketServedBy(t, new(buckettest.Server).ServeHTTP)
 	feed := func(epoch uint64, order string) {

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // shakyVolume is a folder on which each call first asks whether it is to fail.
@@ -134,6 +135,7 @@ func failEachCall(t *testing.T, backup string, unmounts bool, job func(place) er
 }
 
 func TestWhicheverCallToItsVolumeFailsABackupKeepsAndGivesAllThatWasConfirmed(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	m, ctx, behind := newMarket(t), t.Context(), t.TempDir()
 	early := m.debit("first")

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -47,6 +48,7 @@ func TestOnlyTheHolderOfTheInvitationSetsUpAKeeper(t *testing.T) {
 }
 
 func TestKeeperWithNoValidCertificateGetsOneAndKeepsItsSeat(t *testing.T) {
+	testmode.Full(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: 2})
 	c.Change(0, 3)
 	home := enrol.Home{Dir: c.Layout.Keeper(3), Public: setup.Layout(c.Layout.Keeper(3)), Data: c.Layout.Data(3)}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -55,6 +56,7 @@ func TestAChangeThatCannotPublishItsRosterIsFinishedByARepeat(t *testing.T) {
 }
 
 func TestARepeatOfAFinishedReplacementSucceedsAndChangesNothing(t *testing.T) {
+	testmode.Full(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	invitation, await := c.Invite(4)
 	change := operator.Change{Leave: 3, Join: &invitation, Authority: c.Authority, Genesis: c.Genesis}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func readAll(l layout, sheet string) error {
@@ -44,6 +46,7 @@ func TestQuotedCellsOfSeveralLinesAreRead(t *testing.T) {
 }
 
 func TestDittoMarksInAnyCellsAreReadRightlyOrRefused(t *testing.T) {
+	testmode.Full(t)
 	const rows, others = 3, 4
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, header := range []string{"name,amount,x,y,z", "name,x,amount,y,z", "name,x,y,amount,z", "name,x,y,z,amount", "x,name,y,amount,z", "x,amount,y,name,z"} {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestSavedFormsGiveTheSameRows(t *testing.T) {
@@ -93,6 +94,7 @@ func TestErrorsNameTheLineValueAndCause(t *testing.T) {
 }
 
 func TestOversizedFileIsRefusedNotCutShort(t *testing.T) {
+	testmode.Full(t)
 	file := io.MultiReader(strings.NewReader("name,weight\na,1\n"), bytes.NewReader(bytes.Repeat([]byte{'\n'}, MaxSize)))
 	if _, err := Read(file, nil); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
 		t.Errorf("got %v", err)

@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -37,6 +38,7 @@ func TestHonestEpochsHaveNoDiscrepancy(t *testing.T) {
 }
 
 func TestEachPlantedChangeIsNamed(t *testing.T) {
+	testmode.Full(t)
 	w := newWorld(t, ledger.CombineBLS)
 	honest := w.play()
 	for name, c := range map[string]struct {
@@ -288,6 +290,7 @@ func TestFolderIsAuditedInOrderOfEpoch(t *testing.T) {
 }
 
 func TestExportCutShortIsBadInput(t *testing.T) {
+	testmode.Full(t)
 	data := newWorld(t, ledgertest.Combine).play().bytes()
 	for size := len(data) - 1; size > 0; size -= 1 + (len(data)-size)/4 {
 		if report, err := auditBytes(t, Options{}, ledgertest.Combine, data[:size]); err == nil {

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -103,7 +104,10 @@ func (h history) forge(t *testing.T, c forgery, most evidence) {
 	}
 }
 
-func TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess(t *testing.T) { newHistory(t).forgeAll(t) }
+func TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess(t *testing.T) {
+	testmode.Full(t)
+	newHistory(t).forgeAll(t)
+}
 
 func (h history) forgeAll(t *testing.T) {
 	expect(t, Options{Network: h.Network, Receipts: []*pb.Receipt{h.receipts["host-1"]}, Proofs: []*pb.Proof{h.proof}}, h.files)

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/odds"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -23,6 +24,7 @@ import (
 )
 
 func TestPagesTellWhatTheRecordHolds(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Hosts: 12})
 	s.startTroubled(12)
@@ -89,6 +91,7 @@ func TestASecondCommitteeIsDrawnWithTheSlotsThatWereAsked(t *testing.T) {
 }
 
 func TestAnAcceptanceShowsBeforeTheVerdictAndNoPageHasAnOutput(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	e := s.Seal(s.Hosts...)
@@ -131,6 +134,7 @@ func TestOnlyAHostThatLostItsBondIsShownAsBurnt(t *testing.T) {
 }
 
 func TestSearchAndBadAddresses(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.expect("/", http.StatusOK, "Nothing is sealed yet")
@@ -177,6 +181,7 @@ func TestLongListsArePagedWithoutLossOrRepeat(t *testing.T) {
 }
 
 func TestANameThatIsMarkupStaysText(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.Play()
@@ -197,6 +202,7 @@ func TestANameThatIsMarkupStaysText(t *testing.T) {
 }
 
 func TestAVerdictIsOnEveryPageAskedForAfterIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	e := s.Seal(s.Hosts...)
@@ -215,6 +221,7 @@ func TestAVerdictIsOnEveryPageAskedForAfterIt(t *testing.T) {
 }
 
 func TestWithoutAQuorumOnlySettledEpochsAreShown(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	s.Play()
@@ -258,6 +265,7 @@ func TestViewersPastTheLimitAreRefusedWithoutACall(t *testing.T) {
 }
 
 func TestCalculator(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.expect("/odds", http.StatusOK, "captures one committee 0.0025%", "leaves a claim undecided 21.3%", "all vote >99.9%", "86 of 128")

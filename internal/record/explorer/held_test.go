@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -31,6 +32,7 @@ func (s *site) expectHeld(path string, status int, phrases ...string) {
 }
 
 func TestPagesOfTheFirstEpochKeepWhatTheyShowedAndRecover(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3, Hosts: hostsAPage + 3})
 	e := s.Seal(s.Hosts...)
@@ -76,6 +78,7 @@ func TestPagesOfTheFirstEpochKeepWhatTheyShowedAndRecover(t *testing.T) {
 }
 
 func TestSettledResultsStayWhenTheQuorumIsLostBeforeTheSeal(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	s.Play()
@@ -96,6 +99,7 @@ func TestSettledResultsStayWhenTheQuorumIsLostBeforeTheSeal(t *testing.T) {
 }
 
 func TestAnExplorerThatStartsWithoutAQuorumShowsOneKeepersOutcomes(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	s.Play()

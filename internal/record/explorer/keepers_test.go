@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestWhileANewKeeperIsAwaitedTheOneThatLeavesStillCounts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	s.Change(3, 4)

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -41,6 +42,7 @@ func (s *site) addOwner() (next []byte) {
 }
 
 func TestAnOwnersPageShowsItsMachinesTogether(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	next := s.addOwner()

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -46,6 +47,7 @@ var (
 )
 
 func TestAHostsPagesAndDownloadHoldEachOfItsLinesOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	key := s.Hosts[0].Public()
@@ -83,6 +85,7 @@ func TestAHostsPagesAndDownloadHoldEachOfItsLinesOnce(t *testing.T) {
 }
 
 func TestAnAccountThatIsGoneIsFoundByItsNameWithItsStatement(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	key := s.NewHost("visitor").Public()

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestQuotaCountsEachKeyApart(t *testing.T) {
@@ -148,6 +150,7 @@ func TestItemsGatherOnlyWhileOthersAreUnderWayAndTheBatchIsNotFull(t *testing.T)
 
 // Clients come at a multiple of the capacity for 20 s, and return 3 s after a refusal.
 func TestOverloadedQueueKeepsItsRateBoundsTheWaitAndRecovers(t *testing.T) {
+	testmode.Full(t)
 	const capacity, seconds = 200, 20
 	for _, multiple := range []int{1, 2, 4} {
 		synctest.Test(t, func(t *testing.T) {

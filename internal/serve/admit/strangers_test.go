@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestADebtMadeWhileStrangersWereManyIsPaidAtTheFullShareOnceTheyStop(t *testing.T) {
@@ -26,6 +28,7 @@ func TestADebtMadeWhileStrangersWereManyIsPaidAtTheFullShareOnceTheyStop(t *test
 }
 
 func TestManyAddressesTogetherGetTheStrangersShareAndDelayNoModestOne(t *testing.T) {
+	testmode.Full(t)
 	for _, addresses := range []int{2, 8, 64, 1000} {
 		synctest.Test(t, func(t *testing.T) {
 			const work, span, small = time.Millisecond, time.Minute, 200 * time.Microsecond

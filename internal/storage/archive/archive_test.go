@@ -16,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func must[T any](v T, err error) T {
@@ -165,6 +166,7 @@ func TestAnEpochIsWrittenOnceAndBadRowsStoreNothing(t *testing.T) {
 }
 
 func TestACrashAtAnyStepLeavesAnEpochWholeOrAbsent(t *testing.T) {
+	testmode.Full(t)
 	c, origin := sample(1, 30, blockBytes), must(Open(memdisk.New()))
 	check(t, c.write(origin, 1))
 	for name, store := range map[string]func(*Archive) error{

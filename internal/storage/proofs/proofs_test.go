@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,6 +39,7 @@ func TestALoneProofWaitsOnlyForOneRoundTrip(t *testing.T) {
 }
 
 func TestASavedProofSurvivesAPowerCutAtAnyMoment(t *testing.T) {
+	testmode.Full(t)
 	c := newCluster(t, 5)
 	for seed := range uint64(60) {
 		c.loss = 0.1
@@ -210,6 +212,7 @@ func TestAFileOfALaterVersionIsRefused(t *testing.T) {
 }
 
 func TestAHandoverReachesARosterOfOnlyNewKeepers(t *testing.T) {
+	testmode.Full(t)
 	c := newCluster(t, 5)
 	c.save(300, c.machines...)
 	for range 2 * handoverBytes / MaxProofBytes {

@@ -15,9 +15,10 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-var seeds = flag.Uint64("seeds", 400, "fault schedules to run")
+var seeds = flag.Uint64("seeds", testmode.Pick[uint64](20, 400), "fault schedules to run")
 
 const smallPage = 64
 
@@ -151,11 +152,18 @@ func writeUntilFailure(t *testing.T, rng *rand.Rand, l *Log, writes int, allowed
 	return allowed, nil
 }
 
-func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) { playFaults(t, small, 0) }
+func TestFaultsLoseOnlyUnsyncedBatchesFromTheEnd(t *testing.T) {
+	testmode.Full(t)
+	playFaults(t, small, 0)
+}
 
-func TestATornSectorLosesNothingThatWasSynced(t *testing.T) { playFaults(t, small, smallPage) }
+func TestATornSectorLosesNothingThatWasSynced(t *testing.T) {
+	testmode.Full(t)
+	playFaults(t, small, smallPage)
+}
 
 func TestPagesOfTheDefaultSizeLoseNothingThatWasSynced(t *testing.T) {
+	testmode.Full(t)
 	const sector = 4 << 10
 	playFaults(t, Options{SegmentBytes: 8 * sector, CacheBytes: small.CacheBytes}, sector)
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"kestrelgrid.example/assay/internal/support/bounded"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -39,6 +40,7 @@ func heap() int64 {
 }
 
 func TestNoListOfAnyMessageOutgrowsItsRoom(t *testing.T) {
+	testmode.Full(t)
 	lists := 0
 	for message := range protoregistry.GlobalTypes.RangeMessages {
 		if pkg := message.Descriptor().ParentFile().Package(); pkg != "assay.v1" && pkg != "raftpb" {

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestEveryBugFitsTheCode(t *testing.T) {
+	testmode.Full(t)
 	if _, err := buildtest.Overlay(t.TempDir(), callOldKeepers); err != nil {
 		t.Error(err)
 	}

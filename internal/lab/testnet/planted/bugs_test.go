@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // What each bug needs in order to show.
@@ -157,6 +158,7 @@ var bugs = []struct {
 }
 
 func TestEveryBugFitsTheCode(t *testing.T) {
+	testmode.Full(t)
 	for _, bug := range bugs {
 		if _, err := bt.Overlay(t.TempDir(), bug.mutations...); err != nil {
 			t.Errorf("%s: %v", bug.name, err)

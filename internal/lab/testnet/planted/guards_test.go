@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 var removeGuards = flag.Bool("guards", false, "build without each check of another keeper in turn, which takes minutes")
@@ -75,6 +76,7 @@ var guardsOfTheLog = map[string]bt.Mutation{
 //
 //	go test ./internal/lab/testnet/planted -run EveryGuard -guards -v -timeout 0
 func TestEveryGuardIsNeeded(t *testing.T) {
+	testmode.Full(t)
 	for folder, ofFolder := range guards {
 		for name, guard := range ofFolder {
 			t.Run(name, func(t *testing.T) {

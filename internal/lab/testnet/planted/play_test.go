@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 const network = `
@@ -60,6 +61,7 @@ func logReport(t *testing.T, r *report.Report) {
 }
 
 func TestEveryBehaviourMeetsItsFate(t *testing.T) {
+	testmode.Full(t)
 	r := play(t, `group = [
 		{ behaviour = "rogue", count = 4 },
 		{ behaviour = "drift", count = 2 },

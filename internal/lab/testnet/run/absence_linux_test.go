@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // Hosts are shut out in epoch 1, in an ordinary epoch, and at a change of cost that multiplies scores by eight.
@@ -20,6 +21,7 @@ change = [{epoch = 4, cost = 1}]
 `
 
 func TestShuttingOutAllButOnePercentBurnsNothingAndHandsNobodyTheTable(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, behaviour := range []string{"cannot_claim", "cannot_open"} {
 		t.Run(behaviour, func(t *testing.T) {

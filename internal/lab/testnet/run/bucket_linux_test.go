@@ -4,9 +4,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestEpochsThatKeepersPruneAreAuditedWithTheirProofs(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd, dir := runCommand(t, `
 epochs = 3

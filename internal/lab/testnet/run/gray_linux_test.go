@@ -1,9 +1,14 @@
 package run_test
 
-import "testing"
+import (
+	"testing"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
+)
 
 // Most of these faults are never undone, so the epoch must settle in spite of them.
 func TestAStuckLeaderAndFailingLogsCostNoHonestClaim(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for name, faults := range map[string]string{
 		"blocked logs and stuck loops": `
@@ -32,6 +37,7 @@ func TestAStuckLeaderAndFailingLogsCostNoHonestClaim(t *testing.T) {
 
 // The cut comes 100 ms after the seed, with which the windows begin. One before the seed would take no time from them.
 func TestStarvingAndAnOutagePastBothWindowsCostNoHonestClaim(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	r := mustPlay(t, network+`fault = [
 		{epoch = 1, at = "seal-500ms", action = "starve", target = "follower", rate = 0.017},

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // modulePaths turns the short names in a scenario's text into the paths of modules.
@@ -37,6 +38,7 @@ hosts = {count = 8, mean_score = 256}
 `
 
 func TestANetworkFoundedOnAModuleSettlesWithRunnersAndCheatsAndIsRestored(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd, dir := runCommand(t, modulePaths(t, smallNetwork+fmt.Sprintf(`keeper_runner = [%q, "puzzle", "serve", MATMUL]`, binary)+`
 relays = 1
@@ -99,6 +101,7 @@ func runIn(t *testing.T, dir, args string) {
 }
 
 func TestANetworkChangesToAModuleAndGetsOverABrokenOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	r := mustPlay(t, modulePaths(t, smallNetwork+`
 epochs = 3

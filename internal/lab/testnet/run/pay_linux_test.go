@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // From half of the work phase on, posts take so long that they miss the seal. So each host keeps the
 // claim that it posted at 30%. The bounds leave a busy machine a second or so either way.
 func TestSteadyHostsLoseThePayOfRaisesThatNeverArrive(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	requests := filepath.Join(t.TempDir(), "requests")
 	r := mustPlay(t, modulePaths(t, fmt.Sprintf(`

@@ -17,6 +17,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // binary is the real program, built once for all tests.
@@ -94,6 +95,7 @@ func awaitProcesses(t *testing.T, text string, want int) {
 }
 
 func TestEpochSettlesThroughFaultsAndCheats(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd, dir := runCommand(t, network+`
 group = [{behaviour = "fake", count = 3}, {behaviour = "inflate", count = 2, factor = 2.0, pick = "lightest"}]
@@ -152,6 +154,7 @@ func startUntilPaused(t *testing.T) (cmd *exec.Cmd, dir string, stderr io.Reader
 }
 
 func TestNoProcessOutlivesTheRunner(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for signal, wantCode := range map[syscall.Signal]int{syscall.SIGINT: 130, syscall.SIGKILL: -1} {
 		cmd, dir, _ := startUntilPaused(t)
@@ -169,6 +172,7 @@ func TestNoProcessOutlivesTheRunner(t *testing.T) {
 }
 
 func TestUnplannedDeathOfAKeeperFailsTheRun(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd, dir, stderr := startUntilPaused(t)
 	if err := syscall.Kill(processes(t, filepath.Join(dir, "keeper-2"))[0].PID, syscall.SIGKILL); err != nil {
@@ -181,6 +185,7 @@ func TestUnplannedDeathOfAKeeperFailsTheRun(t *testing.T) {
 }
 
 func TestMajorityLostForGoodIsUnavailable(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd, _ := runCommand(t, network+`fault = [{epoch = 1, at = "work", action = "kill", target = "majority"}]`)
 	if out, err := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 3 || !bytes.Contains(out, []byte("2 of 5 keepers")) {
@@ -189,6 +194,7 @@ func TestMajorityLostForGoodIsUnavailable(t *testing.T) {
 }
 
 func TestBadScenarioStartsNothing(t *testing.T) {
+	testmode.Full(t)
 	cmd, dir := runCommand(t, network+"keeprs = 3")
 	out, err := cmd.CombinedOutput()
 	entries, _ := os.ReadDir(dir)
@@ -198,6 +204,7 @@ func TestBadScenarioStartsNothing(t *testing.T) {
 }
 
 func TestTheSoakKeepsItsLoadRunningUntilItEnds(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), binary, "soak", "--runs", "1", "--load", "2", "--dir", t.TempDir())
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")

@@ -11,11 +11,13 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Tests on the real clock must forgive an outage or a refusal, which a busy machine can cause. Here nothing can.
 func TestCalmKeepersReportNoOutageAndRefuseNoCall(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, keepers := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(keepers), func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // loadScenario keeps the disks that a scenario wipes, since that needs real processes.
@@ -21,6 +22,7 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 }
 
 func TestClassesKeepEveryPromise(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const onTheBrokenModule = 4
 	r := playOut(t, loadScenario(t, "classes.toml"))
@@ -35,6 +37,7 @@ func TestClassesKeepEveryPromise(t *testing.T) {
 }
 
 func TestVeryUnevenHostsKeepEveryPromise(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	play(t, loadScenario(t, "uneven.toml"))
 }

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 var thefts = flag.Int64("thefts", 2, "how many schedules TestARecoveryOnABadDayCostsHostsNothing plays")
@@ -69,6 +70,7 @@ func theftAndRecovery(delay time.Duration) virtual.Procedure {
 }
 
 func TestARecoveryOnABadDayCostsHostsNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*thefts; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestARecoveryOnABadDayCostsHostsNothing(t *testing.T) {
 }
 
 func TestKeysKeepToTheirGrantsThroughFaultsAndARecovery(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const kill = `{epoch = 1, action = "kill", target = "leader", at = %q, for = "5s"},`
 	const theftAfter, delay = 35 * time.Second, 10 * time.Second

@@ -11,11 +11,13 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestARefusedDebitStaysRefusedWhenAKeeperThatWasCutOffLogsIt(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const cutAfter, cutFor = 10 * time.Second, 8 * time.Second
 	s := withFault(t, 0, time.Millisecond, fmt.Sprintf(`{epoch = 1, action = "partition", target = "leader", at = "work+%v", for = "%v"}`, cutAfter, cutFor))

@@ -13,10 +13,11 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
 	"kestrelgrid.example/assay/internal/lab/testnet/virtual"
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 var (
-	schedules = flag.Int64("schedules", 4, "how many schedules TestBadDays plays")
+	schedules = flag.Int64("schedules", testmode.Pick[int64](1, 4), "how many schedules TestBadDays plays")
 	firstSeed = flag.Int64("first", 1, "the seed of the first schedule")
 	market    = flag.Bool("market", false, "add surprise and a reward pool to those schedules")
 	file      = flag.String("scenario", "", "a scenario for TestAFile to play")
@@ -72,12 +73,14 @@ func withFault(t *testing.T, relays int, hostDelay time.Duration, fault string) 
 }
 
 func TestASlowCommitOfTheChallengeCostsNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := withFault(t, 0, 100*time.Millisecond, `{epoch = 1, action = "delay", target = "all", at = "work-1s", by = "100ms", for = "15s"}`)
 	play(t, s)
 }
 
 func TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	// The scenario's seed gives each of the two faults another relay.
 	const freeze = `{epoch = 1, action = "pause", target = "relay", at = "seal-700ms", for = "5s"},`
@@ -85,6 +88,7 @@ func TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay(t *testing.T) {
 }
 
 func TestASiteThatFreezesUnderTheClosingPostCostsNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const freeze = `{epoch = 1, action = "pause", target = "follower", at = "seal-420ms", for = "5s"},
 		{epoch = 1, action = "pause", target = "leader", at = "seal-410ms", for = "5s"},
@@ -93,6 +97,7 @@ func TestASiteThatFreezesUnderTheClosingPostCostsNoPay(t *testing.T) {
 }
 
 func TestHonestHostsLoseNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	fault := func(action, target, at string) string {
 		return fmt.Sprintf(`{epoch = 1, action = %q, target = %q, at = %q, for = "5s"}`, action, target, at)
@@ -115,6 +120,7 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 }
 
 func TestAColdStartCostsNoPay(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := withFault(t, 0, 300*time.Millisecond, "")
 	s.ColdStart = true
@@ -124,6 +130,7 @@ func TestAColdStartCostsNoPay(t *testing.T) {
 }
 
 func TestHostsAreAsFarAwayWhoeverDelaysThem(t *testing.T) {
+	testmode.Full(t)
 	const delay = 300 * time.Millisecond
 	for _, inSwarms := range []bool{false, true} {
 		s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, 0, delay, ""), "")
@@ -139,6 +146,7 @@ func TestHostsAreAsFarAwayWhoeverDelaysThem(t *testing.T) {
 }
 
 func TestHostsMayBeUnequallyFarAway(t *testing.T) {
+	testmode.Full(t)
 	const nearest, farthest = 10 * time.Millisecond, 300 * time.Millisecond
 	s, err := scenario.Parse(fmt.Appendf(nil, oneEpoch, 0, farthest, ""), "")
 	if err != nil {
@@ -167,6 +175,7 @@ func TestBadDays(t *testing.T) {
 
 // Most keepers die 46 ms after the challenge. journal/bug-103c-late-challenges.md has why the work starts again.
 func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := scenario.GenerateBadDay(72)
 	r := playOut(t, s)
@@ -180,6 +189,7 @@ func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 
 // The leader loses packets at the challenge.
 func TestKnownIssueABadDayCanCostJustOverItsLimit(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := scenario.GenerateBadDay(56)
 	failure := soak.Judge(s, playOut(t, s), nil)

@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // Computing takes no time here, so a few hosts with the cheapest puzzle stand for the file's.
 func TestTheTargetsFaultsCostNoPayWithAMinuteOfWork(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	text, err := os.ReadFile("../../../../scenarios/target-minute.toml")
 	if err != nil {

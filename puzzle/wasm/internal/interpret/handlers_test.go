@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
@@ -66,6 +67,7 @@ func resultSizeOf(opcode meter.Opcode) int {
 }
 
 func TestEachHandlerOfArithmeticOrMemoryDoesWhatGoDoes(t *testing.T) {
+	testmode.Full(t)
 	if !hasHandlers {
 		t.Skip("this processor has no handlers")
 	}
