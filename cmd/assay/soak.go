@@ -40,7 +40,8 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 	cmd.Flags().IntVar(&config.Runs, "runs", 10, "how many schedules to play")
 	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, min(runtime.GOMAXPROCS(0)/2, process.OpenFileLimit()/filesASchedule)), "how many to play at a time")
 	cmd.Flags().IntVar(&config.Load, "load", 0, "overload the machine with this many busy `threads` for each core")
-	cmd.Flags().BoolVar(&config.EqualPriority, "equal-priority", false, "do not run hosts at nice 10")
+	// A schedule fails if a host loses its claim, so the rig must not starve hosts in favour of keepers.
+	cmd.Flags().BoolVar(&config.EqualPriority, "equal-priority", true, "run hosts at the keepers' priority, and not at nice 10")
 	cmd.Flags().StringVar(&config.Dir, "dir", "soak", "the `folder` that keeps the files of those that fail")
 	printOnly := cmd.Flags().Bool("print", false, "print the first schedule as a scenario file, and play none")
 	badDays := cmd.Flags().Bool("bad-days", false, "play schedules in which only keepers and relays fail, and judge honest hosts' pay too")

@@ -83,7 +83,7 @@ func TestKnownIssueAVeryUnevenRunnersForecastIsRough(t *testing.T) {
 		trial.endsAt = time.Time{}
 		ratio = trial.measureRunner(4*time.Second, time.Minute) * time.Minute.Seconds() / score
 	})
-	knownbug.WantByChance(t, math.Abs(ratio-1) <= 0.1, "the forecast is %.2f of the score", ratio)
+	knownbug.Want(t, math.Abs(ratio-1) <= 0.1, "the forecast is %.2f of the score", ratio)
 }
 
 // A minute has so few requests that luck with their latency moves its score by more than a tenth. The forecast is of the mean.

@@ -108,7 +108,6 @@ func TestOneFaultyArchiveMisleadsNoRepair(t *testing.T) {
 
 // withForgedVerdicts returns keepers of which the first has false verdicts of epoch 1.
 func withForgedVerdicts(t *testing.T) *keepertest.Cluster {
-	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	playArchived(t, c, 3, 1, 2, 3)
 	c.Stop(1)
@@ -124,6 +123,7 @@ func outcomeBy(t *testing.T, c *client.Client) pb.Outcome {
 
 func TestOneFaultyKeeperFalsifiesNoVerdictForTheClient(t *testing.T) {
 	testmode.Full(t)
+	t.Parallel()
 	c := withForgedVerdicts(t)
 	truth := outcomeBy(t, c.Client.PatientlyAt(2))
 	outcomeBy(t, c.Client.PatientlyAt(1)) // the liar serves again
@@ -151,7 +151,11 @@ func streamedBy(t *testing.T, c *client.Client) (outcomes []pb.Outcome) {
 
 func TestKnownIssueOneKeeperFalsifiesAPlainLookUp(t *testing.T) {
 	testmode.Full(t)
-	c := withForgedVerdicts(t)
-	said, truth := outcomeBy(t, c.Client.PatientlyAt(1)), outcomeBy(t, c.Client.PatientlyAt(2))
-	knownbug.WantByChance(t, said == truth, "the client took %v for %v", said, truth)
+	t.Parallel()
+	// The liar may find its files wrong, and mend them, before it is asked.
+	knownbug.WantEveryTime(t, 8, func() (bool, string) {
+		c := withForgedVerdicts(t)
+		said, truth := outcomeBy(t, c.Client.PatientlyAt(1)), outcomeBy(t, c.Client.PatientlyAt(2))
+		return said == truth, "the client took " + said.String() + " for " + truth.String()
+	})
 }

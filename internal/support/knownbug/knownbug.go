@@ -24,21 +24,30 @@ type T interface {
 // Wrong behaviour is logged, and passes. Right behaviour fails the test, as the mark is then out of date.
 func Want(t T, right bool, format string, args ...any) {
 	t.Helper()
-	WantByChance(t, right, format, args...)
-	if right {
-		t.Errorf("the bug is gone: make this an ordinary test, and take %s out of the README's known issues", t.Name())
-	}
-}
-
-// WantByChance is Want for a bug that does not show in every run. It logs either outcome, and passes.
-func WantByChance(t T, right bool, format string, args ...any) {
-	t.Helper()
 	if !strings.HasPrefix(t.Name(), prefix) {
 		t.Errorf("the name of a test that is expected to fail must begin with %s", prefix)
 	}
-	outcome := "KNOWN ISSUE"
 	if right {
-		outcome = "NOT SHOWN"
+		t.Logf("NOT SHOWN: %s", fmt.Sprintf(format, args...))
+		t.Errorf("the bug is gone: make this an ordinary test, and take %s out of the known issues", t.Name())
+		return
 	}
-	t.Logf("%s: %s", outcome, fmt.Sprintf(format, args...))
+	t.Logf("KNOWN ISSUE: %s", fmt.Sprintf(format, args...))
+}
+
+// WantEveryTime is Want for a bug that does not show in every run. It plays until the bug shows, and fails if no try does.
+// Choose so many tries that this does not happen by chance.
+func WantEveryTime(t T, tries int, play func() (right bool, did string)) {
+	t.Helper()
+	right, did := play()
+	for try := 1; right && try < tries; try++ {
+		right, did = play()
+	}
+	Want(t, right, "%s", did)
+}
+
+// WantByChance logs either outcome, and passes.
+func WantByChance(t T, right bool, format string, args ...any) {
+	t.Helper()
+	t.Logf("right is %t: %s", right, fmt.Sprintf(format, args...))
 }

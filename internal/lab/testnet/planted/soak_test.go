@@ -22,7 +22,7 @@ func TestTheSoakCatchesAStoppedMajorityAndAFalseAccusation(t *testing.T) {
 			t.Parallel()
 			_, err := bt.Overlay(t.TempDir(), bug)
 			if check(t, err); !*plantInSoak {
-				t.Skip("the bug fits the code; -soak plays it")
+				return // the bug fits the code; -soak plays it
 			}
 			binary, err := bt.Program(t.TempDir(), bug)
 			check(t, err)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,7 @@ var (
 	schedules = flag.Int64("schedules", testmode.Pick[int64](1, 4), "how many schedules TestBadDays plays")
 	firstSeed = flag.Int64("first", 1, "the seed of the first schedule")
 	market    = flag.Bool("market", false, "add surprise and a reward pool to those schedules")
-	file      = flag.String("scenario", "", "a scenario for TestAFile to play")
+	file      = flag.String("scenario", "", "a scenario for TestAFile to play in place of a calm epoch")
 	keep      = flag.String("keep", "", "a folder that keeps each run's history and logs")
 )
 
@@ -177,32 +178,47 @@ func TestBadDays(t *testing.T) {
 func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	s := scenario.GenerateBadDay(72)
-	r := playOut(t, s)
-	attempts := r.Epochs[0].Attempts
-	r.Epochs[0].Attempts = 1
-	if failure := soak.Judge(s, r, nil); failure != "" {
-		t.Fatal(failure)
-	}
-	knownbug.WantByChance(t, attempts == 1, "the work started again")
+	knownbug.WantEveryTime(t, 6, func() (bool, string) {
+		s := scenario.GenerateBadDay(72)
+		r := playOut(t, s)
+		attempts := r.Epochs[0].Attempts
+		r.Epochs[0].Attempts = 1
+		if failure := soak.Judge(s, r, nil); failure != "" {
+			t.Fatal(failure)
+		}
+		return attempts == 1, "the work started again"
+	})
 }
 
-// The leader loses packets at the challenge.
+// The leader loses packets at the challenge of epoch 2. The first try is the whole day. Later ones
+// play that fault alone, which takes half the time and shows the loss in about three runs of ten.
 func TestKnownIssueABadDayCanCostJustOverItsLimit(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	s := scenario.GenerateBadDay(56)
-	failure := soak.Judge(s, playOut(t, s), nil)
-	knownbug.WantByChance(t, failure == "", "%s", failure)
+	loss := s.Faults[slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Loss })]
+	loss.Epoch = 1
+	knownbug.WantEveryTime(t, 40, func() (bool, string) {
+		r := playOut(t, s)
+		failure := soak.Judge(s, r, nil)
+		r.HonestPayLost = 0
+		if other := soak.Judge(s, r, nil); other != "" {
+			t.Fatal(other)
+		}
+		s.Epochs, s.Faults = 1, []scenario.Fault{loss}
+		return failure == "", failure
+	})
 }
 
 func TestAFile(t *testing.T) {
+	s := withFault(t, 0, 0, "")
 	if *file == "" {
-		t.Skip("it needs -scenario")
-	}
-	s, err := scenario.Load(*file)
-	if err != nil {
-		t.Fatal(err)
+		testmode.Full(t)
+	} else {
+		var err error
+		if s, err = scenario.Load(*file); err != nil {
+			t.Fatal(err)
+		}
 	}
 	report.Print(t.Output(), play(t, s))
 }
