@@ -35,11 +35,15 @@ type checkpoint struct {
 func (l *Log) Install(snapshot *raftpb.Snapshot, hard *raftpb.HardState) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	return l.install(snapshot, l.state.with(hard))
+}
+
+func (l *Log) install(snapshot *raftpb.Snapshot, next state) error {
 	at := snapshot.GetMetadata()
 	if held := l.snapshot.GetMetadata().GetIndex(); held != 0 && at.GetIndex() <= held {
 		return raft.ErrSnapOutOfDate
 	}
-	c := checkpoint{base: at.GetIndex(), baseTerm: at.GetTerm(), state: l.state.with(hard), snapshot: snapshot}
+	c := checkpoint{base: at.GetIndex(), baseTerm: at.GetTerm(), state: next, snapshot: snapshot}
 	c.state.commit = at.GetIndex()
 	return l.attempt(func() error { return l.writeCheckpoint(c, len(l.index.places)) })
 }

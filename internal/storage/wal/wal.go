@@ -1,4 +1,4 @@
-// Package wal keeps Raft's log, hard state and snapshot in a folder.
+// Package wal keeps a replicated log in a folder: its entries, a small state and a snapshot.
 //
 // The folder holds numbered segments and one checkpoint. A segment is a run of
 // batches, each some entries closed by the hard state; a batch counts only if
@@ -26,7 +26,7 @@ import (
 // Limits on what a Log stores.
 const (
 	MaxEntryBytes = 256 << 20
-	MaxMetaBytes  = 4 << 10
+	MaxMetaBytes  = 16 << 10
 )
 
 // ErrClosed is the result of writing to a closed Log.

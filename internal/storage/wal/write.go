@@ -17,6 +17,10 @@ const maxBuffer = 16 << 20
 func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	return l.append(entries, l.state.with(hard))
+}
+
+func (l *Log) append(entries []*raftpb.Entry, next state) error {
 	for len(entries) > 0 && entries[0].GetIndex() <= l.index.base {
 		entries = entries[1:]
 	}
@@ -28,20 +32,27 @@ func (l *Log) Append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 			return fmt.Errorf("entry %d has %d bytes; the limit is %d", e.GetIndex(), len(e.GetData()), MaxEntryBytes)
 		}
 	}
-	return l.attempt(func() error { return l.writeBatch(entries, l.state.with(hard)) })
+	return l.attempt(func() error { return l.writeBatch(entries, next) })
 }
 
 // SetMeta stores a small blob of the caller's. It is ordered with appends, and
 // like them is durable only after Sync.
 func (l *Log) SetMeta(meta []byte) error {
-	if len(meta) > MaxMetaBytes {
-		return fmt.Errorf("the meta blob has %d bytes; the limit is %d", len(meta), MaxMetaBytes)
+	if err := checkMeta(meta); err != nil {
+		return err
 	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	next := l.state
 	next.meta = string(meta)
 	return l.attempt(func() error { return l.writeBatch(nil, next) })
+}
+
+func checkMeta(meta []byte) error {
+	if len(meta) > MaxMetaBytes {
+		return fmt.Errorf("the meta blob has %d bytes; the limit is %d", len(meta), MaxMetaBytes)
+	}
+	return nil
 }
 
 // Sync makes every earlier write durable. It is free if there was none.

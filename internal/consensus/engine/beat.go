@@ -1,0 +1,109 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+const (
+	beatTicks = 2
+	// maxBeatVotes is one for each kind of statement.
+	maxBeatVotes = int(voting.Complaint)
+)
+
+func (n *Node) sendBeats() {
+	n.beatsDue = false
+	for _, l := range n.peers() {
+		n.sendBeat(l)
+	}
+}
+
+func (n *Node) sendBeat(to *link) {
+	s := &n.state
+	b := &Beat{
+		For: to.run, Time: n.time.BeatFor(to.id), Pace: n.pace.ReportFor(to.id), Runs: n.ballots.runs,
+		Generation: s.Generation.Number, View: s.View, Begun: s.Begun, Resigns: n.view.resigns,
+		Lock: s.LockHead(), Commit: s.CommitHead(), Offered: n.offeredThrough(),
+		Base: n.chain.base(), Committed: n.committed, Seal: n.snapshots.seal,
+	}
+	if shared := n.chain.at(min(n.committed, to.beat.Committed)); shared != nil {
+		b.Shared = shared.point
+	}
+	if n.isFilled() {
+		b.Votes = n.repeatedVotes()
+		n.addProofs(b, to)
+	}
+	n.send(to, b)
+}
+
+// addProofs gives a keeper the certificates that its last beat lacked.
+func (n *Node) addProofs(b *Beat, to *link) {
+	s, theirs := &n.state, &to.beat
+	switch {
+	case n.disputes(to):
+		b.CommitProof = n.commitOf(n.eras[int(n.ticks/beatTicks)%len(n.eras)].Number)
+	case theirs.Generation < s.Generation.Number || theirs.Commit.Below(b.Commit):
+		b.CommitProof = n.commitOf(theirs.Generation) // guard: pass-on-commit
+	}
+	inView := theirs.Generation == s.Generation.Number && theirs.View == s.View
+	if !inView {
+		b.Warrant = s.Warrant // guard: pass-on-warrant
+	}
+	showsLeave := !s.Begun && to.id == n.viewLeader()
+	if showsLeave || b.Commit.Below(b.Lock) && theirs.Lock.Below(b.Lock) {
+		b.LockProof = s.Lock // guard: pass-on-lock
+	}
+	if opening := n.view.opening; opening != nil && n.leads() && (!inView || !theirs.Begun) {
+		b.Leaves, b.BaseProof = opening.Leaves(), opening.Base().Certificate()
+	}
+}
+
+func (n *Node) takeBeat(from *link, b *Beat) {
+	if b.For != n.self.run { // guard: beat-is-for-this-run
+		return
+	}
+	if n.time.Heard(from.id) && b.Time.SentMs < from.beat.Time.SentMs {
+		return
+	}
+	earlier := from.beat
+	from.beat = *b
+	_, mono := n.cfg.Clock()
+	n.pace.Take(from.id, b.Pace, b.Time, mono)
+	if first := n.time.Take(from.id, b.Time); first {
+		n.sendBeat(from) // so that clocks can be read before the first view begins
+	}
+	if !slices.Equal(earlier.Runs, b.Runs) {
+		from.runs = n.hashIfListed(b.Runs)
+	}
+	if !n.isFilled() {
+		return
+	}
+	n.compactIfSealed()
+	n.compareHistories(from)
+	n.takeCommit(b.CommitProof)
+	n.catchUp() // it may start the beat's generation
+	if b.Generation != n.state.Generation.Number {
+		return
+	}
+	n.takeWarrant(b.Warrant)
+	n.takeComplaint(from, b.Votes)
+	n.takeLeave(from, b)
+	n.takeOpening(from, b)
+	n.takeLockProof(b.LockProof)
+	n.takeVotes(from, &Votes{b.Generation, b.Votes})
+	n.compareOffers(b.Votes)
+	n.resendOffers(from, earlier)
+	if b.Resigns && from.id == n.viewLeader() {
+		n.judgeLeader()
+	}
+}
+
+// voteOf finds a beat's vote of one kind.
+func voteOf(votes []voting.Vote, kind voting.Kind) (voting.Vote, bool) {
+	i := slices.IndexFunc(votes, func(v voting.Vote) bool { return v.Kind == kind })
+	if i < 0 {
+		return voting.Vote{}, false
+	}
+	return votes[i], true
+}

@@ -1,0 +1,235 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// A closing entry ends a generation, and its commit starts the next. That is how the roster changes, in one step.
+//
+// It is also how a keeper becomes sure. A disk that was rolled back looks like any other, so after a start no keeper is.
+// It has its run logged in a rejoin entry. Whatever it may have signed and forgotten is then from that
+// generation or an earlier one, and counts for nothing in the next.
+
+const (
+	rejoinBytes     = 8
+	maxClosingBytes = 8 * (consensus.MaxMembers + 2)
+	// A closing pauses the log for one commit, so a leader offers one in closingTicks, or a few at once.
+	closingTicks, closingBurstTicks = second, 4 * second
+	// changeTicks is how long a leader may put off a change of keepers that is due. It has their proofs to hand over first.
+	changeTicks = 30 * second
+)
+
+// era is a generation, and the commit that closed it, if one has.
+type era struct {
+	voting.Generation
+	closedBy voting.Certificate
+}
+
+type closings struct {
+	// rejoin is this run's item. rejoinedIn is the generation in which that was committed, if hasRejoined.
+	rejoin      Item
+	hasRejoined bool
+	rejoinedIn  uint64
+	// caughtUpAt is the closing by which the keeper became Current.
+	caughtUpAt uint64
+	// allowed is the roster that ChangeMembers was last given.
+	allowed []uint64
+	// dueSince is when a change of keepers was last not due.
+	dueSince moment
+}
+
+// EncodeClosing returns the data of a closing entry.
+func EncodeClosing(roster []uint64, leader uint64) []byte {
+	next := voting.Generation{Roster: roster, Leader: leader}
+	return encode(codeClosing(&next))
+}
+
+func codeClosing(next *voting.Generation) func(*coder) {
+	return func(c *coder) {
+		c.keepers(&next.Roster)
+		c.uints(&next.Leader)
+		c.require(checkRoster(next.Roster) == nil && next.Has(next.Leader))
+	}
+}
+
+// Vouch tells the node, on an operator's word, that its disk is the one it last wrote to. The keeper is then sure until it stops.
+func (n *Node) Vouch() error {
+	if n.self.standing == Empty {
+		return consensus.ErrEmptyDisk
+	}
+	n.self.standing, n.beatsDue = max(n.self.standing, Vouched), true
+	n.cfg.Logger.Warn("this disk is vouched for")
+	return nil
+}
+
+// askToRejoin is repeated, since a snapshot clears the pool and may hide the entry.
+func (n *Node) askToRejoin() {
+	c := &n.closings
+	if c.rejoin.Data == nil {
+		c.rejoin = NewItem(Rejoin, encode(func(c *coder) { c.uints(&n.self.run) }))
+	}
+	if !c.hasRejoined && n.hearsQuorum() {
+		_ = n.submit(c.rejoin) // a pool that is full gets it at a later tick
+	}
+	if !n.isChangeDue() {
+		c.dueSince = n.moment()
+	}
+}
+
+func (n *Node) noteRejoin(l Link) {
+	c := &n.closings
+	if l.Kind == Rejoin && !c.hasRejoined && l.Item == c.rejoin.digest { // guard: rejoin-is-own
+		c.hasRejoined, c.rejoinedIn = true, n.state.Generation.Number
+	}
+}
+
+// persistGeneration stores the start of a generation. It is the one in which the keeper is sure, if its rejoin came before.
+func (n *Node) persistGeneration(w Write) {
+	c := &n.closings
+	w.rejoins = c.hasRejoined && c.rejoinedIn < n.state.Generation.Number // guard: sure-in-next-generation
+	n.whole = n.whole || w.rejoins
+	n.persist(w)
+}
+
+func (n *Node) becomeCurrent(closing uint64) {
+	if n.self.standing < Current {
+		n.self.standing, n.closings.caughtUpAt, n.beatsDue = Current, closing, true
+		n.cfg.Logger.Info("caught up", "commit", closing)
+	}
+}
+
+// ChangeMembers lets this node change the keepers when it leads, once the Machine wants these and the newcomers have caught up.
+// It reports whether that is done, and known to so many that the old roster can no longer go another way.
+func (n *Node) ChangeMembers(wanted consensus.Members) (reached bool, err error) {
+	if err := errors.Join(checkRoster(wanted.Voters), checkRoster(wanted.All())); err != nil {
+		return false, err
+	}
+	n.closings.allowed = wanted.Voters
+	if n.self.standing < Current || !wanted.ReachedIn(n.Status()) {
+		return false, nil
+	}
+	g := n.state.Generation
+	needed := g.Majority()
+	if len(g.Roster)%2 == 0 {
+		needed = g.ColdQuorum() // the roster before may have been odd, and a liar can close that twice
+	}
+	return n.count(g.Roster, func(l *link) bool { return l == n.self || l.beat.Generation >= g.Number }) >= needed, nil
+}
+
+// wantedRoster returns the voters that the Machine wants, if it has applied an entry of this generation or its root.
+func (n *Node) wantedRoster() []uint64 {
+	if n.applying.applied < n.state.Generation.Root.Index { // guard: wanted-is-recent
+		return nil
+	}
+	return n.applying.wanted.Voters
+}
+
+// isChangeDue reports whether the Machine wants other keepers, who could carry on: all newcomers have rejoined, and a majority work.
+func (n *Node) isChangeDue() bool {
+	next := n.wantedRoster()
+	if len(next) == 0 || slices.Equal(next, n.roster()) {
+		return false
+	}
+	isReady := func(l *link) bool { return n.isLive(l) && l.standing == Current }
+	isUnready := func(l *link) bool { return !n.state.Generation.Has(l.id) && !isReady(l) }
+	works := func(l *link) bool { return isReady(l) && n.pace.KeepsUp(l.id) }
+	return n.count(next, isUnready) == 0 && 2*n.count(next, works) > len(next)
+}
+
+// nextClosing returns the items of a closing block, if the leader has a reason for one.
+func (n *Node) nextClosing() []Item {
+	roster := n.roster()
+	changes := slices.Equal(n.closings.allowed, n.wantedRoster()) && n.isChangeDue()
+	if changes {
+		roster = n.wantedRoster()
+	}
+	if !changes && n.pool.rejoins == 0 || !n.self.closed.take(n.ticks, closingBurstTicks-closingTicks, closingTicks) {
+		return nil
+	}
+	leader := n.cfg.ID
+	if !slices.Contains(roster, leader) {
+		leader = roster[max(slices.IndexFunc(roster, func(id uint64) bool { return n.isFitToLead(n.link(id)) }), 0)]
+	}
+	return append(n.unlogged(Rejoin), NewItem(Closing, EncodeClosing(roster, leader)))
+}
+
+// mayClose reports whether an offer is no closing block, or one that may be stored now. Its items are at hand.
+func (n *Node) mayClose(o *offer) bool {
+	last := o.Links[len(o.Links)-1]
+	if last.Kind != Closing {
+		return true
+	}
+	item, _ := n.findItem(last.Item)
+	var next voting.Generation
+	if decode(item.Data, codeClosing(&next)) != nil || next.Leader != o.Vote.Keeper && next.Has(o.Vote.Keeper) {
+		return false
+	}
+	return slices.Equal(next.Roster, n.roster()) || slices.Equal(next.Roster, n.wantedRoster()) // guard: closing-names-roster
+}
+
+// noteClosed ends the last era, and adds the one that a closing entry names.
+func (n *Node) noteClosed(closing voting.Point, data []byte, commit voting.Certificate) {
+	last := &n.eras[len(n.eras)-1]
+	last.closedBy = commit
+	next := voting.Generation{Number: last.Number + 1, Root: closing}
+	if err := decode(data, codeClosing(&next)); err != nil {
+		n.halt(fmt.Errorf("closing entry %d: %w", closing.Index, err))
+	}
+	n.eras = append(n.eras, era{Generation: next})
+}
+
+// closeGeneration follows the commit of a closing entry. It writes the entry again with that commit, for keepers that come later.
+func (n *Node) closeGeneration() {
+	old, closing := n.state, *n.chain.at(n.committed)
+	data := n.dataAt(n.committed)
+	n.noteClosed(closing.point, data, old.Commit)
+	if n.err != nil {
+		return
+	}
+	next := n.eras[len(n.eras)-1].Generation
+	n.state = voting.Start(next)
+	n.enterGeneration()
+	n.chain.put(closing.step, n.writes+1, data)
+	entry := storedEntry{kind: Closing, stamp: closing.Stamp, endsBlock: true, data: data, closedBy: old.Commit}
+	n.persistGeneration(Write{first: n.committed, entries: []storedEntry{entry}})
+	// A leader that was replaced while its closing was under way must not come back by it.
+	if last := old.Generation.LeaderOf(old.CommitHead().View); last != next.Leader && next.Has(last) { // guard: closing-restores-no-leader
+		n.view.grudge = "it was replaced before its closing block was committed"
+	} else if next.Leader == n.cfg.ID {
+		n.view.ledFrom = n.writes
+	}
+	if !slices.Equal(next.Roster, old.Generation.Roster) {
+		n.cfg.Logger.Info("the keepers changed", "members", next.Roster)
+	}
+	n.judgeLeader()
+}
+
+// enterGeneration drops all that was known of the one before. The state is the new one's.
+func (n *Node) enterGeneration() {
+	for _, id := range n.roster() {
+		n.link(id)
+	}
+	for _, l := range n.links {
+		l.complaint, l.leave, l.lock = nil, nil, nil
+	}
+	n.owed, n.ballots = nil, ballots{}
+	n.held, n.heldBy, n.fetching.commit = n.state.Generation.HeadOf(nil), nil, nil
+	n.listRuns()
+	n.enterView()
+}
+
+// commitOf returns the latest commit that this node has of a generation, or nil.
+func (n *Node) commitOf(generation uint64) voting.Certificate {
+	if generation == n.state.Generation.Number {
+		return n.state.Commit
+	}
+	if i := slices.IndexFunc(n.eras, func(e era) bool { return e.Number == generation }); i >= 0 {
+		return n.eras[i].closedBy
+	}
+	return nil
+}

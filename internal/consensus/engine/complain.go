@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+const (
+	// A leader that is not heard for silentTicks is complained of. The next must have been heard within recentTicks.
+	silentTicks = second / 2
+	recentTicks = 3 * beatTicks
+	// commitTicks is how long a view may commit nothing that it has begun on or taken.
+	commitTicks = 2 * second
+	// Time does not count while bytes arrive or disks are slow. A faulty leader can drip bytes, so that lasts for pauseTicks at most.
+	pauseTicks = 10 * second
+	// busyBytes committed in a second show that the log is full, and not stuck.
+	busyBytes = 1 << 20
+
+	// Each view that fails within provenTicks of the last doubles the timeouts, and each such time without a failure halves them.
+	provenTicks  = 10 * second
+	maxDoublings = 6
+	// silentTicks double less often, since a dead leader costs that long.
+	maxSilentDoublings = 2
+	// After fussyFailures, a keeper that seems unfit gets its turn too, so that a faulty one cannot be the only choice.
+	fussyFailures = 3
+	deposedTicks  = 10 * 60 * second
+)
+
+// moment is a time by two clocks: all ticks, and those in which the node was not busy.
+type moment struct{ tick, calm int64 }
+
+// patience is the timeouts of a node that watches its leader.
+type patience struct {
+	calm int64
+	// leader has had its chance since led: the view has been its own, and a quorum has been heard.
+	leader uint64
+	led    moment
+	// unsettled is since when the view has committed nothing that the node waits for.
+	unsettled moment
+	// doublings last changed at changedTick.
+	doublings   uint
+	changedTick int64
+	// committedBytes fade by a twentieth in each tick, and so are about those of the last second.
+	committedBytes int64
+}
+
+func (n *Node) moment() moment { return moment{n.ticks, n.patience.calm} }
+
+// enter starts a view. A leader that stays gains no time by it, or it could close generation after generation and log nothing else.
+func (p *patience) enter(leader uint64, now moment) {
+	if leader != p.leader { // guard: closing-buys-no-time
+		p.leader, p.led = leader, now
+	}
+	p.unsettled = now
+}
+
+func (p *patience) fail(tick int64) {
+	if p.doublings > 0 || p.changedTick != 0 && tick-p.changedTick < provenTicks {
+		p.doublings = min(p.doublings+1, maxDoublings) // guard: timeouts-double
+	}
+	p.changedTick, p.leader = tick, 0
+}
+
+func (n *Node) tickPatience() {
+	p := &n.patience
+	p.committedBytes -= p.committedBytes / second
+	busy := p.committedBytes > busyBytes || slices.ContainsFunc(n.links, n.isArriving) || n.pace.QuorumWriteTicks() > 0
+	if !busy {
+		p.calm++
+	}
+	if !n.hearsQuorum() {
+		p.led = n.moment()
+	}
+	if n.state.IsSettled() {
+		p.unsettled = n.moment()
+	}
+	works := n.state.CommitHead().View == n.state.View && n.view.grievance == ""
+	if p.doublings > 0 && works && n.ticks-p.changedTick >= provenTicks {
+		p.doublings, p.changedTick = p.doublings-1, n.ticks
+	}
+}
+
+// isOverdue reports whether the leader has had long enough for something that has waited since a moment.
+func (n *Node) isOverdue(since moment, ticks int64) bool {
+	p := &n.patience
+	if p.calm-max(since.calm, p.led.calm) > ticks<<p.doublings {
+		return true
+	}
+	return n.ticks-max(since.tick, p.led.tick) > (ticks+pauseTicks)<<p.doublings // guard: pause-is-bounded
+}
+
+// resigned reports whether the view's leader has said that it cannot lead.
+func (n *Node) resigned(leader *link) bool {
+	if leader == n.self {
+		return n.view.resigns
+	}
+	b := &leader.beat
+	return b.Resigns && b.Generation == n.state.Generation.Number && b.View == n.state.View
+}
+
+// judgeLeader complains, or stops complaining.
+func (n *Node) judgeLeader() {
+	v := &n.view
+	resigns := n.viewLeader() == n.cfg.ID && n.cannotLead()
+	n.beatsDue = n.beatsDue || resigns != v.resigns
+	v.resigns, v.grievance = resigns, ""
+	if n.hearsQuorum() { // guard: complain-with-quorum
+		v.grievance = n.findGrievance()
+	}
+	draft, ok := n.draft(voting.Statement{Kind: voting.Complaint, View: n.nextView()})
+	if v.grievance == "" || !ok {
+		n.self.complaint = nil
+		return
+	}
+	if last := n.self.complaint; last == nil || last.Vote().View != draft.View {
+		n.self.complaint, n.beatsDue = new(n.sign(draft)), true
+		n.countComplaints()
+	}
+}
+
+func (n *Node) cannotLead() bool {
+	deaf := n.ticks > liveTicks && !n.hearsQuorum() && len(n.roster()) > 1
+	return !n.isVoter() || n.state.Begun && n.view.ledFrom == 0 || deaf || n.pace.Lag() != "" && n.hasHeir()
+}
+
+func (n *Node) findGrievance() string {
+	v, leader := &n.view, n.link(n.viewLeader())
+	switch {
+	case n.resigned(leader):
+		return "it has resigned"
+	case n.ticks-leader.heardTick > silentTicks<<min(n.patience.doublings, maxSilentDoublings): // guard: complain-of-silence
+		return "it is silent"
+	case v.grudge != "":
+		return v.grudge
+	case leader.signedTwoHistories && n.hasHeir():
+		return "it has signed two histories"
+	case n.fetching.commit != nil && n.committed < n.state.CommitHead().Index && n.isFetchingWell():
+		return "" // what this keeper waits for may be among the entries that it is fetching
+	case v.refusal != "" && v.refusedAt == n.state.Tip:
+		return v.refusal
+	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall
+		return "it commits nothing"
+	case n.isCensored(): // guard: complain-of-omission
+		return "it leaves a proposal out"
+	case n.isOverdue(n.closings.dueSince, changeTicks): // guard: complain-of-no-change
+		return "it does not change the keepers"
+	}
+	return ""
+}
+
+func (n *Node) mayLead(l *link) bool { return n.heardWithin(l, recentTicks) && l.standing > Empty }
+
+func (n *Node) isFitToLead(l *link) bool {
+	clockless := l.beat.Time.Clockless || l == n.self && !n.time.Agreed()
+	return n.mayLead(l) && !clockless && !l.signedTwoHistories && n.ticks >= l.deposedUntil && n.pace.KeepsUp(l.id)
+}
+
+func (n *Node) hasHeir() bool {
+	return n.count(n.roster(), func(l *link) bool { return l.id != n.viewLeader() && n.isFitToLead(l) }) > 0
+}
+
+// nextView returns the first later view whose leader is fit, or else is at least heard.
+func (n *Node) nextView() uint64 {
+	g, now := n.state.Generation, n.state.View
+	tests := []func(*link) bool{n.isFitToLead, n.mayLead}
+	if n.patience.doublings >= fussyFailures {
+		tests = tests[1:]
+	}
+	for _, passes := range tests {
+		for view := now + 1; view < now+uint64(len(g.Roster)); view++ {
+			if passes(n.link(g.LeaderOf(view))) {
+				return view
+			}
+		}
+	}
+	return now + 1
+}

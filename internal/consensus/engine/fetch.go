@@ -1,0 +1,356 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// A keeper pulls what it lacks. It starts from a certified block, and asks for the links back to its own chain, and then for
+// their items. Each is checked against a hash that it already trusts, so any keeper may answer, and none can mislead it.
+
+const (
+	maxAskedItems  = 1024
+	maxAnswerLinks = 16 << 10
+	// An answer takes no further item once it has answerBytes.
+	answerBytes = 4 << 20
+	// maxFetchedBytes is well over the most that is uncommitted.
+	maxFetchedBytes = 8 * windowBytes
+	// graceTicks is how long an item that is missing may still be on its way from its keeper.
+	graceTicks = 2
+	// answerTicks is how long an answer may take to start coming.
+	answerTicks = second / 2
+	// Each keeper is served up to servedBytes in a tick, or servedBurst at once.
+	servedBytes, servedBurst = 16 << 20, 64 << 20
+)
+
+// path is the part of a certified block's chain that a node has traced and does not hold.
+type path struct {
+	head voting.Head
+	stretch
+}
+
+func newPath(head voting.Head) *path { return &path{head, stretch{parent: head.Point}} }
+
+func (p *path) prepend(s stretch) { p.stretch = stretch{s.parent, slices.Concat(s.steps, p.steps)} }
+
+// trace is how far a path has been followed back.
+type trace int
+
+const (
+	untraced trace = iota
+	traced         // its parent is in the chain, and no earlier than the last committed entry
+	diverges       // it leaves the committed chain
+)
+
+type fetching struct {
+	// commit leads to the block that proof commits, and base to the view's base. Either may be nil.
+	commit, base *path
+	proof        voting.Certificate
+	// items have come outside the pool, and are not in the chain yet.
+	items map[voting.Digest]Item
+	bytes int
+
+	// ask is the last that was sent, to source at askedTick. It is open until it is answered or given up.
+	ask       Ask
+	open      bool
+	source    uint64
+	askedTick int64
+	// failures counts the asks since one was answered in full. pick is drawn anew at each.
+	failures int
+	pick     uint64
+	// eager is set when the next ask need not wait for a tick.
+	eager bool
+	// missing is the first item that was lacking at the last tick, as it has been since missingTick.
+	missing     voting.Digest
+	missingTick int64
+	// committedTick is when the committed chain last grew, or had no need to.
+	committedTick int64
+}
+
+func (f *fetching) keep(item Item) {
+	if f.items == nil || f.bytes > maxFetchedBytes {
+		f.items, f.bytes = map[voting.Digest]Item{}, 0
+	}
+	f.release(item.digest)
+	f.items[item.digest] = item
+	f.bytes += len(item.Data)
+}
+
+func (f *fetching) release(digest voting.Digest) {
+	f.bytes -= len(f.items[digest].Data)
+	delete(f.items, digest)
+}
+
+// findItem looks in the pool, among the fetched items and in the log.
+func (n *Node) findItem(digest voting.Digest) (Item, bool) {
+	if p := n.pool.byHash[digest]; p != nil {
+		return p.Item, true
+	}
+	if index := n.chain.where[digest]; index != 0 {
+		return Item{n.chain.at(index).Kind, n.dataAt(index), digest}, true
+	}
+	item, found := n.fetching.items[digest]
+	return item, found
+}
+
+// isAtHand reports whether the node has a link's item, and it is as the link says.
+func (n *Node) isAtHand(l Link) bool {
+	if m := n.chain.at(n.chain.where[l.Item]); m != nil && m.Item == l.Item && m.point.Index > n.chain.base() {
+		return m.Kind == l.Kind && m.Size == l.Size
+	}
+	item, found := n.findItem(l.Item)
+	return found && item.Link(l.Stamp, l.EndsBlock) == l
+}
+
+// countAtHand counts the steps before the first whose item is missing.
+func (n *Node) countAtHand(s stretch) int {
+	if i := slices.IndexFunc(s.steps, func(st step) bool { return !n.isAtHand(st.Link) }); i >= 0 {
+		return i
+	}
+	return len(s.steps)
+}
+
+// trace follows a path back through the waiting offers, and drops the part of it that the chain holds.
+func (n *Node) trace(p *path) trace {
+	for p.parent.Index > n.committed && !n.chain.holds(p.parent) {
+		i := slices.IndexFunc(n.view.waiting, func(o *offer) bool { return o.end() == p.parent })
+		if i < 0 {
+			return untraced
+		}
+		p.prepend(n.view.waiting[i].stretch)
+	}
+	if p.parent.Index < n.committed {
+		p.stretch = p.skip(int(min(n.committed-p.parent.Index, uint64(len(p.steps)))))
+	}
+	if p.parent.Index >= n.chain.base() && !n.chain.holds(p.parent) { // guard: path-meets-chain
+		return diverges
+	}
+	p.stretch = n.chain.trim(p.stretch)
+	return traced
+}
+
+// catchUp commits as far towards the latest commit as the entries are at hand.
+func (n *Node) catchUp() {
+	f := &n.fetching
+	for n.err == nil && n.held != n.state.CommitHead() {
+		if f.commit == nil {
+			f.commit, f.proof = newPath(n.state.CommitHead()), n.state.Commit
+		}
+		p := f.commit
+		switch n.trace(p) {
+		case untraced:
+			return
+		case diverges:
+			n.haltOnFork(n.state.Generation, f.proof)
+			return
+		}
+		if count := n.countAtHand(p.stretch); count > 0 && n.unwrittenBytes <= maxUnwrittenBytes {
+			n.store(p.first(count))
+			p.stretch = p.skip(count)
+		}
+		if len(p.steps) == 0 {
+			n.held, n.heldBy, f.commit = p.head, f.proof, nil
+		}
+		n.commitThrough(p.parent.Index)
+		if f.commit != nil {
+			return
+		}
+	}
+}
+
+// commitThrough takes an index up to which the chain is known to be committed.
+func (n *Node) commitThrough(index uint64) {
+	if n.err != nil || index <= n.committed {
+		return
+	}
+	for ; n.committed < index; n.committed++ {
+		m := n.chain.at(n.committed + 1)
+		n.pool.drop(m.Item)
+		n.patience.committedBytes += m.cost()
+		n.noteRejoin(m.Link)
+	}
+	n.pool.sweep()
+	n.fetching.committedTick = n.ticks
+	if n.chain.at(index).Kind == Closing {
+		n.closeGeneration()
+	}
+}
+
+// isFetchingWell reports whether the committed chain has lately grown, or had no need to.
+func (n *Node) isFetchingWell() bool { return n.ticks-n.fetching.committedTick <= second }
+
+// nextAsk returns what the node lacks most, if anything.
+func (n *Node) nextAsk() (Ask, bool) {
+	var stretches []stretch
+	for _, p := range []*path{n.fetching.commit, n.fetching.base} {
+		if p == nil {
+			continue
+		}
+		if n.trace(p) == untraced {
+			return Ask{After: n.committed, Through: p.parent}, true
+		}
+		stretches = append(stretches, p.stretch)
+		break
+	}
+	for _, o := range n.upcoming() {
+		stretches = append(stretches, o.stretch)
+	}
+	var ask Ask
+	var size, span uint64
+	for _, s := range stretches {
+		for _, st := range s.steps {
+			if size >= answerBytes || span > maxFetchedBytes/2 || len(ask.Items) == maxAskedItems {
+				return ask, len(ask.Items) > 0
+			}
+			span += st.Size
+			if !n.isAtHand(st.Link) {
+				ask.Items, size = append(ask.Items, st.Item), size+st.Size
+			}
+		}
+	}
+	return ask, len(ask.Items) > 0
+}
+
+func (n *Node) tickFetching() {
+	f := &n.fetching
+	if f.commit == nil {
+		f.committedTick = n.ticks
+	}
+	if f.open && n.waitsFor(n.link(f.source), f.askedTick, answerTicks, f.failures) {
+		return
+	}
+	if f.open {
+		n.failAsk()
+	}
+	ask, lacks := n.nextAsk()
+	if !lacks {
+		f.failures, f.source = 0, n.viewLeader()
+		if f.commit == nil && f.base == nil && len(n.view.waiting) == 0 {
+			f.items, f.bytes = nil, 0
+		}
+		return
+	}
+	if len(ask.Items) > 0 {
+		if ask.Items[0] != f.missing {
+			f.missing, f.missingTick = ask.Items[0], n.ticks
+		}
+		waited, busy := n.ticks-f.missingTick, slices.ContainsFunc(n.links, n.isArriving)
+		if waited < graceTicks-1 || busy && waited < second {
+			return
+		}
+	}
+	n.sendAsk(ask)
+}
+
+// waitsFor reports whether an answer may still come. One that is arriving gets longer, and more so after each round of failures.
+func (n *Node) waitsFor(source *link, askedTick, ticks int64, failures int) bool {
+	doublings := min(failures/len(n.links), maxDoublings)
+	waited := n.ticks - askedTick
+	return waited < ticks<<min(doublings, maxSilentDoublings) || n.isArriving(source) && waited < pauseTicks<<doublings
+}
+
+// askAgainIfEager keeps a node that is catching up from waiting for ticks.
+func (n *Node) askAgainIfEager() {
+	f := &n.fetching
+	if !f.eager {
+		return
+	}
+	f.eager = false
+	if f.open || f.commit == nil && f.base == nil {
+		return
+	}
+	if ask, lacks := n.nextAsk(); lacks {
+		n.sendAsk(ask)
+	}
+}
+
+func (n *Node) sendAsk(ask Ask) {
+	f := &n.fetching
+	isSource := func(l *link) bool { return n.heardWithin(l, recentTicks) }
+	source := n.firstFrom(f.source, isSource)
+	if source == nil {
+		return
+	}
+	ask.Number = f.ask.Number + 1
+	f.ask, f.open, f.source, f.askedTick = ask, true, source.id, n.ticks
+	n.send(source, &ask)
+}
+
+// firstFrom returns the first other keeper that fits, from an ID onwards and round again, or nil.
+func (n *Node) firstFrom(id uint64, fits func(*link) bool) (first *link) {
+	for _, l := range n.links {
+		if l != n.self && fits(l) && (first == nil || first.id < id && l.id >= id) {
+			first = l
+		}
+	}
+	return first
+}
+
+func (n *Node) failAsk() {
+	f := &n.fetching
+	f.open, f.pick = false, n.rand.Uint64()
+	f.failures++
+	f.source++ // guard: ask-another
+}
+
+func (n *Node) takeAnswer(from *link, m *Answer) {
+	f := &n.fetching
+	got, size := 0, 0
+	for _, item := range m.Items {
+		if i := slices.Index(f.ask.Items[got:], item.digest); i >= 0 {
+			f.keep(Item{item.Kind, bytes.Clone(item.Data), item.digest})
+			got, size = got+1, size+len(item.Data)
+		}
+	}
+	full := got > 0 && (got == len(f.ask.Items) || size >= answerBytes)
+	if s := newStretch(m.Parent, m.Links); len(m.Links) > 0 && m.Parent.Index < s.end().Index {
+		for _, p := range []*path{f.commit, f.base} {
+			if p != nil && p.parent == s.end() { // guard: links-lead-to-certificate
+				p.prepend(s)
+			}
+		}
+		full = s.end() == f.ask.Through && (m.Parent.Index <= f.ask.After || len(m.Links) == maxAnswerLinks)
+	}
+	switch {
+	case !f.open || from.id != f.source || m.Number != f.ask.Number:
+	case full:
+		f.open, f.failures, f.eager = false, 0, true
+	default:
+		n.failAsk()
+	}
+}
+
+func (n *Node) mayServe(to *link, size int) bool {
+	return to.served.take(n.ticks*servedBytes, servedBurst, int64(size))
+}
+
+func (n *Node) takeAsk(from *link, m *Ask) {
+	if m.Snapshot {
+		n.sendSnapshot(from)
+		return
+	}
+	answer := &Answer{Number: m.Number}
+	if !n.mayServe(from, answerBytes/64) {
+		return
+	}
+	size := 0
+	for _, digest := range m.Items {
+		item, found := n.findItem(digest)
+		if size >= answerBytes || found && !n.mayServe(from, len(item.Data)) {
+			break
+		}
+		if found {
+			answer.Items, size = append(answer.Items, item), size+len(item.Data)
+		}
+	}
+	if end := m.Through.Index; m.After < end && n.chain.holds(m.Through) {
+		after := max(m.After, n.chain.base(), end-min(end, maxAnswerLinks))
+		answer.Parent = n.chain.at(after).point
+		for index := after + 1; index <= end; index++ {
+			answer.Links = append(answer.Links, n.chain.at(index).Link)
+		}
+	}
+	n.send(from, answer)
+}

@@ -1,0 +1,166 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+const (
+	// maxOffers bounds both those that wait and those that are remembered.
+	maxOffers = 2 * windowBlocks
+	// lateMs is how long an offer may take to come, beyond the error of clocks. A leader could otherwise hold time still.
+	lateMs = 2000
+)
+
+// offer is an Offer whose signature and links have been checked.
+type offer struct {
+	Offer
+	stretch
+	checked voting.Checked
+	came    recordtime.Reading
+}
+
+func (n *Node) takeOffer(from *link, m *Offer) {
+	v, vote := &n.view, m.Vote
+	if from.id != n.viewLeader() || vote.Keeper != from.id { // guard: offer-is-leaders
+		return
+	}
+	isRepeat := func(o *offer) bool { return o.Vote.Block == vote.Block }
+	if vote.Kind != voting.Offer || vote.View != n.state.View || slices.ContainsFunc(v.waiting, isRepeat) || slices.ContainsFunc(v.taken, isRepeat) {
+		return
+	}
+	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), came: n.time.TakeReading()}
+	if len(m.Links) == 0 || vote.After != m.Parent.Index || vote.Block != o.end() { // guard: offer-names-links
+		return
+	}
+	checked, ok := n.state.Generation.Check(vote, n.cfg.Keys.Verify)
+	if !ok {
+		return
+	}
+	o.checked = checked
+	n.compareOffer(checked)
+	if len(m.Closing) > 0 {
+		n.fetching.keep(NewItem(Closing, m.Closing))
+	}
+	v.waiting = append(latest(v.waiting), o)
+}
+
+// latest makes room for one more offer.
+func latest(offers []*offer) []*offer { return offers[max(len(offers)+1-maxOffers, 0):] }
+
+// offerAfter returns the first waiting offer that follows a point, or nil.
+func (v *view) offerAfter(parent voting.Point) *offer {
+	if i := slices.IndexFunc(v.waiting, func(o *offer) bool { return o.Parent == parent }); i >= 0 {
+		return v.waiting[i]
+	}
+	return nil
+}
+
+// upcoming returns the waiting offers that follow the tip without a gap.
+func (n *Node) upcoming() (offers []*offer) {
+	for o := n.view.offerAfter(n.state.Tip); o != nil; o = n.view.offerAfter(o.end()) {
+		offers = append(offers, o)
+	}
+	return offers
+}
+
+func (n *Node) offeredThrough() uint64 {
+	if offers := n.upcoming(); len(offers) > 0 {
+		return offers[len(offers)-1].end().Index
+	}
+	return n.state.Tip.Index
+}
+
+// takeBlocks stores the waiting offers, in order, as far as they are sound and their batches have come.
+func (n *Node) takeBlocks() {
+	v := &n.view
+	v.waiting = slices.DeleteFunc(v.waiting, func(o *offer) bool {
+		passed := o.end().Index <= n.committed
+		if passed {
+			v.taken = append(latest(v.taken), o)
+		}
+		return passed
+	})
+	for n.mayExtend() {
+		i := slices.IndexFunc(v.waiting, func(o *offer) bool { return n.state.MayStore(o.Vote.View, o.Parent) })
+		if i < 0 {
+			return
+		}
+		o := v.waiting[i]
+		v.refusal, v.refusedAt = n.findFlaw(o), n.state.Tip
+		if v.refusal != "" || !n.chain.holds(o.Parent) || n.countAtHand(o.stretch) < len(o.steps) || !n.mayClose(o) || !n.chargeLeader(o) {
+			return
+		}
+		v.waiting = slices.Delete(v.waiting, i, i+1)
+		n.storeBlock(o)
+	}
+}
+
+// storeBlock is the first round, for the leader and its followers alike.
+func (n *Node) storeBlock(o *offer) {
+	n.state.Store(o.Parent, o.Vote.Head())
+	n.store(o.stretch)
+	n.view.taken = append(latest(n.view.taken), o)
+	n.actOnQuorum(voting.Statement{Kind: voting.Stored, View: n.state.View, Block: o.end()}) // the others may have been quicker
+}
+
+// findFlaw says why an offer that follows the tip must not be stored, if so. A block that has a certificate is never checked again.
+func (n *Node) findFlaw(o *offer) string {
+	last, parent := o.Links[len(o.Links)-1], n.chain.at(n.state.Tip.Index)
+	closes := last.Kind == Closing
+	switch {
+	case !isWellFormed(o): // guard: block-shape
+		return "its block is malformed"
+	case last.Stamp < parent.Stamp: // guard: block-stamp-falls
+		return "its stamps fall"
+	case closes && last.Stamp != parent.Stamp:
+		return "it has stamped a closing block"
+	case closes:
+		return ""
+	case n.time.Predates(last.Stamp, n.view.entered) || n.time.Predates(last.Stamp+lateMs, o.came): // guard: block-stamp-is-old
+		return "its stamps are behind the keepers' clocks"
+	case last.Stamp > parent.Stamp && !n.believes(last.Stamp): // guard: block-stamp-ahead
+		return "its stamps are ahead of the keepers' clocks"
+	}
+	return ""
+}
+
+// isWellFormed reports whether a block is some batches, or any rejoins and then a closing, all with one stamp.
+func isWellFormed(o *offer) bool {
+	last, body := o.Links[len(o.Links)-1], Batch
+	if last.Kind == Closing {
+		body = Rejoin
+	}
+	misfit := func(l Link) bool { return l.Kind != body || l.Stamp != last.Stamp || l.EndsBlock }
+	if last.Kind == Rejoin || !last.EndsBlock || slices.ContainsFunc(o.Links[:len(o.Links)-1], misfit) {
+		return false
+	}
+	return o.cost() <= 2*consensus.MaxProposal
+}
+
+// believes reports whether record time can have reached a stamp. A keeper that has restarted may have forgotten fast clocks
+// by which a certified block was stamped, and then takes that block's word. It does so once, or a faulty leader could run time up.
+func (n *Node) believes(stamp int64) bool {
+	if n.time.Believes(stamp) {
+		return true
+	}
+	certified := n.chain.at(max(n.state.LockHead().Index, n.committed))
+	if n.trustedStamp || certified == nil || n.time.Believes(certified.Stamp) {
+		return false
+	}
+	n.trustedStamp = true
+	n.time.Trust(certified.Stamp)
+	return n.time.Believes(stamp)
+}
+
+// chargeLeader holds a leader to all keepers' rations together, and to twice the pace at which a sound one closes generations.
+func (n *Node) chargeLeader(o *offer) bool {
+	leader := n.link(n.viewLeader())
+	if o.Links[len(o.Links)-1].Kind == Closing {
+		return leader.closed.take(n.ticks, closingBurstTicks, closingTicks/2)
+	}
+	return leader.offered.take(n.pool.refilled, rationBytes, o.cost()/int64(len(n.roster()))) // guard: leaders-ration
+}

@@ -1,0 +1,100 @@
+package engine
+
+import (
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+const (
+	// A block takes no further batch once it has blockBytes.
+	blockBytes    = 4 << 20
+	maxBlockLinks = 1024
+	// No block is offered or stored on top of this much that is uncommitted.
+	windowBytes  = 32 << 20
+	windowBlocks = 128
+	resendTicks  = 2 * beatTicks
+)
+
+// mayExtend reports whether a block could follow the tip now.
+func (n *Node) mayExtend() bool {
+	s := &n.state
+	if !s.Begun || !n.isVoter() || !n.chain.holds(s.Tip) || s.Tip.Index < n.committed || n.unwrittenBytes > maxUnwrittenBytes {
+		return false
+	}
+	tip, committed := n.chain.at(s.Tip.Index), n.chain.at(n.committed)
+	if tip.Kind == Closing && s.Tip != s.Generation.Root { // guard: nothing-follows-closing
+		return false
+	}
+	return tip.costs-committed.costs < windowBytes && tip.blocks-committed.blocks < windowBlocks
+}
+
+// offerBlocks orders the pool into blocks. It does not wait for earlier ones to commit. But while two
+// wait for its own disk, it offers one a tick, so that a busy log gets fewer and fuller blocks.
+func (n *Node) offerBlocks() {
+	v := &n.view
+	for n.leads() && n.mayExtend() && (v.lastOffers[0] <= n.written || v.offerTick < n.ticks) {
+		draft, ok := n.draft(voting.Statement{Kind: voting.Offer, View: n.state.View, After: n.state.Tip.Index})
+		if !ok {
+			return
+		}
+		items, stamp := n.nextBlock()
+		if len(items) == 0 {
+			return
+		}
+		n.offer(draft, items, stamp)
+	}
+}
+
+// nextBlock returns the items of a closing block, or else some batches, or none. A closing block needs no clock.
+func (n *Node) nextBlock() (items []Item, stamp int64) {
+	if items := n.nextClosing(); len(items) > 0 {
+		return items, n.chain.at(n.state.Tip.Index).Stamp
+	}
+	if !n.pool.changed {
+		return nil, 0
+	}
+	items = n.unlogged(Batch)
+	if len(items) == 0 {
+		n.pool.changed = false
+		return nil, 0
+	}
+	now, agreed := n.time.Read()
+	if !agreed || n.ticks-n.view.enteredTick <= liveTicks && n.time.MayLearnCount() { // guard: stamp-by-agreed-time
+		return nil, 0
+	}
+	stamp, first := n.time.NextStamp(now)
+	n.beatsDue = n.beatsDue || first
+	return items, stamp
+}
+
+func (n *Node) offer(draft voting.Vote, items []Item, stamp int64) {
+	o := &offer{Offer: Offer{Parent: n.state.Tip}}
+	for i, item := range items {
+		o.Links = append(o.Links, item.Link(stamp, i == len(items)-1))
+	}
+	if last := items[len(items)-1]; last.Kind == Closing {
+		o.Closing = last.Data
+		n.fetching.keep(last)
+	}
+	o.stretch = newStretch(o.Parent, o.Links)
+	draft.Block = o.end()
+	o.checked = n.sign(draft)
+	o.Vote = o.checked.Vote()
+	n.broadcast(&o.Offer)
+	n.storeBlock(o)
+	v := &n.view
+	v.lastOffers, v.offerTick = [2]uint64{v.lastOffers[1], n.writes}, n.ticks
+}
+
+// resendOffers repeats the uncommitted offers that a keeper has lacked in two beats.
+func (n *Node) resendOffers(to *link, earlier Beat) {
+	b := &to.beat
+	if !n.leads() || b.View != n.state.View || b.Offered != earlier.Offered || n.ticks < to.resendTick {
+		return
+	}
+	for _, o := range n.view.taken {
+		if o.end().Index > max(b.Offered, n.committed) {
+			n.send(to, &o.Offer) // guard: resend-offers
+			to.resendTick = n.ticks + resendTicks
+		}
+	}
+}

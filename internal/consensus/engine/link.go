@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// liveTicks is how long a keeper counts as live after it was heard.
+const liveTicks = second
+
+// link is what a node knows of one run of one keeper, itself included.
+type link struct {
+	id uint64
+	reputation
+	// run is zero if none is known.
+	run      uint64
+	standing Standing
+	// arrivingTick is when part of a long message last came, or zero.
+	heardTick, arrivingTick int64
+	// beat is the latest that was made for this node's run.
+	beat Beat
+	// runs is the hash of the beat's list, or zero if that lacks this node's run.
+	runs voting.Digest
+
+	// Its latest complaint and leave in this generation, and the lock behind that leave. They are nil if it has none.
+	complaint, leave *voting.Checked
+	lock             *voting.Certified
+	// No offers are sent to it again before resendTick.
+	resendTick int64
+	inquiry    inquiry
+}
+
+// reputation is what a node remembers of another keeper, whichever run of it.
+type reputation struct {
+	// These are its rations of the log: as a proposer, for what this node passes on for it, and as a leader.
+	submitted, passedOn, offered allowance
+	// served is its ration of answers, and closed of closing blocks.
+	served, closed allowance
+	// What it has in the pool.
+	pending load
+	// It gets no snapshot before snapshotTick, and causes no warning before warnTick.
+	snapshotTick, warnTick int64
+	// It counts as deposed before deposedUntil.
+	deposedUntil       int64
+	signedTwoHistories bool
+}
+
+// allowance is a bucket that refills as some counter rises. It holds the count at which it is full again.
+type allowance int64
+
+// take spends from the bucket, unless too little is left.
+func (a *allowance) take(now, size, cost int64) bool {
+	full := max(int64(*a), now) + cost
+	if full-now > size {
+		return false
+	}
+	*a = allowance(full)
+	return true
+}
+
+func (n *Node) link(id uint64) *link {
+	i, found := slices.BinarySearchFunc(n.links, id, func(l *link, id uint64) int { return cmp.Compare(l.id, id) })
+	if !found {
+		n.links = slices.Insert(n.links, i, &link{id: id})
+	}
+	return n.links[i]
+}
+
+func (n *Node) heardWithin(l *link, ticks int64) bool {
+	return l.run != 0 && n.ticks-l.heardTick <= ticks
+}
+
+func (n *Node) isLive(l *link) bool { return n.heardWithin(l, liveTicks) }
+
+// count counts the keepers of a list for which something holds.
+func (n *Node) count(ids []uint64, holds func(*link) bool) (count int) {
+	for _, id := range ids {
+		if holds(n.link(id)) {
+			count++
+		}
+	}
+	return count
+}
+
+// hearsQuorum reports whether the live keepers could make a quorum.
+func (n *Node) hearsQuorum() bool {
+	g := n.state.Generation
+	from := func(least Standing) int {
+		return n.count(g.Roster, func(l *link) bool { return n.isLive(l) && l.standing >= least })
+	}
+	return from(Vouched) >= g.Majority() || from(Restarted) >= g.ColdQuorum()
+}
+
+// hear notes who sent a message. Runs have no order, so a late message from an earlier run also counts
+// as a restart. That is safe, and the next message from the live run undoes it.
+func (n *Node) hear(from *link, m Message) {
+	isNew := from.run != m.Run
+	if isNew {
+		*from = link{id: from.id, reputation: from.reputation, run: m.Run}
+		n.time.Forget(from.id)
+		n.pace.Meet(from.id)
+	}
+	from.standing = max(from.standing, m.Standing)
+	from.heardTick = n.ticks
+	if !m.Urgent() {
+		n.pace.HearBulk(from.id)
+	}
+	if isNew {
+		n.listRuns()
+		n.sendBeat(from)
+	}
+}
+
+// Arriving tells the node that part of a long message from a keeper has come, so that its link is busy and not jammed.
+func (n *Node) Arriving(from uint64) {
+	n.link(from).arrivingTick = n.ticks
+	n.pace.HearBulk(from)
+}
+
+func (n *Node) isArriving(l *link) bool {
+	return l.arrivingTick != 0 && n.ticks-l.arrivingTick <= second/2
+}
+
+// isMember reports whether a keeper votes, or is being filled so that it can.
+func (n *Node) isMember(id uint64) bool {
+	wanted := n.applying.wanted
+	return n.state.Generation.Has(id) || slices.Contains(wanted.Voters, id) || slices.Contains(wanted.Joining, id)
+}
+
+// peers returns the other members, and any further keepers that are live. A disk that may be old
+// does not know the members, so until the keeper has rejoined, those named outside it count too.
+func (n *Node) peers() []*link {
+	var named []uint64
+	if n.self.standing < Current {
+		named = n.cfg.Members
+	}
+	if n.cfg.LaterVoters != nil {
+		named = slices.Concat(named, n.cfg.LaterVoters())
+	}
+	for _, id := range named {
+		n.link(id)
+	}
+	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool {
+		return l == n.self || !n.isMember(l.id) && !n.isLive(l) && !slices.Contains(named, l.id)
+	})
+}
+
+func (n *Node) send(to *link, body Body) {
+	n.out.Messages = append(n.out.Messages, Message{From: n.cfg.ID, To: to.id, Run: n.self.run, Standing: n.self.standing, Body: body})
+}
+
+// broadcast sends a message to the other members that have been heard from.
+func (n *Node) broadcast(body Body) {
+	for _, l := range n.links {
+		if l != n.self && l.run != 0 && n.isMember(l.id) {
+			n.send(l, body)
+		}
+	}
+}

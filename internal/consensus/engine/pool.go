@@ -1,0 +1,259 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// Every keeper holds every item from when it comes until it is committed. So a block need only name its
+// batches, a new leader has them all, and each keeper can tell when one is left out.
+//
+// Each keeper has a ration of the log, so that none can fill the others' disks. Rations refill with the
+// useful part of the log, so they grow with the network. See journal/bug-88c-one-keeper-filled-disks.md.
+
+const (
+	// rationBytes is four times the posts that a keeper has under way.
+	rationBytes = 64 << 20
+	// Each tick refills a ration by refillBytes, for what a keeper says of itself.
+	refillBytes = 8 << 10 / second
+	// Each useful byte refills it by usefulRefill, since any keeper may have been given the same post, and have repeated it.
+	usefulRefill = 2
+	// What a keeper passes on counts passOnWeight times, so that it leaves that keeper half of its own ration.
+	passOnWeight = 2
+
+	// One keeper's items in the pool are bounded by these.
+	maxPendingBytes   = 128 << 20
+	maxPendingItems   = 8192
+	maxPendingRejoins = 2 * consensus.MaxMembers
+
+	// The leader is reminded of an item after remindTicks, or remindAnywayTicks if the node is busy. It then has omittedTicks to commit it.
+	remindTicks       = second / 2
+	remindAnywayTicks = 2 * second
+	omittedTicks      = 3 * second / 2
+)
+
+// load is one keeper's part of the pool.
+type load struct{ bytes, items, rejoins int64 }
+
+func (l *load) add(item Item, count int64) {
+	l.bytes += count * int64(len(item.Data))
+	l.items += count
+	if item.Kind == Rejoin {
+		l.rejoins += count
+	}
+}
+
+func (l load) hasRoom(item Item) bool {
+	l.add(item, 1)
+	return l.bytes <= maxPendingBytes && l.items <= maxPendingItems && l.rejoins <= maxPendingRejoins
+}
+
+// pending is an item in the pool.
+type pending struct {
+	Item
+	from *link
+	// It has waited since waits: its arrival, or the last reminder.
+	waits moment
+	// From the first reminder on: when that was, also in record time.
+	reminded   *moment
+	remindedMs int64
+}
+
+type pool struct {
+	items  []*pending // in the order in which they came
+	byHash map[voting.Digest]*pending
+	// rejoins counts the items of that kind.
+	rejoins int
+	// changed is set unless the leader has found no batch to offer since the last one came.
+	changed bool
+	// refilled counts the bytes by which each ration has been refilled.
+	refilled int64
+}
+
+func (n *Node) addPending(from *link, item Item) {
+	p := &n.pool
+	if p.byHash == nil {
+		p.byHash = map[voting.Digest]*pending{}
+	}
+	entry := &pending{Item: item, from: from, waits: n.moment()}
+	p.items, p.byHash[item.digest], p.changed = append(p.items, entry), entry, true
+	from.pending.add(item, 1)
+	if item.Kind == Rejoin {
+		p.rejoins++
+	}
+}
+
+// drop takes an item out. A sweep must follow.
+func (p *pool) drop(digest voting.Digest) {
+	entry := p.byHash[digest]
+	if entry == nil {
+		return
+	}
+	delete(p.byHash, digest)
+	entry.from.pending.add(entry.Item, -1)
+	if entry.Kind == Rejoin {
+		p.rejoins--
+	}
+}
+
+func (p *pool) sweep() {
+	p.items = slices.DeleteFunc(p.items, func(entry *pending) bool { return p.byHash[entry.digest] != entry })
+}
+
+func (p *pool) clear() {
+	for _, entry := range p.items {
+		p.drop(entry.digest)
+	}
+	p.sweep()
+}
+
+// lacks reports whether an item is neither in the pool nor committed after an index.
+func (n *Node) lacks(digest voting.Digest, after uint64) bool {
+	at := n.chain.where[digest]
+	return n.pool.byHash[digest] == nil && (at <= after || at > n.committed)
+}
+
+// newBatch copies and hashes a proposal. It may run beside the Node.
+func newBatch(data []byte) (Item, error) {
+	if len(data) > consensus.MaxProposal {
+		return Item{}, consensus.ErrTooLarge
+	}
+	if len(data) == 0 {
+		return Item{}, errors.New("the proposal is empty")
+	}
+	return NewItem(Batch, bytes.Clone(data)), nil
+}
+
+// Propose offers data for the log. Success promises nothing: the caller sees its data applied, or proposes it again.
+func (n *Node) Propose(data []byte) error {
+	item, err := newBatch(data)
+	if err != nil {
+		return err
+	}
+	if n.Leader() == 0 {
+		return consensus.ErrNoLeader
+	}
+	return n.submit(item)
+}
+
+// submit sends one of this keeper's items to all, unless it is on its way to being applied.
+func (n *Node) submit(item Item) error {
+	if !n.lacks(item.digest, n.applying.applied) {
+		return nil
+	}
+	if !n.self.pending.hasRoom(item) {
+		return consensus.ErrOverloaded
+	}
+	n.addPending(n.self, item)
+	n.broadcast(&Submit{item, n.committed})
+	return nil
+}
+
+func (n *Node) takeSubmit(from *link, m *Submit) {
+	item := m.Item
+	wellFormed := item.Kind == Batch || item.Kind == Rejoin && len(item.Data) == rejoinBytes
+	if !wellFormed || !n.isMember(from.id) || !n.lacks(item.digest, m.After) || !from.pending.hasRoom(item) {
+		return
+	}
+	if from.submitted.take(n.pool.refilled, rationBytes, item.Link(0, false).cost()) { // guard: proposers-ration
+		n.addPending(from, item)
+	} else if n.ticks >= from.warnTick {
+		from.warnTick = n.ticks + 60*second
+		n.cfg.Logger.Warn("dropped proposals of a keeper that has used up its ration of the log", "keeper", from.id)
+	}
+}
+
+// isTaken reports whether an item is in a block that this keeper has stored in its view, and that is not committed.
+func (n *Node) isTaken(item Item) bool {
+	at := n.chain.where[item.digest]
+	return n.state.Begun && n.committed < at && at <= n.state.Tip.Index
+}
+
+// unlogged returns a block's worth of the items of one kind that no block has yet.
+func (n *Node) unlogged(kind ItemKind) (items []Item) {
+	size := 0
+	for _, p := range n.pool.items {
+		if size >= blockBytes || len(items) == maxBlockLinks-1 {
+			break
+		}
+		if p.Kind == kind && !n.isTaken(p.Item) {
+			items, size = append(items, p.Item), size+len(p.Data)
+		}
+	}
+	return items
+}
+
+// remind tells the leader of the items that have waited long, since a faulty keeper may have kept them from it.
+// It tells all of its own, so that they can complain too.
+func (n *Node) remind() {
+	if n.committed < n.state.CommitHead().Index && n.isFetchingWell() {
+		return
+	}
+	own, others := &Remind{After: n.committed}, &Remind{After: n.committed}
+	for _, p := range n.pool.items {
+		waited := n.patience.calm-p.waits.calm >= remindTicks || n.ticks-p.waits.tick >= remindAnywayTicks
+		list := others
+		if p.from == n.self {
+			list = own
+		}
+		if waited && len(list.Items) < maxAskedItems && n.noteReminder(p) {
+			list.Items = append(list.Items, p.digest)
+		}
+	}
+	n.pool.sweep()
+	if len(own.Items) > 0 {
+		n.broadcast(own) // guard: remind-all
+	}
+	if leader := n.link(n.viewLeader()); len(others.Items) > 0 && leader != n.self {
+		n.send(leader, others) // guard: remind-leader
+	}
+}
+
+// noteReminder drops the item instead, if this keeper has passed on too much for its sender.
+func (n *Node) noteReminder(p *pending) bool {
+	p.waits = n.moment()
+	if p.reminded != nil {
+		return true
+	}
+	passesOn := p.from != n.self && n.viewLeader() != n.cfg.ID && !n.isTaken(p.Item)
+	if passesOn && !p.from.passedOn.take(n.pool.refilled, rationBytes, passOnWeight*p.Link(0, false).cost()) {
+		n.pool.drop(p.digest)
+		return false
+	}
+	p.reminded, p.remindedMs = new(n.moment()), n.Now()
+	return true
+}
+
+func (n *Node) takeRemind(from *link, m *Remind) {
+	if !m.Lacking {
+		lacking := slices.DeleteFunc(slices.Clone(m.Items), func(d voting.Digest) bool { return !n.lacks(d, m.After) })
+		if len(lacking) > 0 {
+			n.send(from, &Remind{Items: lacking, Lacking: true})
+		}
+		return
+	}
+	for _, digest := range m.Items {
+		if p := n.pool.byHash[digest]; p != nil && p.reminded != nil && n.mayServe(from, len(p.Data)) {
+			n.send(from, &Submit{p.Item, n.committed})
+		}
+	}
+}
+
+// isCensored reports whether an item is still not committed long after the leader was reminded of it.
+func (n *Node) isCensored() bool {
+	return slices.ContainsFunc(n.pool.items, func(p *pending) bool { return p.reminded != nil && n.isOverdue(*p.reminded, omittedTicks) })
+}
+
+// pleadedAt returns the record time since which this keeper has waited for another's batch that is late, or zero.
+func (n *Node) pleadedAt() int64 {
+	for _, p := range n.pool.items {
+		if p.reminded != nil && p.from != n.self && p.Kind == Batch {
+			return p.remindedMs
+		}
+	}
+	return 0
+}

@@ -1,0 +1,263 @@
+package engine
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/support/canon"
+)
+
+// A snapshot replaces a keeper's whole state, so it takes the seals of two keepers, of whom one is sound.
+// All make the same snapshots, and seal their latest in their beats. Each compacts its log only once it
+// has a second seal, and stores that, since its signer may be down when the snapshot is needed.
+
+// snapshotTicks is how long a snapshot may take to start coming. A keeper is sent one no more often.
+const snapshotTicks = 3 * second / 2
+
+var errUnsealed = errors.New("no second keeper has signed the snapshot that it was sent")
+
+// Snapshot is the Machine's state after a committed entry.
+type Snapshot struct {
+	At    voting.Point
+	Stamp int64
+	// Generation is the one in which the next entry is.
+	Generation voting.Generation
+	State      []byte
+	Seals      []Seal
+}
+
+func (*Snapshot) kind() byte { return kindSnapshot }
+
+func (s *Snapshot) code(c *coder) {
+	c.format(formatSnapshot)
+	c.point(&s.At)
+	c.ints(&s.Stamp)
+	c.generation(&s.Generation)
+	codeList(c, &s.Seals, consensus.MaxMembers, func(seal *Seal) { seal.code(c) })
+	c.bytes(&s.State, math.MaxInt32)
+}
+
+// Hash is what a seal signs. It covers all but the seals.
+func (s *Snapshot) Hash() voting.Digest {
+	frame := canon.New("record-snapshot").Uint(s.At.Index).Bytes(s.At.Hash[:]).Uint(uint64(s.Stamp))
+	return frame.Bytes(s.Generation.Hash()).SumAfter(s.State)
+}
+
+// Seal is a keeper's signature of a snapshot's hash.
+type Seal struct {
+	Keeper    uint64
+	Hash      voting.Digest
+	Signature [ed25519.SignatureSize]byte
+}
+
+func (s *Seal) code(c *coder) {
+	c.uints(&s.Keeper)
+	c.fixed(s.Hash[:])
+	c.fixed(s.Signature[:])
+}
+
+type snapshots struct {
+	// stored is the index of the one in the log. seal is of the latest, stored or not.
+	stored uint64
+	seal   Seal
+	// A compaction waits for its entry to be reported as applied, and then, as next, for a second seal.
+	index uint64
+	state []byte
+	next  *Snapshot
+
+	// One was last asked of source, at askedTick. It is awaited until it comes or is given up.
+	source       uint64
+	askedTick    int64
+	awaited      bool
+	failures     int
+	transferring bool
+	failure      error // why the last one was not installed
+}
+
+func (n *Node) sealSnapshot(s *Snapshot) {
+	seal := Seal{Keeper: n.cfg.ID, Hash: s.Hash()}
+	copy(seal.Signature[:], n.cfg.Keys.Sign(seal.Hash[:]))
+	n.snapshots.seal, n.beatsDue = seal, true
+}
+
+// findSeals returns up to two keepers' seals of a hash, from those given and from the beats.
+func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
+	for _, l := range n.links {
+		given = append(slices.Clip(given), l.beat.Seal)
+	}
+	for _, s := range given {
+		isNew := len(seals) == 0 || len(seals) == 1 && seals[0].Keeper != s.Keeper
+		if s.Hash == hash && isNew && n.cfg.Keys.Verify(s.Keeper, hash[:], s.Signature[:]) {
+			seals = append(seals, s)
+		}
+	}
+	return seals
+}
+
+// Compact replaces the entries up to index with the Machine's state after
+// that entry, as soon as the entry has been reported as applied and another keeper has the same state.
+func (n *Node) Compact(index uint64, state []byte) {
+	if s := &n.snapshots; index > max(s.index, s.stored) {
+		s.index, s.state, s.next = index, state, nil
+		n.compactIfSealed()
+	}
+}
+
+func (n *Node) compactIfSealed() {
+	s := &n.snapshots
+	if s.index <= s.stored || s.index > n.applying.applied {
+		return
+	}
+	if s.next == nil {
+		at := n.chain.at(s.index)
+		s.next = &Snapshot{At: at.point, Stamp: at.Stamp, Generation: n.eras[n.eraAfter(s.index)].Generation, State: s.state}
+		n.sealSnapshot(s.next)
+	}
+	isSealed := func(l *link) bool { return l.beat.Seal.Hash == s.seal.Hash }
+	alone := slices.Equal(n.roster(), []uint64{n.cfg.ID})
+	if !alone && !slices.ContainsFunc(n.links, isSealed) {
+		return
+	}
+	s.next.Seals = n.findSeals(s.seal.Hash, s.seal)
+	if !alone && len(s.next.Seals) < 2 {
+		return
+	}
+	// A keeper that is just behind is spared the snapshot. One that has not reached the last would keep the log growing for ever.
+	through := s.index
+	for _, l := range n.links {
+		if l != n.self && n.isLive(l) && l.beat.Committed >= s.stored {
+			through = min(through, l.beat.Committed)
+		}
+	}
+	n.chain.dropBefore(through)
+	n.eras = n.eras[n.eraAfter(through):]
+	n.persist(Write{compact: s.next, through: through})
+	s.stored, s.state, s.next = s.index, nil, nil
+}
+
+// eraAfter finds the generation of the entry after an index, from the chain's base on.
+func (n *Node) eraAfter(index uint64) int {
+	if later := slices.IndexFunc(n.eras, func(e era) bool { return e.Root.Index > index }); later >= 0 {
+		return later - 1
+	}
+	return len(n.eras) - 1
+}
+
+// tickSnapshots asks for one if another keeper no longer has the entries that this one lacks, and none come.
+func (n *Node) tickSnapshots() {
+	s := &n.snapshots
+	if s.transferring || s.askedTick != 0 && n.waitsFor(n.link(s.source), s.askedTick, snapshotTicks, s.failures) {
+		return
+	}
+	if s.awaited {
+		s.failures++
+	}
+	s.awaited = false
+	if n.fetching.commit != nil && n.isFetchingWell() {
+		return
+	}
+	source := n.firstFrom(s.source+1, func(l *link) bool { return n.isLive(l) && l.beat.Base > n.committed })
+	if source == nil {
+		s.failures, s.failure = 0, nil
+		return
+	}
+	s.source, s.askedTick, s.awaited = source.id, n.ticks, true
+	n.send(source, &Ask{Snapshot: true})
+}
+
+func (n *Node) sendSnapshot(to *link) {
+	if n.ticks < to.snapshotTick || len(n.cfg.Log.SnapshotData()) == 0 {
+		return
+	}
+	to.snapshotTick = n.ticks + snapshotTicks/2
+	snapshot, err := readSnapshot(n.cfg.Log)
+	n.halt(err)
+	if err == nil {
+		n.send(to, snapshot)
+	}
+}
+
+func (n *Node) takeSnapshot(from *link, m *Snapshot) {
+	s := &n.snapshots
+	if s.transferring || s.askedTick == 0 || m.At.Index <= n.committed || !s.awaited && from.id == s.source {
+		return
+	}
+	s.awaited = s.awaited && from.id != s.source
+	snapshot := *m
+	snapshot.Seals = n.findSeals(m.Hash(), m.Seals...)
+	if len(snapshot.Seals) < 2 && !n.isSoleSource(from) { // guard: snapshot-has-two-seals
+		s.failure = errUnsealed
+		return
+	}
+	if n.chain.holds(m.At) || len(m.State) == 0 {
+		n.install(&snapshot)
+		return
+	}
+	s.transferring = true
+	n.out.Transfer = &Transfer{from.id, &snapshot}
+	n.cfg.Logger.Info("receiving a snapshot", "from", from.id, "index", m.At.Index)
+}
+
+// isSoleSource reports whether no other keeper can have the record, as when a lone keeper is joined by others.
+func (n *Node) isSoleSource(source *link) bool {
+	if n.isFilled() {
+		return slices.Equal(n.roster(), []uint64{source.id})
+	}
+	mayHaveIt := func(l *link) bool { return l != source && (l.run == 0 || l.standing > Empty) }
+	return n.count(n.cfg.Members, mayHaveIt) == 0
+}
+
+// Transfer is a snapshot that the Machine must prepare for.
+type Transfer struct {
+	from     uint64
+	snapshot *Snapshot
+}
+
+// Run calls the machine's Prepare. It may run beside the Node.
+func (t *Transfer) Run(ctx context.Context, machine consensus.Machine) error {
+	return machine.Prepare(ctx, t.from, t.snapshot.State)
+}
+
+// Transferred reports the result of a Transfer's Run.
+func (n *Node) Transferred(t *Transfer, err error) {
+	n.snapshots.transferring, n.snapshots.failure = false, err
+	if err != nil {
+		n.cfg.Logger.Warn("could not copy the history behind a snapshot", "from", t.from, "reason", err)
+		return
+	}
+	n.install(t.snapshot)
+}
+
+// install takes a snapshot that two keepers have sealed.
+func (n *Node) install(s *Snapshot) {
+	if s.At.Index <= n.committed || s.Generation.Number < n.state.Generation.Number {
+		return
+	}
+	// The entries after it may be ones that this keeper has voted for, and so must keep.
+	if n.chain.holds(s.At) { // guard: snapshot-keeps-votes
+		n.commitThrough(s.At.Index)
+		return
+	}
+	isLater := !n.isFilled() || s.Generation.Number > n.state.Generation.Number
+	n.startAt(s)
+	n.pool.clear()
+	n.fetching.commit, n.fetching.base = nil, nil
+	if isLater { // guard: snapshot-keeps-state
+		n.state = voting.Start(s.Generation)
+		n.enterGeneration()
+	}
+	n.persistGeneration(Write{install: s})
+}
+
+// startAt makes a snapshot all that the node holds.
+func (n *Node) startAt(s *Snapshot) {
+	n.chain, n.eras = newChain(s.At, s.Stamp), []era{{Generation: s.Generation}}
+	n.committed, n.applying.queued = s.At.Index, s.At.Index
+	n.snapshots = snapshots{stored: s.At.Index, source: n.snapshots.source, transferring: n.snapshots.transferring}
+	n.sealSnapshot(s)
+}

@@ -1,0 +1,327 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/canon"
+)
+
+// A log holds a snapshot, one stored entry for each index after it, and the meta blob.
+// Each begins with a format byte. Raft's entries and snapshots begin with 1 to 6, and its meta blob with a letter.
+const (
+	formatEntry    = 7
+	formatSnapshot = 8
+	formatMeta     = 9
+)
+
+// pageBytes is how much of the log is read at once.
+const pageBytes = 4 << 20
+
+// storedEntry is an entry on the disk.
+type storedEntry struct {
+	kind      ItemKind
+	stamp     int64
+	endsBlock bool
+	data      []byte
+	// closedBy is the commit of a closing entry. The entry is written again when that is known.
+	closedBy voting.Certificate
+}
+
+func (e *storedEntry) code(c *coder) {
+	c.format(formatEntry)
+	codeByte(c, &e.kind, Batch, Closing)
+	c.ints(&e.stamp)
+	c.flags(&e.endsBlock)
+	codeVotes(c, &e.closedBy)
+	c.bytes(&e.data, consensus.MaxProposal)
+}
+
+// meta is what a keeper must remember beside its entries. They are stored together or not at all.
+type meta struct {
+	// whole is set once the disk has held the whole record. One that is being refilled lacks it, however often it restarts.
+	whole bool
+	// committed may lag. It is learnt again.
+	committed uint64
+	state     voting.State
+}
+
+func (m *meta) code(c *coder) {
+	s := &m.state
+	c.format(formatMeta)
+	c.flags(&m.whole, &s.Begun)
+	c.uints(&m.committed, &s.View)
+	c.generation(&s.Generation)
+	c.point(&s.Tip)
+	codeVotes(c, &s.Warrant)
+	codeVotes(c, &s.Lock)
+	codeVotes(c, &s.Commit)
+}
+
+// Holds reports whether a log is this engine's. An empty one is nobody's.
+func Holds(log *wal.Log) bool {
+	blob := log.Meta()
+	return len(blob) > 0 && blob[0] == formatMeta
+}
+
+// Origin is where generation 0 begins. All keepers of a record must have the same.
+type Origin struct {
+	// Index is that of the last entry before the record, and at least 1. Hash and Stamp are that entry's, or zero.
+	Index  uint64
+	Hash   voting.Digest
+	Stamp  int64
+	Roster []uint64
+	// State is the Machine's after that entry, or empty for a new record.
+	State []byte
+}
+
+// Bootstrap makes an empty log a founding member of a new record. It is for set-up only.
+// A keeper never calls it when it starts, so one that has lost its disk cannot found a second record.
+func Bootstrap(log *wal.Log, members []uint64) error {
+	return Found(log, Origin{Index: 1, Roster: members})
+}
+
+// Found is Bootstrap for a record that goes on from another's checkpoint.
+func Found(log *wal.Log, origin Origin) error {
+	roster := slices.Sorted(slices.Values(origin.Roster))
+	if err := checkRoster(roster); err != nil {
+		return err
+	}
+	if origin.Index == 0 {
+		return errors.New("a record cannot begin before entry 1")
+	}
+	if !log.Empty() {
+		return errors.New("the data folder already holds a record")
+	}
+	hash := canon.New("record-origin").Bytes(origin.Hash[:]).Uint(uint64(origin.Stamp)).SumAfter(origin.State)
+	g := voting.Generation{Root: voting.Point{Index: origin.Index, Hash: hash}, Roster: roster, Leader: roster[0]}
+	first := &Snapshot{At: g.Root, Stamp: origin.Stamp, Generation: g, State: origin.State}
+	return Persist(log, []Write{{meta: meta{whole: true, committed: origin.Index, state: voting.Start(g)}, install: first}})
+}
+
+// checkRoster takes a sorted list.
+func checkRoster(ids []uint64) error {
+	if len(ids) == 0 || len(ids) > consensus.MaxMembers {
+		return fmt.Errorf("a record needs 1 to %d keepers, not %d", consensus.MaxMembers, len(ids))
+	}
+	var previous uint64
+	for _, id := range ids {
+		if id <= previous {
+			return fmt.Errorf("keeper ID %d is zero, repeated or out of order", id)
+		}
+		previous = id
+	}
+	return nil
+}
+
+// Write is disk work. What it lets the keeper sign is signed only once Node.Written has it.
+type Write struct {
+	number uint64
+	meta   meta
+	// entries replace all from the index first onwards.
+	first   uint64
+	entries []storedEntry
+	// install replaces every entry. compact replaces those up to through.
+	install, compact *Snapshot
+	through          uint64
+
+	end consensus.DiskEnd
+	// rejoins is set if the keeper is Current once the write is durable.
+	rejoins bool
+}
+
+// Persist makes writes durable, with one sync for all. It must be given a Node's writes in order, and may run beside the Node.
+func Persist(log *wal.Log, writes []Write) error {
+	for i, w := range writes {
+		if i+1 < len(writes) && len(w.entries) == 0 && w.install == nil && w.compact == nil {
+			continue // the next has a later meta blob
+		}
+		if err := w.store(log); err != nil {
+			return fmt.Errorf("writing the log: %w", err)
+		}
+	}
+	if err := log.Sync(); err != nil { // guard: sync-votes
+		return fmt.Errorf("syncing the log: %w", err)
+	}
+	return nil
+}
+
+func (w Write) store(log *wal.Log) error {
+	blob := encode(w.meta.code)
+	if w.install != nil {
+		return log.Restart(w.install.At.Index, encode(w.install.code), blob)
+	}
+	data := make([][]byte, len(w.entries))
+	for i := range w.entries {
+		data[i] = encode(w.entries[i].code)
+	}
+	if err := log.Write(w.first, data, blob); err != nil || w.compact == nil {
+		return err
+	}
+	return log.Discard(w.compact.At.Index, encode(w.compact.code), w.through)
+}
+
+func readSnapshot(log *wal.Log) (*Snapshot, error) {
+	s := new(Snapshot)
+	if err := decode(log.SnapshotData(), s.code); err != nil {
+		return nil, fmt.Errorf("the log's snapshot: %w", err)
+	}
+	return s, nil
+}
+
+// readEntries shows visit the stored entries from one index to another, inclusive, until it returns false.
+func readEntries(log *wal.Log, from, to uint64, visit func(index uint64, e storedEntry) bool) error {
+	for next := from; next <= to; {
+		page, err := log.Read(next, to+1, pageBytes)
+		if err != nil {
+			return fmt.Errorf("reading entry %d: %w", next, err)
+		}
+		for _, raw := range page {
+			var e storedEntry
+			if err := decode(raw, e.code); err != nil {
+				return fmt.Errorf("entry %d: %w", next, err)
+			}
+			if !visit(next, e) {
+				return nil
+			}
+			next++
+		}
+	}
+	return nil
+}
+
+// Entries yields the batches from one index to another, inclusive. They
+// must have been applied. If they have been compacted, it yields an error.
+func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
+	const firstEntry = 2 // a new record's origin is 1
+	return func(yield func(consensus.Entry, error) bool) {
+		err := readEntries(log, max(from, firstEntry), to, func(index uint64, e storedEntry) bool {
+			return e.kind != Batch || yield(consensus.Entry{Index: index, Stamp: e.stamp, Data: e.data, EndsBlock: e.endsBlock}, nil)
+		})
+		if err != nil {
+			yield(consensus.Entry{}, err)
+		}
+	}
+}
+
+// load reads a log that is not empty.
+func (n *Node) load() error {
+	log := n.cfg.Log
+	var stored meta
+	if err := decode(log.Meta(), stored.code); err != nil {
+		return fmt.Errorf("the log's record of votes: %w", err)
+	}
+	snapshot, err := readSnapshot(log)
+	if err != nil {
+		return err
+	}
+	n.startAt(snapshot)
+	n.queueTask(Task{index: snapshot.At.Index, state: snapshot.State})
+	n.state = stored.state // guard: remember-votes
+	n.whole, n.committed, n.storedCommitted = stored.whole, stored.committed, stored.committed
+	if stored.whole { // guard: empty-until-whole
+		n.self.standing = Restarted // guard: unsure-after-start
+	}
+	last, _ := log.LastIndex() // it cannot fail
+	err = readEntries(log, snapshot.At.Index+1, last, func(_ uint64, e storedEntry) bool {
+		link := NewItem(e.kind, e.data).Link(e.stamp, e.endsBlock)
+		point := link.After(n.chain.last().point)
+		n.chain.put(step{link, point}, 0, nil)
+		if len(e.closedBy) > 0 {
+			n.noteClosed(point, e.data, e.closedBy)
+		}
+		return n.err == nil
+	})
+	if err != nil || n.err != nil {
+		return errors.Join(err, n.err)
+	}
+	if n.committed < snapshot.At.Index || n.committed > last || !slices.Equal(n.eras[len(n.eras)-1].Hash(), n.state.Generation.Hash()) {
+		return errors.New("the log's record of votes does not fit its entries")
+	}
+	n.disk = n.diskEnd()
+	return nil
+}
+
+func (n *Node) diskEnd() consensus.DiskEnd {
+	last := n.chain.last()
+	return consensus.DiskEnd{Index: last.point.Index, Term: n.term(), Stamp: last.Stamp}
+}
+
+// persist hands out a write, with the state as it now is.
+func (n *Node) persist(w Write) {
+	n.writes++
+	w.number, w.end = n.writes, n.diskEnd()
+	w.meta = meta{whole: n.whole, committed: n.committed, state: n.state}
+	n.storedCommitted = n.committed
+	n.unwrittenBytes += w.bytes()
+	n.pace.BeginWrite()
+	n.out.Writes = append(n.out.Writes, w)
+}
+
+func (w Write) bytes() (total int) {
+	for _, e := range w.entries {
+		total += len(e.data)
+	}
+	return total
+}
+
+// store persists the state together with a stretch, whose parent the chain holds and whose items are at hand.
+func (n *Node) store(s stretch) {
+	s = n.chain.trim(s)
+	if len(s.steps) > 0 && s.parent.Index < n.committed {
+		n.halt(fmt.Errorf("a bug would have replaced committed entry %d", s.parent.Index+1))
+		return
+	}
+	w := Write{first: s.parent.Index + 1}
+	for _, st := range s.steps {
+		item, _ := n.findItem(st.Item)
+		w.entries = append(w.entries, storedEntry{kind: st.Kind, stamp: st.Stamp, endsBlock: st.EndsBlock, data: item.Data})
+	}
+	for i, st := range s.steps {
+		n.chain.put(st, n.writes+1, w.entries[i].data)
+		n.fetching.release(st.Item)
+	}
+	n.persist(w)
+}
+
+// Written reports that writes are durable. Only here does a keeper come to owe a vote.
+func (n *Node) Written(writes []Write) {
+	for _, w := range writes {
+		n.written, n.disk = w.number, w.end
+		n.unwrittenBytes -= w.bytes()
+		n.pace.EndWrite()
+		for i := range w.entries {
+			if m := n.chain.at(w.first + uint64(i)); m != nil && m.write == w.number {
+				m.data = nil
+			}
+		}
+		if w.install != nil {
+			n.queueTask(Task{index: w.install.At.Index, state: w.install.State})
+		}
+		if w.rejoins {
+			n.becomeCurrent(w.meta.committed)
+		}
+		if w.meta.state.Generation.Number == n.state.Generation.Number {
+			n.owed = w.meta.state.Owed() // guard: sign-what-is-durable
+			n.castVotes()
+		}
+	}
+}
+
+// dataAt returns the data of an entry after the chain's base.
+func (n *Node) dataAt(index uint64) []byte {
+	data := n.chain.at(index).data
+	if data != nil {
+		return data
+	}
+	n.halt(readEntries(n.cfg.Log, index, index, func(_ uint64, e storedEntry) bool {
+		data = e.data
+		return true
+	}))
+	return data
+}

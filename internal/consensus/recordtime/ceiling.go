@@ -1,0 +1,85 @@
+package recordtime
+
+import "slices"
+
+// Stamps never go back, so one that is far ahead would stay in the record for good. A follower cannot
+// simply compare it with the clocks, since the log is rightly ahead of those once most have run fast
+// and been put right. So it keeps a ceiling: the latest that record time can be. That rises with the time
+// on which the clocks agree and with the ceilings of any two other keepers, and never with the log.
+
+const (
+	// stampToleranceMs is how far two sound keepers' readings of the time can differ.
+	stampToleranceMs = 2 * MaxClockErrorMs
+	// startAllowanceMs is how far past its last stamp a keeper's ceiling starts. While record time
+	// is ahead of the clocks, one keeper that stayed up can so measure an outage of that length.
+	startAllowanceMs = 30_000
+)
+
+// ceiling runs on as record time does while that is ahead of the clocks.
+type ceiling struct{ ms, monoMs int64 }
+
+func (c ceiling) at(monoMs int64) int64 {
+	passed := monoMs - c.monoMs
+	return c.ms + passed - passed/catchUpDivisor
+}
+
+func (c *ceiling) raise(ms, monoMs int64) {
+	if ms > c.at(monoMs) {
+		*c = ceiling{ms, monoMs}
+	}
+}
+
+// ceilingMs reads the clocks, and returns the ceiling.
+func (t *Time) ceilingMs() int64 {
+	t.Read()
+	_, mono := t.clock()
+	return t.ceiling.at(mono)
+}
+
+// takeCeiling raises the ceiling to another keeper's, as far as a second one's is as high.
+func (t *Time) takeCeiling(from uint64, ms, monoMs int64) {
+	t.peer(from).ceiling = ceiling{ms, monoMs}
+	if ms <= t.ceiling.at(monoMs) {
+		return
+	}
+	sole := slices.Equal(t.record().Voters, []uint64{from})
+	for id, p := range t.peers { // the result is a maximum, so the order does not matter
+		if id != from || sole {
+			t.ceiling.raise(min(ms, p.ceiling.at(monoMs)), monoMs)
+		}
+	}
+}
+
+// Reading is the time on which the clocks agreed at some moment. It is zero if they did not.
+type Reading struct{ clocksMs, monoMs int64 }
+
+// TakeReading notes the present moment for Predates.
+func (t *Time) TakeReading() Reading {
+	if _, agreed := t.Read(); !agreed {
+		return Reading{}
+	}
+	_, mono := t.clock()
+	return Reading{mono + t.agreed.offsetMs, mono}
+}
+
+// Predates reports whether a stamp is surely earlier than a reading, even if the clocks have been put back since.
+func (t *Time) Predates(stamp int64, r Reading) bool {
+	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.agreed.offsetMs)-stampToleranceMs
+}
+
+// Believes reports whether record time can have reached a stamp.
+func (t *Time) Believes(stamp int64) bool {
+	limit := t.ceilingMs()
+	if wall, _ := t.clock(); !t.agreed.known {
+		limit = max(limit, wall)
+	}
+	return stamp <= limit+stampToleranceMs
+}
+
+// Trust raises the ceiling as if the keeper had started with a stamp on its disk.
+// One that has restarted may have forgotten the fast clocks by which that was made.
+func (t *Time) Trust(stamp int64) {
+	t.logger.Warn("taking stamps that are ahead of the clocks, as the record cannot go on without them", "seconds", (stamp-t.ceilingMs())/1000)
+	_, mono := t.clock()
+	t.ceiling.raise(stamp+startAllowanceMs, mono)
+}
