@@ -260,10 +260,9 @@ func (c *cluster) run(ms int64) {
 	}
 }
 
-// await returns how long it took for something to hold.
-func (c *cluster) await(what string, withinMs int64, holds func() bool) (tookMs int64) {
+func (c *cluster) await(what string, withinMs int64, holds func() bool) {
 	c.t.Helper()
-	for ; !holds(); tookMs++ {
+	for tookMs := int64(0); !holds(); tookMs++ {
 		if tookMs > withinMs {
 			for _, k := range c.up() {
 				c.t.Logf("%+v", k.Status())
@@ -272,7 +271,6 @@ func (c *cluster) await(what string, withinMs int64, holds func() bool) (tookMs 
 		}
 		c.step()
 	}
-	return tookMs
 }
 
 func (c *cluster) all(holds func(*keeper) bool) bool {
@@ -291,11 +289,6 @@ func (c *cluster) settle() {
 
 func (c *cluster) leader() *keeper { return c.at(c.up()[0].viewLeader()) }
 
-// others returns the keepers that are up and do not lead.
-func (c *cluster) others() []*keeper {
-	return slices.DeleteFunc(c.up(), func(k *keeper) bool { return k == c.leader() })
-}
-
 // propose offers a text, or a new one if that is empty.
 func (c *cluster) propose(k *keeper, text string) string {
 	c.t.Helper()
@@ -309,11 +302,9 @@ func (c *cluster) propose(k *keeper, text string) string {
 func (k *keeper) has(text string) bool { return slices.Contains(k.machine.entries, text) }
 
 // commit proposes a new entry, and waits until all that are up have applied it.
-func (c *cluster) commit(at *keeper, withinMs int64) string {
+func (c *cluster) commit(at *keeper, withinMs int64) {
 	c.t.Helper()
-	text := c.propose(at, "")
-	c.awaitAll(text, withinMs)
-	return text
+	c.awaitAll(c.propose(at, ""), withinMs)
 }
 
 func (c *cluster) awaitAll(text string, withinMs int64) {

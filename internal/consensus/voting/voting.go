@@ -163,7 +163,7 @@ func (g Generation) Check(v Vote, verify Verify) (Checked, bool) {
 	if !g.Has(v.Keeper) { // guard: voter-in-roster
 		return Checked{}, false
 	}
-	if !verify(v.Keeper, g.ToSign(v), v.Signature[:]) { // guard: vote-is-signed
+	if !verify(v.Keeper, g.ToSign(v), v.Signature[:]) { // guard: statement-is-signed
 		return Checked{}, false
 	}
 	return Checked{v, g.Number}, true
