@@ -43,11 +43,12 @@ func (c *control) add(column string, value uint64) {
 }
 
 // doubt returns an error that asks for a column's control total, unless there is one. remedy is the other way out.
+// With no control, figures move no funds, and are read by the standard.
 func (c *control) doubt(column, what, remedy string) error {
-	flag, hasFlag := totalFlags[column]
-	if !hasFlag {
-		return fmt.Errorf("%s: if so, %s; if not, put one of them in quotes", what, remedy)
+	if c == nil {
+		return nil
 	}
+	flag := totalFlags[column]
 	if _, given := c.totals[flag]; given {
 		return nil
 	}

@@ -14,9 +14,8 @@ type Deposit struct {
 	Amount uint64
 }
 
-// No figure is doubted, since a row moves no funds, and only counts if a credit agrees with it.
 var depositsLayout = layout{
-	kind: "a file of deposits", example: "id,key,amount",
+	kind: "a file of deposits", example: "id,key,amount", figures: []string{"amount"},
 	columns: []string{"id", "key", "amount"}, required: [][]string{{"id"}, {"key"}, {"amount"}},
 }
 
@@ -24,7 +23,8 @@ var depositsLayout = layout{
 // A row that cannot be read costs only itself, and has its error in skipped.
 func ReadDepositsFile(path string) (rows []Deposit, skipped []error, err error) {
 	err = withFile(path, func(r io.Reader) error {
-		s, err := openSheet(r, depositsLayout, newControl(nil))
+		// There is no control, since a row only counts if a credit agrees with it.
+		s, err := openSheet(r, depositsLayout, nil)
 		if err != nil {
 			return err
 		}

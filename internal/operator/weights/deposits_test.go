@@ -62,10 +62,10 @@ func TestAFleetsTotalsRowIsNoMachine(t *testing.T) {
 
 func TestAFleetsFileMayHaveColumnsThatHoldNoChange(t *testing.T) {
 	for text, want := range map[string]string{
-		"machine,allowance,Remarks,rack\nm1,7,as agreed,12\n":        "",
-		"machine,new_key,site\nm1,abc,Oslo 2\n":                      "",
-		"machine,allowance,signer\nm1,7\nm2,5," + usableKey + "\n":   "may be meant as",
-		"machine,new_key,site,funds\nm1,abc\nm2,def,Oslo,USD 5000\n": `"funds" may be meant as`,
+		"machine,allowance,Remarks,rack\nm1,7,as agreed,12\n":      "",
+		"machine,new_key,site\nm1,abc,Oslo 2\n":                    "",
+		"machine,allowance,signer\nm1,7\nm2,5," + usableKey + "\n": "may be meant as",
+		"machine,new_key,site,funds\nm1,abc\nm2,def,Oslo,$5000\n":  `"funds" may be meant as`,
 	} {
 		_, _, err := ReadFleetFile(saved(t, text), nil)
 		expectError(t, text, err, want)

@@ -5,179 +5,177 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/currency"
 )
 
-// grouped matches cells that begin with one number in groups, such as 2,500, $1,200.50 or 1,00,000.
-var grouped = regexp.MustCompile(`^((?:\pL*\p{Sc}\pZ?)?[1-9](?:\d{0,2}|\d?(?:,\d\d)+),\d{3}(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
+// This file finds the places where a typist may have meant other rows or figures than the CSV standard reads.
+// It never chooses between two readings. Only a control total does.
 
-// lettered returns the currencies' symbols that are several letters, such as RM and kr. A single one also starts models, such as L40 and T4.
-var lettered = sync.OnceValue(func() map[string]bool {
-	symbols := map[string]bool{}
-	for all := currency.Query(); all.Next(); {
-		if symbol := fmt.Sprint(currency.NarrowSymbol(all.Unit())); utf8.RuneCountInString(symbol) > 1 {
-			symbols[symbol] = true
-		}
-	}
-	return symbols
-})
+const quote = `"`
 
-// afterSign returns a text without what may stand before a sum: a currency's code or symbol, and signs or spaces.
-func afterSign(text string) string {
-	const letters = 3
-	if _, err := currency.ParseISO(text[:min(len(text), letters)]); err == nil {
-		text = text[letters:]
-	} else if rest := strings.TrimLeftFunc(text, unicode.IsLetter); lettered()[strings.TrimSuffix(text, rest)] {
-		text = rest
-	}
-	return strings.TrimLeftFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+var (
+	// numeral also matches the numbers that a row is refused for, such as 1.234 and $5.
+	numeral = regexp.MustCompile(`^[^\pL\d]*\d[\d.,'’_\pZeE+]*[^\pL\d]*$`)
+	date    = regexp.MustCompile(`^\d{1,4}([-./]\d\d?){2}(\d\d)?$`)
+	decimal = regexp.MustCompile(`^\d+\.\d+$`)
+	// grouped matches a text that begins with one number in groups, such as 2,500, 1,00,000 or 5,0000.
+	grouped = regexp.MustCompile(`^([1-9](?:(?:\d{0,2}|\d?(?:,\d\d)+),\d{3}|\d{0,3},0{4,})(?:\.\d+)?)\pL*(?:$|[^\pL\d.])`)
+)
+
+func isNumber(cell string) bool { return numeral.MatchString(cell) && !date.MatchString(cell) }
+
+// isRow reports whether cells have what a row is read for: a figure, or a machine's new key.
+func (s *sheet) isRow(cells []string) bool {
+	cells = trim(slices.Clone(cells))
+	hasNumber := func(column string) bool { return isNumber(s.cell(cells, column)) }
+	return slices.ContainsFunc(s.figures, hasNumber) || s.cell(cells, "new_key") != ""
 }
 
-// fromLastDigits returns the digits with which a text ends.
-func fromLastDigits(text string) string {
-	return text[len(strings.TrimRight(text, "0123456789")):]
-}
-
-// checkUnsplit doubts the first figure at or after digits that may be one number, which its comma has split. text is the row as it is in the file.
-// The digits must be bare, unless the row is overlong: it has more cells than another, which no program would have saved.
-// Nor need they be if the row would still have an amount with them joined, since either reading would then move funds.
-func (s *sheet) checkUnsplit(cells []string, text string, hasKey, overlong bool) error {
-	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
-		rest := "," + strings.Join(cells[i+1:], ",")
-		match := grouped.FindStringSubmatch(cells[i] + rest)
-		if match == nil {
-			match = grouped.FindStringSubmatch(afterSign(cells[i]) + rest)
-		}
-		if match == nil && (overlong || s.hasAmountIfJoined(cells, i)) {
-			match = grouped.FindStringSubmatch(fromLastDigits(cells[i]) + rest)
-		}
-		if match == nil || strings.Contains(cells[i], ",") || !strings.Contains(text, match[1]) {
-			continue
-		}
-		number := match[1]
-		// A name starts no number, and a row with no key cannot do without its name.
-		name, named := s.positions["name"]
-		if named && (name == i || !hasKey && name == i+1 && name == len(cells)-1) {
-			continue
-		}
-		// An address may start with digits. The rules pay none that the account has not signed.
-		if address, found := s.positions[AddressColumn]; found && address == i+1 {
-			continue
-		}
-		column := s.firstFigure(i, len(cells))
-		if column == "" {
-			return nil
-		}
-		what := number + " may be one number, which its comma splits into two cells"
-		if err := s.control.doubt(column, what, "write it as "+strings.ReplaceAll(number, ",", "")); err != nil {
+// doubtRows returns an error unless control totals confirm all that the rows are read for. None confirms a new key, or a bank's list.
+func (s *sheet) doubtRows(what, remedy string) error {
+	if _, hasNewKeys := s.positions["new_key"]; hasNewKeys || s.control == nil {
+		return fmt.Errorf("%s: if so, %s; if not, reword it", what, remedy)
+	}
+	for _, column := range s.figures {
+		if err := s.control.doubt(column, what, remedy); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dateOrDecimal matches a cell whose last digits cannot start a number.
-var dateOrDecimal = regexp.MustCompile(`^\d+(\.\d+|([-./]\d+){2})$`)
+// checkTitles doubts each row in the text above the header. A title need not be valid CSV, so each line is also read by itself.
+func (s *sheet) checkTitles(text string) (doubts []error) {
+	for line := 1; text != ""; line++ {
+		reader := newReader(text, s.reader.Comma)
+		reader.LazyQuotes = true
+		cells, _ := reader.Read() // with lazy quotes, only the end of the text is an error
+		var first string
+		first, text, _ = strings.Cut(text, "\n")
+		if first == "" || !s.isRow(cells) && !s.isRow(s.split(first)) {
+			continue
+		}
+		if err := s.doubtRows(fmt.Sprintf("%.60q is above the header, but may be a row", first), "move the header to the top"); err != nil {
+			doubts = append(doubts, fmt.Errorf("line %d: %w", line, err))
+		}
+	}
+	return doubts
+}
 
-// hasAmountIfJoined reports whether a row has a whole sum of money if one of its cells, which is no key, is joined with the next.
-func (s *sheet) hasAmountIfJoined(cells []string, i int) bool {
-	isHere := func(column string) bool {
+// split returns the cells of a line in which quote marks are plain text.
+func (s *sheet) split(line string) []string { return strings.Split(line, string(s.reader.Comma)) }
+
+// checkQuotes doubts a record whose quote marks may be ditto or inch marks, which join several cells or rows into one cell.
+// text is the record as it is in the file, and rows is how many it should hold.
+func (s *sheet) checkQuotes(cells []string, text string, rows int) error {
+	if !strings.Contains(text, quote) {
+		return nil
+	}
+	separator := string(s.reader.Comma)
+	pieces := trim(s.split(strings.ReplaceAll(text, "\n", separator)))
+	if countFunc(pieces, func(piece string) bool { return piece == quote }) > 1 {
+		return s.doubtRows("a quote mark stands alone, and may be a ditto mark", "write out what it stands for")
+	}
+	mayHoldRows := func(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, separator) }
+	if slices.ContainsFunc(cells, mayHoldRows) && countFunc(s.unfold(cells), s.isRow) > rows {
+		return s.doubtRows("a quoted cell of several lines may hold another row", "delete its quote marks")
+	}
+	return nil
+}
+
+// unfold returns the rows that a record would be if its cells of several lines had no quote marks.
+func (s *sheet) unfold(cells []string) [][]string {
+	rows := make([][]string, 1)
+	for _, cell := range cells {
+		if !strings.Contains(cell, "\n") {
+			rows[len(rows)-1] = append(rows[len(rows)-1], cell)
+			continue
+		}
+		for i, line := range strings.Split(cell, "\n") {
+			if i > 0 {
+				rows = append(rows, nil)
+			}
+			rows[len(rows)-1] = append(rows[len(rows)-1], s.split(line)...)
+		}
+	}
+	return rows
+}
+
+func countFunc[T any](all []T, counts func(T) bool) (count int) {
+	for _, one := range all {
+		if counts(one) {
+			count++
+		}
+	}
+	return count
+}
+
+// checkCommas doubts the first figure that would be another if a comma at or before it were part of a number.
+// text is the row as it is in the file.
+func (s *sheet) checkCommas(cells []string, text string) error {
+	var joins int
+	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
+		number := s.numberAcross(cells, i)
+		if number == "" || !strings.Contains(text, number) { // a quote or a space parts the two cells
+			continue
+		}
+		joins++
+		// A number with no letters before it may be the figure itself, in a row that leaves out a cell.
+		isBare := !strings.ContainsFunc(cells[i], unicode.IsLetter)
+		first := slices.IndexFunc(s.figures, func(column string) bool {
+			at := s.positions[column]
+			return i <= at && at < len(cells) && (isBare || mayFill(column, cells[at+1:], joins))
+		})
+		if first < 0 {
+			continue
+		}
+		what := number + " may be one number, which its comma splits into two cells"
+		if err := s.control.doubt(s.figures[first], what, "write it as "+strings.ReplaceAll(number, ",", "")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// numberAcross returns the number in groups that may start at the end of a cell and go on in the next, or "".
+func (s *sheet) numberAcross(cells []string, i int) string {
+	isIn := func(column string, i int) bool {
 		at, found := s.positions[column]
 		return found && at == i
 	}
-	if isHere("key") || isHere("new_key") || dateOrDecimal.MatchString(cells[i]) {
-		return false
+	cell := cells[i]
+	digits := cell[len(strings.TrimRight(cell, "0123456789")):]
+	// An address may start with digits. The rules pay none that the account has not signed.
+	if digits == "" || isIn("name", i) || isIn("key", i) || isIn("new_key", i) || isIn(AddressColumn, i+1) {
+		return ""
 	}
-	return slices.ContainsFunc(s.figures, func(column string) bool {
-		at, found := s.positions[column]
-		if !found || column == "weight" || at+1 >= len(cells) {
-			return false
-		}
-		_, err := parseWhole(cells[at+1])
-		return err == nil
-	})
+	match := grouped.FindStringSubmatch(digits + "," + strings.Join(cells[i+1:], ","))
+	if match == nil || date.MatchString(cell) || decimal.MatchString(cell) {
+		return ""
+	}
+	return match[1]
 }
 
-// firstFigure returns the first column of figures from one position up to another, or "".
-func (s *sheet) firstFigure(from, to int) (first string) {
+// mayFill reports whether a column of figures could have one of the later cells, which move up by one for each comma that is joined.
+func mayFill(column string, later []string, joins int) bool {
+	mayBeEmpty := column == "balance" || column == "allowance"
+	fits := func(cell string) bool { return isNumber(cell) || mayBeEmpty && cell == "" }
+	return slices.ContainsFunc(later[:min(joins, len(later))], fits) || mayBeEmpty && len(later) < joins
+}
+
+// readZeros doubts each figure such as 5,0000, and reads its zeros as decimals if the doubt is settled.
+func (s *sheet) readZeros(cells []string) error {
 	for _, column := range s.figures {
-		if at, found := s.positions[column]; found && from <= at && at < to {
-			first, to = column, at
-		}
-	}
-	return first
-}
-
-// totalWords are what spreadsheets and people call a total, in common languages.
-const totalWords = `(grand ?|sub-?)?total[se]?|sum|(gesamt|zwischen)?summe|(ins)?gesamt(ergebnis)?|totaal|somme|` +
-	`suma|razem|итого|всего|合計|合计|总计|総計|합계`
-
-var (
-	// totalsLabel matches a name that says nothing but "total", as in "Total (2 hosts):".
-	totalsLabel = regexp.MustCompile(`(?i)^(` + totalWords + `) ?(\(.*\))?:?$`)
-	// mentionsTotal matches a name such as "Rack 7 total".
-	mentionsTotal = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
-)
-
-// A figure is the weight or amount of a row.
-type figure struct {
-	line   int
-	name   string
-	hasKey bool
-	value  uint64
-}
-
-// addsUp returns, for each figure, how many rows just above it add up to it, or 0.
-func addsUp(figures []figure) []int {
-	runs, rowAfterSum := make([]int, len(figures)), map[uint64]int{}
-	var above uint64
-	for i, f := range figures {
-		rowAfterSum[above] = i
-		if first, found := rowAfterSum[above-f.value]; found {
-			runs[i] = i - first
-		}
-		above += f.value
-	}
-	return runs
-}
-
-// A reach says whether a row may be a subtotal under any name, given the rows above it and how many of them it adds up.
-type reach func(above, run int) bool
-
-// anyRun is for new hosts, which may have any name.
-func anyRun(_, run int) bool { return run > 1 }
-
-// runFromTop is for amounts, where a row needs an account. Only a sheet that is grouped by account has such subtotals.
-func runFromTop(above, run int) bool { return run > 1 && run == above }
-
-// noRun is for a table that moves no funds.
-func noRun(int, int) bool { return false }
-
-// startsSeries reports whether the first two rows differ only in the digits of their names, as "big-1" and "big-2" do.
-// Together they must outweigh the rows above, or each could be the subtotal of a part of those.
-func startsSeries(rows []figure, above uint64) bool {
-	stem := func(f figure) string { return strings.Join(notDigit.FindAllString(f.name, -1), "") }
-	return len(rows) > 1 && rows[0].value == rows[1].value && rows[0].value > above/2 && stem(rows[0]) == stem(rows[1])
-}
-
-// checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
-func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
-	runs := addsUp(figures)
-	var upToHere uint64
-	for i, f := range figures {
-		upToHere += f.value
-		isSum := runs[i] > 0 || f.value == c.sums[column]-f.value
-		if f.hasKey || f.value == 0 || !isSum {
+		cell := s.cell(cells, column)
+		match := zerosOrGroup.FindStringSubmatch(cell)
+		if match == nil {
 			continue
 		}
-		if within(i, runs[i]) && !startsSeries(figures[i:], upToHere-f.value) || mentionsTotal.MatchString(f.name) {
-			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
-			return c.doubt(column, what, "delete it")
+		digits := match[1] + match[2]
+		if err := s.control.doubt(column, cell+" may be "+digits, "write it as "+digits); err != nil {
+			return err
 		}
+		cells[s.positions[column]] = match[1]
 	}
 	return nil
 }

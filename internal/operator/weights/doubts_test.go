@@ -1,10 +1,10 @@
 package weights
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
-
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
@@ -39,7 +39,7 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,N,note\nb,2,500USD":                                    "line 2: 2,500 may be",
 		"name,N,balance\na,900,5000\nb,2,500":                        "line 3: 2,500 may be",
 		"key,N,name\n" + usableKey + ",2,500":                        "line 2: 2,500 may be",
-		"name,price,N,note\nb,$1,200,70":                             "line 2: $1,200 may be",
+		"name,price,N,note\nb,$1,200,70":                             "line 2: 1,200 may be",
 		"name,N,hours\n7,500,12":                                     "",
 		"name,N,address\nb,100,192.168.1.1\nc,100,123abc4f":          "",
 		"name,N,id\nb,500,550e8400-e29b-41d4-a716-446655440000":      "",
@@ -49,7 +49,7 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"name,N,note\nb,2,500(1)":                                    "line 2: 2,500 may be",
 		"name,N,note\nb,2,500€":                                      "line 2: 2,500 may be",
 		"name,N,note,by\nb,12,34,567.89":                             "line 2: 12,34,567.89 may be",
-		"name,price,N,note\nb,US$1,200,70":                           "line 2: US$1,200 may be",
+		"name,price,N,note\nb,US$1,200,70":                           "line 2: 1,200 may be",
 		"name,date,N,invoice\nb,2027-01-17,500,1042":                 "",
 		"name,hours,N,date\nb,12,500,2027-01-17":                     "line 2: 12,500 may be",
 		"name,rate,N,invoice\nb,1.5,500,1042":                        "",
@@ -58,7 +58,10 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"N,total,key,name\n2,500," + usableKey + ",b":                "line 2: 2,500 may be",
 		"name,note,N\nb,2,500":                                       "line 2: 2,500 may be",
 		"name,N,note,key\nb,2,500," + usableKey:                      "line 2: 2,500 may be",
-		"N,name\n2,500":                                              "",
+		"N,name\n2,500":                                              "line 2: 2,500 may be",
+		"name,N,note\nb,5,0000":                                      "line 2: 5,0000 may be",
+		"name,N,invoice\nb,500,0042":                                 "",
+		"name,p,q,r,N,x,y\nb,R1,200,R3,400,x,70":                     "line 2: 3,400 may be",
 		"name,price,N,note\nb,USD 1,200,70":                          "line 2: 1,200 may be",
 		"name,price,N,note\nb,USD1,200,70":                           "line 2: 1,200 may be",
 		"name,price,N,note\na,RM900,50\nb,RM1,200,70":                "line 3: 1,200 may be",
@@ -191,40 +194,126 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 	}
 }
 
-func TestARowThatHasAnAmountInBothReadingsNeedsATotal(t *testing.T) {
+// readEachWay reads a sheet whose column N is the weights of a table, of hosts, and amounts. It returns each reader's figures and error.
+func readEachWay(t *testing.T, sheet string, totals Totals) (figures [3][]uint64, errs [3]error) {
+	t.Helper()
+	var table, hosts []Row
+	var amounts []Amount
+	table, errs[0] = Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), totals)
+	hosts, _, errs[1] = ReadHostsFile(saved(t, strings.Replace(sheet, "N", "weight", 1)), totals)
+	amounts, _, errs[2] = ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false, totals)
+	for i, rows := range [][]Row{table, hosts} {
+		for _, row := range rows {
+			figures[i] = append(figures[i], row.Weight)
+		}
+	}
+	for _, row := range amounts {
+		figures[2] = append(figures[2], row.Amount)
+	}
+	return figures, errs
+}
+
+func expectFigures(t *testing.T, sheet string, totals Totals, want ...uint64) {
+	t.Helper()
+	figures, errs := readEachWay(t, sheet, totals)
+	for i, got := range figures {
+		if errs[i] != nil || !slices.Equal(got, want) {
+			t.Errorf("%q is read as %v (%v), not as %v", sheet, got, errs[i], want)
+		}
+	}
+}
+
+func expectRefusal(t *testing.T, sheet string, totals Totals, want string) {
+	t.Helper()
+	_, errs := readEachWay(t, sheet, totals)
+	for _, err := range errs {
+		expectError(t, sheet, err, want)
+	}
+}
+
+func TestAPriceThatLooksLikeAModelShiftsNoWeight(t *testing.T) {
 	for _, price := range []string{"RM1", "R1", "approx.1", "2 x 1", "USD1", "USD 1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
-		sheet := "name,price,amount,note\na," + price + ",200,70\n"
-		_, _, err := ReadAmounts(strings.NewReader(sheet), false, nil)
-		expectError(t, sheet, err, "1,200 may be one number")
-		_, _, err = importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200,70\n")
-		expectError(t, price+" before a balance", err, "1,200 may be one number")
+		sheet := "name,price,N,note\na," + price + ",200,70\n"
+		expectRefusal(t, sheet, nil, "line 2: 1,200 may be one number")
+		expectRefusal(t, sheet, Totals{TotalFlag: 70}, "adds up to 200")
+		for _, balance := range []string{",70", ",", ""} {
+			_, _, err := importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200"+balance)
+			expectError(t, price+" before a balance", err, "give --total-balance")
+		}
 	}
-	for _, price := range []string{"RM1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
-		_, _, err := importHosts(t, "name,price,weight,note\na,"+price+",200,70\n")
-		expectError(t, price, err, "1,200 may be one number")
-	}
-	// These have the same shape. As lists of hosts they are ordinary.
-	for _, sheet := range []string{
-		"name,rack,N,invoice\na,us-east-1,500,7\nb,H100,500,8\nc,INV-7,500,9",
-		"name,region,N,balance\na,fra1,850,9000\nb,Rack 7,850,9000",
-		"name,gpu,N,invoice\na,GH200,850,72\nb,Jan 5,850,INV-1042",
-		"name,region,N,note\na,nyc3,50,\n,\nb,fra1,850,70",
-		"name,region,N,note\nb,FRA1,850,70",
-	} {
-		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
-		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
-		_, _, amountsErr := ReadAmounts(strings.NewReader(strings.Replace(sheet, "N", "amount", 1)), false, nil)
-		expectError(t, sheet, weightsErr, "")
-		expectError(t, sheet, hostsErr, "")
-		expectError(t, sheet, amountsErr, "give --total")
+}
+
+func TestAPlaceOrModelBeforeAFigureNeedsATotalOnlyIfANumberFollows(t *testing.T) {
+	for _, place := range []string{"fra1", "Rack 7", "GH200", "Jan 5", "us-central1"} {
+		for _, next := range []string{"", "INV-1042", "Jan 2027", "2027-01-17"} {
+			expectFigures(t, fmt.Sprintf("name,place,N,more\nb,%s,850,%s", place, next), nil, 850)
+		}
+		sheet := "name,place,N,more\nb," + place + ",850,9000000"
+		expectRefusal(t, sheet, nil, "if not, give --total")
+		expectFigures(t, sheet, Totals{TotalFlag: 850}, 850)
+		expectFigures(t, strings.ReplaceAll(sheet, ",", ";"), nil, 850)
+		expectFigures(t, strings.Replace(sheet, place, `"`+place+`"`, 1), nil, 850)
 	}
 	_, _, err := ReadAmounts(strings.NewReader("key,amount,invoice\n"+strings.Repeat("a1", 32)+",500,7"), true, nil)
 	expectError(t, "a key that ends in a digit", err, "")
 }
 
-func TestKnownIssueAPriceThatLooksLikeAModelShiftsAWeight(t *testing.T) {
-	_, _, err := importHosts(t, "name,price,weight,note\na,R1,200,70\n")
-	knownbug.Want(t, err != nil, "R1,200 is read as a model and a weight")
+func TestZerosThatMayBeAGroupNeedATotal(t *testing.T) {
+	for _, cell := range []string{"5,0000", "5.0000", "+5,00000"} {
+		for _, sheet := range []string{"name;N\na;" + cell, "name,N\na,\"" + cell + `"`} {
+			expectRefusal(t, sheet, nil, "line 2: "+cell+" may be 50000")
+			expectRefusal(t, sheet, Totals{TotalFlag: 50000}, "adds up to 5,")
+			expectFigures(t, sheet, Totals{TotalFlag: 5}, 5)
+		}
+		_, err := ParseAmount("a", "", cell)
+		expectError(t, cell, err, "could be thousands or a decimal")
+		rows, skipped, err := ReadDepositsFile(saved(t, "id;key;amount\n1;"+usableKey+";"+cell))
+		if err != nil || skipped != nil || rows[0].Amount != 5 {
+			t.Errorf("a bank's %s gives %v, %v, %v", cell, rows, skipped, err)
+		}
+	}
+	expectFigures(t, "name;N\na;5,00\nb;50000,0000", nil, 5, 50000)
+}
+
+func TestASortedSheetIsReadWholeOrRefused(t *testing.T) {
+	for _, rows := range [][]string{
+		{"a,x,1500\n", "b,x,250\n", "c,x,9\n"},
+		{"a,\"two\nlines\",1500\n", "b,\"Acme, Inc.\",250\n", "c,,9\n"},
+		{"a,19\" rack,1500\n", "b,\",250\n", "c,,9\n"},
+		{"a,x,$1500\n", "b,x,2.5\n", "c,x,9\n"},
+	} {
+		for at := 1; at <= len(rows); at++ {
+			for _, title := range []string{"", "March\n\n"} {
+				sheet := title + strings.Join(slices.Insert(slices.Clone(rows), at, "name,note,N\n"), "")
+				expectRefusal(t, sheet, nil, "is above the header, but may be a row")
+				expectRefusal(t, strings.ReplaceAll(sheet, ",", "\t"), nil, fmt.Sprintf("line %d: ", 1+strings.Count(title, "\n")))
+			}
+		}
+	}
+	for _, sheet := range []string{"m1,7\nmachine,allowance\nm2,5", "m1," + usableKey + "\nmachine,new_key\nm2,k"} {
+		_, _, err := ReadFleetFile(saved(t, sheet), nil)
+		expectError(t, sheet, err, "above the header")
+	}
+	rows, skipped, _ := ReadDepositsFile(saved(t, "a,"+usableKey+",5\nid,key,amount\nz,"+usableKey+",7"))
+	if len(rows) != 1 || len(skipped) != 1 {
+		t.Errorf("a bank's sorted list gives %v, and skips %v", rows, skipped)
+	}
+}
+
+func TestTitlesAboveTheHeaderAreIgnored(t *testing.T) {
+	for _, title := range []string{"Bonuses of March 2027", "Exported,2027-01-17", "Exported,17.01.2027", `"Big" hosts,`, "\"two\nlines\",", "2027"} {
+		expectFigures(t, title+"\nname,N\na,70", nil, 70)
+	}
+	expectRefusal(t, "Year,2027\nname,N\na,70", nil, "give --total")
+	expectFigures(t, "Year,2027\nname,N\na,70", Totals{TotalFlag: 70}, 70)
+}
+
+func TestAColumnsTitleMayHaveSeveralLines(t *testing.T) {
+	for _, header := range []string{"name,N,\"note\n(free text)\"", "\"Host\r\nname\",N,note"} {
+		expectFigures(t, "March\n"+header+"\na,70,x", nil, 70)
+		expectRefusal(t, "March\n"+header+"\na,x", nil, "line 4: ")
+	}
+	expectRefusal(t, "name,N,\"note\na,70,19\"\nb,5", nil, "line 1: a quoted cell of several lines may hold another row")
 }
 
 func TestARowThatHasAnAllowanceInBothReadingsNeedsATotal(t *testing.T) {

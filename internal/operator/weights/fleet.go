@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"strings"
-	"unicode"
 )
 
 // FleetRow is one row of an owner's file of changes.
@@ -21,7 +19,7 @@ var fleetLayout = layout{
 	kind: "a file of changes", example: "machine,allowance", nameTitle: "machine", figures: []string{"allowance"},
 	columns: []string{"machine", "allowance", "new_key"}, required: [][]string{{"machine"}, {"allowance", "new_key"}},
 	suits: map[string]func(string) bool{
-		"allowance": func(text string) bool { return strings.IndexFunc(afterSign(text), unicode.IsDigit) == 0 },
+		"allowance": isNumber,
 		"new_key":   regexp.MustCompile(`(?i)key|[\w+/-]{43}`).MatchString,
 	},
 }

@@ -67,17 +67,21 @@ func (h header) find(column string) []int {
 
 func (h header) has(column string) bool { return h.find(column) != nil }
 
-// parseHeader finds the separator that splits line into a header, if one does.
-func (l layout) parseHeader(line string) (h header, separator rune, ok bool) {
+// maxHeaderSize bounds the bytes in which a header is sought, as a quote that is never closed would take in the whole file.
+const maxHeaderSize = 1 << 20
+
+// parseHeader finds the separator that makes a header of the first record in a text, if one does. size is the header's, in bytes.
+func (l layout) parseHeader(text string) (h header, separator rune, size int) {
 	for _, separator := range ",;\t|" {
-		cells, err := newReader(line, separator).Read()
+		reader := newReader(text[:min(len(text), maxHeaderSize)], separator)
+		cells, err := reader.Read()
 		h = trim(cells)
 		lacks := func(set []string) bool { return !slices.ContainsFunc(set, h.has) }
 		if err == nil && !slices.ContainsFunc(l.required, lacks) {
-			return h, separator, true
+			return h, separator, int(reader.InputOffset())
 		}
 	}
-	return nil, 0, false
+	return nil, 0, 0
 }
 
 // locate returns the position of each of the layout's columns that the header

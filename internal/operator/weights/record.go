@@ -81,6 +81,8 @@ var (
 		`|(\d{1,3}(?:,\d{3})+)\.0+|(\d{1,3}(?:\.\d{3})+),0+` + // 1,234.00 and 1.234,00
 		`|(\d{1,3}(?:,\d{3}){2,}|\d{1,3}(?:\.\d{3}){2,})` + // 1,234,567 and 1.234.567
 		`)$`)
+	// zerosOrGroup matches a number whose zeros are decimals to a database, but a group of digits in China or Japan.
+	zerosOrGroup     = regexp.MustCompile(`^\+?([1-9]\d{0,3})[.,](0{4,})$`)
 	ambiguousNumber  = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 	scientificNumber = regexp.MustCompile(`^[\d.,]+[eE][+-]?\d+$`)
 	exponentNumber   = regexp.MustCompile(`^([1-9])[.,](\d+)[eE]\+?(\d\d?)$`)
@@ -103,7 +105,8 @@ func withoutExponent(text string) string {
 // parseWhole reads a whole number. Its errors complete a sentence about the value.
 func parseWhole(text string) (uint64, error) {
 	const fix = "format the column as plain whole numbers"
-	if groups := wholeNumber.FindStringSubmatch(withoutExponent(text)); groups != nil {
+	isAmbiguous := ambiguousNumber.MatchString(text) || zerosOrGroup.MatchString(text)
+	if groups := wholeNumber.FindStringSubmatch(withoutExponent(text)); groups != nil && !isAmbiguous {
 		value, err := strconv.ParseUint(notDigit.ReplaceAllString(strings.Join(groups[1:], ""), ""), 10, 63)
 		if err != nil {
 			return 0, errors.New("is above 2^63-1")
@@ -115,7 +118,7 @@ func parseWhole(text string) (uint64, error) {
 		return 0, errors.New("is missing")
 	case strings.HasPrefix(text, "-"):
 		return 0, errors.New("is negative")
-	case ambiguousNumber.MatchString(text):
+	case isAmbiguous:
 		return 0, errors.New("could be thousands or a decimal: " + fix)
 	case scientificNumber.MatchString(text):
 		return 0, errors.New("is in scientific notation, which can drop digits: " + fix)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 
@@ -43,7 +42,7 @@ func scan(r io.Reader, l layout, c *control, add func(record, int) error) (Ignor
 		case errors.Is(err, io.EOF) && rows == 0:
 			return Ignored{}, errors.New("there are no hosts below the header")
 		case errors.Is(err, io.EOF):
-			return Ignored{Columns: sheet.others, Lines: sheet.above - 1}, nil
+			return Ignored{Columns: sheet.others, Lines: sheet.titles}, nil
 		case err != nil:
 			return Ignored{}, err
 		}
@@ -57,14 +56,15 @@ func scan(r io.Reader, l layout, c *control, add func(record, int) error) (Ignor
 type sheet struct {
 	reader    *csv.Reader
 	width     int            // of the header
-	narrowest int            // the fewest cells in a row
 	positions map[string]int // of the columns that are read
 	others    []string       // the titles of the rest
 	above     int            // lines that the reader did not see
+	titles    int            // lines above the header
+	strays    []error        // for the rows among those, until next has returned them
 	escaped   bool           // as in a layout
 	results   header         // if it is that of exported results
 	text      string         // that the reader reads
-	figures   []string       // as in a layout
+	figures   []string       // those of the layout that the file has, from left to right
 	control   *control
 }
 
@@ -78,39 +78,41 @@ func openSheet(r io.Reader, l layout, c *control) (*sheet, error) {
 	}
 	text := lineEnds.Replace(string(data))
 	rest := text
-	for above := 0; above < headerLines && rest != ""; above++ {
-		var line string
-		line, rest, _ = strings.Cut(rest, "\n")
-		if header, separator, ok := l.parseHeader(line); ok {
-			s := &sheet{reader: newReader(rest, separator), width: len(header), above: above + 1, escaped: l.escaped, text: rest, figures: l.figures, control: c}
-			s.positions, s.others, err = l.locate(header)
-			if err := cmp.Or(err, l.checkOthers(header, s.others, newReader(rest, separator))); err != nil {
-				return nil, fmt.Errorf("line %d: %w", s.above, err)
-			}
-			if at, found := s.positions[l.nameTitle]; found {
-				s.positions["name"] = at
-			}
-			s.narrowest = fewestCells(newReader(rest, separator))
-			s.findKeysUnderHost(header, rest)
-			return s, nil
+	for titles := 0; titles < headerLines && rest != ""; titles++ {
+		line, below, _ := strings.Cut(rest, "\n")
+		h, separator, size := l.parseHeader(rest)
+		if h == nil || line == "" {
+			rest = below
+			continue
 		}
+		s := &sheet{reader: newReader(rest[size:], separator), text: rest[size:], titles: titles, escaped: l.escaped, control: c}
+		if err := s.readHeader(l, h, rest[:size]); err != nil {
+			return nil, fmt.Errorf("line %d: %w", titles+1, err)
+		}
+		s.strays = s.checkTitles(strings.TrimSuffix(text, rest))
+		return s, nil
 	}
 	first, _, _ := strings.Cut(text, "\n")
 	return nil, fmt.Errorf("line 1 is %.60q: %s is UTF-8 CSV that starts with the header %s", first, l.kind, l.example)
 }
 
-// fewestCells returns the width of the narrowest row that is not blank. It stops at an error, which the row's own turn reports.
-func fewestCells(reader *csv.Reader) int {
-	fewest := math.MaxInt
-	for {
-		cells, err := reader.Read()
-		if err != nil {
-			return fewest
-		}
-		if len(trim(cells)) > 0 {
-			fewest = min(fewest, len(cells))
-		}
+// readHeader finds the columns. text is the header as it is in the file.
+func (s *sheet) readHeader(l layout, h header, text string) (err error) {
+	s.width, s.above = len(h), s.titles+strings.Count(text, "\n")
+	s.positions, s.others, err = l.locate(h)
+	if err != nil {
+		return err
 	}
+	if at, found := s.positions[l.nameTitle]; found {
+		s.positions["name"] = at
+	}
+	s.figures = slices.DeleteFunc(slices.Clone(l.figures), func(column string) bool { return !h.has(column) })
+	slices.SortFunc(s.figures, func(a, b string) int { return s.positions[a] - s.positions[b] })
+	if err := cmp.Or(l.checkOthers(h, s.others, newReader(s.text, s.reader.Comma)), s.checkQuotes(h, text, 0)); err != nil {
+		return err
+	}
+	s.findKeysUnderHost(h, s.text)
+	return nil
 }
 
 // findKeysUnderHost reads the column `host` as the keys, if it has no other use and starts with one. The product's own files are so.
@@ -141,6 +143,11 @@ func newReader(text string, separator rune) *csv.Reader {
 
 // next returns the next record that is not blank and its line, or io.EOF. After any other error it goes on with the next row.
 func (s *sheet) next() (record, int, error) {
+	if len(s.strays) > 0 {
+		stray := s.strays[0]
+		s.strays = s.strays[1:]
+		return record{}, 0, stray
+	}
 	for {
 		from := s.reader.InputOffset()
 		cells, err := s.reader.Read()
@@ -151,17 +158,17 @@ func (s *sheet) next() (record, int, error) {
 		if err != nil {
 			return record{}, 0, err
 		}
-		if s.swallowsRows(cells) || s.swallowsCells(cells) {
+		text := s.text[from:s.reader.InputOffset()]
+		if err := s.checkQuotes(cells, text, 1); err != nil {
 			line, _ := s.reader.FieldPos(0)
 			s.resumeAfter(line)
-			return record{}, 0, fmt.Errorf("line %d: a quote mark stands alone, and would make one cell of everything up to the next: delete it", s.above)
+			return record{}, 0, fmt.Errorf("line %d: %w", s.above, err)
 		}
-		id := s.idOf(cells, s.text[from:s.reader.InputOffset()])
+		id := s.idOf(cells, text)
 		var untrimmed string
 		if i, found := s.positions["name"]; found && i < len(cells) {
 			untrimmed = cells[i]
 		}
-		overlong := len(cells) > s.narrowest
 		cells = trim(cells)
 		if len(cells) == 0 {
 			continue
@@ -173,10 +180,8 @@ func (s *sheet) next() (record, int, error) {
 				line, cells[len(cells)-1], s.reader.Comma)
 		}
 		cell := func(column string) string { return s.cell(cells, column) }
-		if s.reader.Comma == ',' {
-			if err := s.checkUnsplit(cells, s.text[from:s.reader.InputOffset()], cell("key") != "", overlong); err != nil {
-				return record{}, 0, fmt.Errorf("line %d: %w", line, err)
-			}
+		if err := s.checkFigures(cells, text); err != nil {
+			return record{}, 0, fmt.Errorf("line %d: %w", line, err)
 		}
 		// Only beside a key can a wrong guess at an apostrophe move no funds.
 		name := cell("name")
@@ -189,6 +194,15 @@ func (s *sheet) next() (record, int, error) {
 			id: id, allowance: cell("allowance"), newKey: cell("new_key"),
 		}, line, nil
 	}
+}
+
+func (s *sheet) checkFigures(cells []string, text string) error {
+	if s.reader.Comma == ',' {
+		if err := s.checkCommas(cells, text); err != nil {
+			return err
+		}
+	}
+	return s.readZeros(cells)
 }
 
 // cell returns "" if the row or the file lacks the column.

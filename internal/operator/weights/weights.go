@@ -1,4 +1,7 @@
 // Package weights reads weight tables, and lists of credits or debits, from CSV files as spreadsheets save them.
+//
+// A file is read by the CSV standard. If its writer may have meant other rows or figures, it is refused with the line
+// and the cause. Only a control total from the file's source lifts that refusal.
 package weights
 
 import (
@@ -45,7 +48,7 @@ func withFile(path string, read func(io.Reader) error) error {
 // Read returns the rows of a weights file, in file order.
 //
 // The header names the columns name and weight, and optionally key and balance,
-// in any order and any obvious spelling. Other columns, blank rows and lines above
+// in any order and any obvious spelling. Other columns, blank rows and titles above
 // the header are ignored. The text is UTF-8, or UTF-16 with a byte-order mark,
 // separated by commas, semicolons, tabs or bars, and at most MaxSize bytes.
 //

@@ -24,30 +24,34 @@ func TestDittoMarksSwallowNoRows(t *testing.T) {
 		"name,site,weight,gpu,ram\na,fra,10,big,64\nb,\",21,\",32":              weightsLayout,
 		"rack;name;weight\nr1;a;10\n\";b;21\nr2;c;47\n\";d;90":                  weightsLayout,
 		"name\tsite\tweight\na\tfra\t10\nb\t\"\t21\nc\t\"\t47":                  weightsLayout,
+		"name,weight,note\na,10,old\nb,21,\"new\nc,47,19\"":                     weightsLayout,
+		"note,name,weight\nold,a,10\n\"new,b,21\n19\",c,47":                     weightsLayout,
 		"name,weight,note\na,10,old\nb,21,\" \nc,47,19\"\nd,90,new":             weightsLayout,
 		"name,weight,note\na,10,old\nb,21,\"\nc,47,new\nd,many,\"":              weightsLayout,
 		"machine,allowance,new_key,note\na,1,,old\nb,2,,\"\nc,," + key + ",\"":  fleetLayout,
 		"id,key,amount,note\n1,k,5,old\n2," + key + ",6,\"\n3," + key + ",7,\"": depositsLayout,
 	} {
-		expectError(t, sheet, readAll(l, sheet), "line 3: a quote mark stands alone")
+		expectError(t, sheet, readAll(l, sheet), "line 3: a quote")
 	}
 }
 
 func TestQuotedCellsOfSeveralLinesAreRead(t *testing.T) {
-	for _, cell := range []string{
-		"Hall 2,\nrow 4, left", "\nlater", ",", ",a,", "Acme\nMain St, Paris, 75001\n", "\n12 Main St, Paris", "\nMain St, 12", "\nMain St, 12, Paris\n", "\nAcme,\nParis,",
-		"Acme\nMain St, 12, Paris", ", see below\nParis, France", " \nAcme, Inc.\n12 Main St, 75001 Paris, France",
+	for cell, totals := range map[string]Totals{
+		"Hall 2,\nrow 4, left": nil, "\nlater": nil, "Acme\nMain St, Paris\n": nil, "\n12 Main St, Paris": nil,
+		", see below\nParis, France": nil, " \nAcme, Inc.\n12 Main St, 75001 Paris, France": nil,
+		// These have the bytes of two ditto marks, or of a row.
+		",": {TotalFlag: 31}, ",a,": {TotalFlag: 31}, "\nMain St, 12": {TotalFlag: 31}, "\nMain St, 12, Paris\n": {TotalFlag: 31},
+		"\nAcme,\nParis,": {TotalFlag: 31}, "Acme\nMain St, Paris, 75001\n": {TotalFlag: 31}, "Acme\nMain St, 12, Paris": {TotalFlag: 31},
 	} {
-		for _, form := range []string{"name,weight,note\na,10,%\nb,21,%", "name,note,weight\na,%,10\nb,%,21", "note,name,weight\n%,a,10\n%,b,21"} {
-			sheet := strings.ReplaceAll(form, "%", `"`+cell+`"`)
-			expectError(t, sheet, readAll(weightsLayout, sheet), "")
+		for _, form := range []string{"name,N,note\na,10,%\nb,21,%", "name,note,N\na,%,10\nb,%,21", "note,name,N\n%,a,10\n%,b,21"} {
+			expectFigures(t, strings.ReplaceAll(form, "%", `"`+cell+`"`), totals, 10, 21)
 		}
 	}
 }
 
 func TestDittoMarksInAnyCellsAreReadRightlyOrRefused(t *testing.T) {
-	testmode.Full(t)
-	const rows, others = 3, 4
+	const others = 4
+	rows := testmode.Pick(2, 3)
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, header := range []string{"name,amount,x,y,z", "name,x,amount,y,z", "name,x,y,amount,z", "name,x,y,z,amount", "x,name,y,amount,z", "x,amount,y,name,z"} {
 		for _, end := range []string{"\n", ",\n", "\n\n"} {

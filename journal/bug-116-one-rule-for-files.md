@@ -1,0 +1,23 @@
+# Bug 116: one rule for files of rows
+
+**How it showed.** Model testers got exit code 0 from three misread files. A sheet that was sorted with its header credited 51 of 8,801. `5,0000` credited 5. `a,R1,200,70` gave the weight 200. A valid sheet with a title of two lines was refused.
+
+**Cause.** The reader chose between readings. It knew currencies' codes and symbols, compared the rows' widths, and tried up to 256 readings of a record for ditto marks. Wherever it chose, some file meant the other reading.
+
+**The rule.** A file is read by the CSV standard. If its writer may have meant other rows or figures, it is refused with the line and the cause. Only a control total lifts that refusal.
+
+| option | result |
+| --- | --- |
+| Always need a total | Not built, for [the earlier reason](bug-62-control-totals.md): a clean file gains nothing. |
+| Need one if any digits meet a comma and three digits, or if a cell spans lines | Not built. It refuses `b,fra1,850` as a row's end, and every note of two lines, which have one reading only. |
+| Need one if a quote mark stands alone, or two lines of a record have a number in a figure's column | Built. It refused 8 of the tests' 12 sound notes for the mark, among them any that ends in a line break. It also refused `c,71,72,"two⏎lines",74`, as `lines,74` is a row. |
+| **Need one if the other reading is a row too** | Chosen. Ditto marks come in pairs, and a cell that hides a row has a separator in it. A joined number matters if it can be the figure, or if it moves another number, or an allowed gap, into the figure's column. |
+| Add `R` to the currencies | Not built. It passes the one test, and still misreads `approx.1,200,70`. |
+
+**Cost.** `bravo,GH200,850,72` has the shape of `a,R1,200,70`, so it now needs a total, a quote or semicolons. [Two earlier tries](bug-93-misread-figures.md) were undone for this cost, since an older case wants that row read with no flag. No reader can pass both without a list of currencies. A refusal costs a flag, and a misread weight costs a host its share for many epochs, so the refusal stays. `TestAPlaceOrModelBeforeAFigureNeedsATotalOnlyIfANumberFollows` replaces that case.
+
+A database's `5.0000` needs a total too. So does a title such as `Year,2027`, and a note whose second line is `Main St, 12`.
+
+**What no reader sees.** A slip that leaves one valid reading, such as a zero too many with no comma. A total that is given catches it.
+
+**Checked.** The hosts', amounts', fleet's and bank's files were saved again in 255 ways. None was misread. 58 were refused, each with its cause: a cell that is no plain number (`n/a`, `$1500`, full-width digits), `12,000` or `12.000`, a row of totals or units, a Markdown fence, or no rows. The tests are in `internal/operator/weights/doubts_test.go` and `quotes_test.go`.
