@@ -48,8 +48,6 @@ func (b *Bucket) call(verb, name string, request func(ctx context.Context, progr
 		return &fs.PathError{Op: verb, Path: b.Path(name), Err: fs.ErrNotExist}
 	case errors.Is(err, ErrDiffers):
 		return fmt.Errorf("%s: %w", b.Path(name), err)
-	case answer.StatusCode == http.StatusForbidden:
-		b.keys.Expire() // their file may have new ones
 	}
 	return fmt.Errorf("%w to %s %s: %s", ErrFailed, verb, b.Path(name), cmp.Or(context.Cause(ctx), err).Error())
 }

@@ -9,14 +9,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"path"
 	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"kestrelgrid.example/assay/internal/support/dial"
@@ -40,7 +38,6 @@ type Bucket struct {
 	// ctx ends all calls. It is kept here, since files are read through interfaces that take none.
 	ctx          context.Context
 	client       minio.Core
-	keys         *credentials.Credentials
 	name, prefix string
 }
 
@@ -72,7 +69,7 @@ func Open(ctx context.Context, place string, connect dial.Func) (*Bucket, error)
 	if err != nil {
 		return nil, fmt.Errorf("the bucket's endpoint: %w", err)
 	}
-	return &Bucket{ctx: ctx, client: minio.Core{Client: client}, keys: keys, name: at.Host, prefix: path.Clean("/" + at.Path)[1:]}, nil
+	return &Bucket{ctx: ctx, client: minio.Core{Client: client}, name: at.Host, prefix: path.Clean("/" + at.Path)[1:]}, nil
 }
 
 // parse quotes nothing of the place in its errors, since someone may have put a secret there.
@@ -94,22 +91,6 @@ func parse(place string) (at, endpoint *url.URL, _ error) {
 		return nil, nil, errors.New("it needs an endpoint that starts with https:// or http://, with no path")
 	}
 	return at, endpoint, nil
-}
-
-func findKeys(file string) (*credentials.Credentials, error) {
-	keys, wanted := credentials.NewEnvAWS(), "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or add &credentials=FILE"
-	if file != "" {
-		keys, wanted = credentials.NewFileAWSCredentials(file, "default"), file+" must have aws_access_key_id and aws_secret_access_key under [default]"
-	}
-	// The library's errors may quote a line of the file.
-	found, err := keys.GetWithContext(nil)
-	if unread, ok := errors.AsType[*fs.PathError](err); ok {
-		wanted = unread.Error()
-	}
-	if err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
-		return nil, fmt.Errorf("the bucket's credentials are missing: %s", wanted)
-	}
-	return keys, nil
 }
 
 // Within returns the files under a longer prefix.
