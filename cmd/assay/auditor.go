@@ -40,7 +40,7 @@ sum, the operator's too. Such a sum is logged with no order, and a row with an e
 	}
 	f, logs := auditorFlags{network: networkFlag(cmd)}, logFlags(cmd)
 	cmd.Flags().StringVar(&f.dir, "dir", "assay-auditor", "the `folder` for its progress and for exports")
-	cmd.Flags().StringVar(&f.metrics, "metrics", "", "serve /metrics at this `address`, such as 127.0.0.1:9465")
+	cmd.Flags().StringVar(&f.metrics, "metrics", "", "serve /metrics, /livez and /readyz at this `address`, such as 127.0.0.1:9465")
 	cmd.Flags().StringVar(&f.deposits, "deposits", "", "a CSV `file` of confirmed deposits, with the columns id,key,amount; it is read again and again")
 	configFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -59,6 +60,8 @@ type Auditor struct {
 	metrics metrics
 	last    progress
 	overdue map[deposit]bool
+	// lastTry is how the last try to audit ended, or nil before the first.
+	lastTry atomic.Pointer[error]
 	// bankTrouble is what was last wrong with the bank's file.
 	bankTrouble string
 }
@@ -88,7 +91,7 @@ func (a *Auditor) Run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			a.log.Warn("cannot audit the next epoch", "reason", err)
 		}
-		a.metrics.noteTry(err)
+		a.noteTry(err)
 		if audited {
 			pauses.Reset()
 		}

@@ -1,6 +1,7 @@
 package auditor
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -45,17 +46,32 @@ func countFailed(dir disk.FS) (count float64) {
 	return count
 }
 
-func (m metrics) noteTry(err error) {
+// noteTry records how a try to audit ended.
+func (a *Auditor) noteTry(err error) {
+	a.lastTry.Store(&err)
 	if err != nil {
-		m.stalled.Set(1)
+		a.metrics.stalled.Set(1)
 		return
 	}
-	m.stalled.Set(0)
+	a.metrics.stalled.Set(0)
 }
 
-// Handler serves /metrics.
+// Handler serves /metrics, /livez and /readyz.
 func (a *Auditor) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(a.metrics.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", a.serveReady)
 	return mux
+}
+
+func (a *Auditor) serveReady(w http.ResponseWriter, _ *http.Request) {
+	switch try := a.lastTry.Load(); {
+	case try == nil:
+		http.Error(w, "the auditor's first try has not ended yet", http.StatusServiceUnavailable)
+	case *try != nil:
+		http.Error(w, fmt.Sprint("cannot audit the next epoch: ", *try), http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ok")
+	}
 }
