@@ -45,7 +45,12 @@ func TestTheReleaseArchivesAreStaticAndRunTheDemo(t *testing.T) {
 	for arch, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
 		name := "assay-v1.2.3-linux-" + arch
 		runIn(t, out, nil, "tar", "xzf", name+".tar.gz")
-		runIn(t, filepath.Join(out, name), nil, "ls", "LICENSE", "CHANGELOG.md", "examples/host.ts", "deploy/systemd/assay-keeper.service", "deploy/systemd/assay-host.service")
+		runIn(t, filepath.Join(out, name), nil, "ls", "LICENSE", "CHANGELOG.md", "examples/host.ts", "deploy/systemd/assay-keeper.service", "deploy/systemd/assay-host.service",
+			"deploy/Containerfile", "deploy/compose.yaml", "verifier/package.json", "vectors/protocol.json")
+		// The verifier builds from the archive alone, and the examples with it.
+		if arch == runtime.GOARCH {
+			runIn(t, filepath.Join(out, name), nil, "bash", "-ec", "npm --prefix verifier ci --no-audit --no-fund && npm --prefix verifier run build && verifier/node_modules/.bin/tsc -p examples")
+		}
 		// Every module that a scenario names is there.
 		runIn(t, filepath.Join(out, name, "scenarios"), nil, "bash", "-o", "pipefail", "-c", `grep -ohP '[^"]+\.wasm' *.toml | xargs ls`)
 		// So is every page that the manual links to.
