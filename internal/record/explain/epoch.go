@@ -121,6 +121,7 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 	return t, nil
 }
 
+// causeOfLoss says why a host may have been paid less than in full. It is empty only for one that chose to leave.
 func causeOfLoss(host *pb.HostRecord) string {
 	switch c, p := host.GetClaim(), host.GetPayout(); {
 	case p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
@@ -139,6 +140,8 @@ func causeOfLoss(host *pb.HostRecord) string {
 		return "left votes undone"
 	case p.GetPace() < protocol.PaidWeight(p):
 		return "claimed less than usual"
+	case protocol.PaidWeight(p) < p.GetPace():
+		return "had less weight than pace, being new, faster or back from an absence"
 	}
-	return ""
+	return "got less for another cause"
 }

@@ -66,3 +66,25 @@ func TestAnEpochTellsWhatItWaitedForAndWhoLostPay(t *testing.T) {
 		t.Errorf("others lost pay too:\n%s", said)
 	}
 }
+
+func TestAnEpochCountsWhatAFadedWeightCosts(t *testing.T) {
+	const weight = 4 * score
+	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{weight}, 16)})
+	back := n.Hosts[0]
+	var e ledger.Record
+	for _, running := range [][]*ledgertest.Host{n.Hosts, n.Hosts[1:], n.Hosts[1:], n.Hosts} {
+		for _, h := range running {
+			h.Claim(weight, weight)
+		}
+		n.Seal()
+		for _, h := range running {
+			h.Open()
+		}
+		n.Rule()
+		n.Vote(running, protocol.FirstRound, n.Honest)
+		e = n.Settle()
+	}
+	// Two epochs leave it 655 of its 1,024 units of weight, and a fifth of the pay goes by those.
+	wantSaid(t, e, back, "catching up with its pace, which cost it 738")
+	wantSaidOfEpoch(t, e, "1 host had less weight than pace, being new, faster or back from an absence, and lost 738.")
+}
