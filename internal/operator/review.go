@@ -130,13 +130,16 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	before, after := unchanged.causes(accounts, next), changed.causes(accounts, proposed)
 
 	r := &Review{Hosts: len(accounts), Guessed: len(accounts) - len(speeds.byKey)}
-	r.typo = recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}.checkTypos(proposed, speeds.efforts, func(p *pb.Params) float64 {
+	past := recent{next, open, cmp.Or(speeds.newest, f.weightUnits)}
+	r.typo = past.checkTypos(proposed, speeds.efforts, func(p *pb.Params) float64 {
 		return protocol.RateOf(p, f.pooled(accounts, p, now.GetTableOrigin()).peakPace).Effective()
 	})
 	var locked, total uint64
 	var losers int
+	var epochCost float64
 	for i, a := range accounts {
 		total += a.GetWeight()
+		epochCost += float64(changed.reward(a, proposed))
 		if before[i] == "" && after[i] != "" {
 			r.Lockouts = append(r.Lockouts, Lockout{a, after[i]})
 			locked += a.GetWeight()
@@ -145,6 +148,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 			losers++
 		}
 	}
+	r.typo = errors.Join(r.typo, past.checkFirstReward(proposed, epochCost))
 	r.LockedShare = float64(locked) / float64(max(total, 1))
 	if losers > 0 {
 		r.unpaid = fmt.Errorf("%d of %d hosts would pay more than they earn", losers, len(accounts))

@@ -131,3 +131,20 @@ func TestSmallerUnitsLockOutNoHostThatStakesItsEarnings(t *testing.T) {
 		t.Errorf("the host %s", r.Lockouts[0].Cause)
 	}
 }
+
+func TestAFirstRewardShowsItsCostAndNeedsForce(t *testing.T) {
+	paid, shadow := protocol.DefaultParams(), changed(func(p *pb.Params) { p.RewardPerUnit, p.Fee = 0, 0 })
+	objection := func(open, proposed *pb.Params) error {
+		return review(settings(open, open, shadow), market(), measured{}, proposed).Objection()
+	}
+	// The hosts score 2,000,000 in all.
+	if err := objection(shadow, paid); !strings.Contains(fmt.Sprint(err), "from 0 to 10 a unit, so an epoch would cost about 20000000") {
+		t.Errorf("a first reward gives %v", err)
+	}
+	if err := objection(shadow, shadow); err != nil {
+		t.Errorf("a network that stays unpaid gives %v", err)
+	}
+	if err := objection(paid, paid); err != nil {
+		t.Errorf("taking back a reward of 0 gives %v", err)
+	}
+}

@@ -48,6 +48,14 @@ func (r recent) checkWindow(p *pb.Params, name string, ms func(*pb.Params) int64
 	return nil
 }
 
+// checkFirstReward doubts any reward that follows none, as there is nothing to compare it with. epochCost is what all hosts would earn.
+func (r recent) checkFirstReward(p *pb.Params, epochCost float64) error {
+	if r[0].GetRewardPerUnit() == 0 && r.farFromAll(p, fullReward) {
+		return fmt.Errorf("the reward rises from 0 to %d a unit, so an epoch would cost about %.0f: check that", p.GetRewardPerUnit(), epochCost)
+	}
+	return nil
+}
+
 func fullReward(p *pb.Params) float64 { return float64(p.GetRewardPerUnit()) }
 
 func (r recent) checkReward(p *pb.Params, timed efforts, perUnit func(*pb.Params) float64) error {
