@@ -39,7 +39,8 @@ func initCommand() *cobra.Command {
 group key among themselves. Epoch 1 is held until "assay release".
 
 The hosts file has the columns name and weight, and may have key and balance. A host
-with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee.
+with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee for a score
+of its weight, so give either balances, or weights in units of score.
 With no file, the network starts empty, and keepers check all claims while hosts are few.
 The default fee follows --min-score and --reward-per-unit.
 
@@ -133,7 +134,10 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 			params.Fee = protocol.DefaultFee(params)
 		}
 		printIgnored(cmd, f.hosts, ignored)
-		start = operator.FromTable(rows, params)
+		start, err = operator.FromTable(rows, params)
+		if err != nil {
+			return nil, "", fmt.Errorf("%s: %w", f.hosts, err)
+		}
 		start.Module = module
 		return start, "", nil
 	}
@@ -199,7 +203,7 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		text  string
 	}{
 		{start.MadeKeys, "had no key: give each its folder from " + layout.Hosts() + ", then delete your copy"},
-		{start.Funded, "had no balance, and got two bonds and a fee each"},
+		{start.Funded, "had no balance, and got two bonds and a fee each: credit any that should score more than its weight"},
 		{start.Short, "have less than two bonds and a fee: credit them, or they cannot claim their present weight"},
 	} {
 		if note.hosts > 0 {

@@ -48,9 +48,12 @@ type Start struct {
 	MadeKeys, Funded, Short int
 }
 
-// FromTable starts from today's hosts. One with no balance is given what it
-// needs to keep its weight: that weight's bond, and the stake for an equal claim.
-func FromTable(rows []weights.Row, params *pb.Params) *Start {
+// FromTable starts from today's hosts. One with no balance is given what it needs to keep
+// its weight: that weight's bond, and the stake for an equal claim.
+func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
+	if err := checkUnits(rows, params); err != nil {
+		return nil, err
+	}
 	s := &Start{Params: params}
 	for _, row := range rows {
 		// A lower weight than any score is in other units, and rises to the first score.
@@ -64,7 +67,19 @@ func FromTable(rows []weights.Row, params *pb.Params) *Start {
 		}
 		s.Accounts = append(s.Accounts, &pb.Account{Key: row.Key, Name: row.Name, Weight: row.Weight, Balance: row.Balance})
 	}
-	return s
+	return s, nil
+}
+
+// checkUnits refuses to fund a host by a weight that is no score, unless all weights are equal.
+// Funds limit scores, and weights follow scores, so hosts that are funded alike end up weighted alike.
+func checkUnits(rows []weights.Row, params *pb.Params) error {
+	differs := func(row weights.Row) bool { return row.Weight != rows[0].Weight }
+	light := slices.IndexFunc(rows, func(row weights.Row) bool { return !row.HasBalance && row.Weight < params.GetMinScore() })
+	if light < 0 || !slices.ContainsFunc(rows, differs) {
+		return nil
+	}
+	return fmt.Errorf("%q has no balance, and its weight of %d is under the minimum score of %d, so it does not say what the host needs to keep its share. "+
+		"Give balances, or give the weights in units of score: `assay host test` shows a machine's", rows[light].Name, rows[light].Weight, params.GetMinScore())
 }
 
 // Succeeding starts from another network's books: its rules, or at least version 5, its funds, bonds, owners,
