@@ -49,7 +49,7 @@ func accountCommand() *cobra.Command {
 		if len(a.GetOwner()) > 0 {
 			text += fmt.Sprintf(machineFormat, a.GetOwner(), a.GetAllowance(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
 		} else {
-			text += fmt.Sprintf("earnings %d of the balance, ready to be paid\n", protocol.Payable(a))
+			text += fmt.Sprintf("earnings %d, of which %d can be paid now\n", a.GetEarnings(), protocol.Payable(a))
 		}
 		if absence := explain.Absence(a.GetAbsence()); absence != "" {
 			text += "absence  " + absence + "\n"

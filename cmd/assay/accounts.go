@@ -13,9 +13,9 @@ func init() { root.AddCommand(accountsCommand()) }
 
 var accountListing = listing[*pb.Account, results.Account]{
 	flatten: results.NewAccount,
-	header:  "KEY\tTOTAL\tFREE\tBOND\tSTAKED\tEARNINGS\tWEIGHT\tNAME",
+	header:  "KEY\tTOTAL\tFREE\tBOND\tSTAKED\tEARNINGS\tPAYABLE\tWEIGHT\tNAME",
 	row: func(a results.Account) string {
-		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\t%s", a.Key, a.Total, a.Balance, a.Bond, a.Staked, a.Earnings, a.Weight, a.Name)
+		return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%s", a.Key, a.Total, a.Balance, a.Bond, a.Staked, a.Earnings, a.Payable, a.Weight, a.Name)
 	},
 }
 
@@ -24,7 +24,7 @@ func accountsCommand() *cobra.Command {
 		Use:   "accounts",
 		Short: "List every account",
 		Long: `List every account as it stood at one moment, in order of key. Two keepers have given the same totals,
-and they add up to what the books held then. Earnings are the part of the free balance that can be paid now.`,
+and they add up to what the books held then. Payable is the part of the earnings that can be paid now.`,
 		Args: cobra.NoArgs,
 	}
 	network, format := networkFlag(cmd), listFlags(cmd)

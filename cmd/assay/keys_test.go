@@ -81,7 +81,7 @@ func TestEarningsAreWrittenOnceAndCanBeDebitedWhileHostsClaim(t *testing.T) {
 	expectOn(t, c, earningsCommand(), 0, "Accounts in it: 4", "--out", some)
 	expectOn(t, c, earningsCommand(), exitBadInput, "exists", "--out", some)
 	expectOn(t, c, debitCommand(), 0, "4 debited now", "--id", "some", "--csv", some)
-	expectOn(t, c, accountCommand(), 0, "earnings 0 ", "host-0")
+	expectOn(t, c, accountCommand(), 0, "earnings 0,", "host-0")
 }
 
 func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {

@@ -47,13 +47,15 @@ type Account struct {
 	Earnings uint64 `json:"earnings"`
 	Weight   uint64 `json:"weight"`
 	Owner    string `json:"owner"`
+	// Payable is the part of the earnings that can be paid now.
+	Payable uint64 `json:"payable"`
 }
 
-// NewAccount flattens an account. Its earnings are those that can be paid now.
+// NewAccount flattens an account.
 func NewAccount(a *pb.Account) Account {
 	return Account{
 		Key: hex.EncodeToString(a.GetKey()), Name: a.GetName(), Total: protocol.Total(a), Balance: a.GetBalance(), Bond: a.GetBond(), Staked: a.GetStaked(),
-		Earnings: protocol.Payable(a), Weight: a.GetWeight(), Owner: hex.EncodeToString(a.GetOwner()),
+		Earnings: a.GetEarnings(), Payable: protocol.Payable(a), Weight: a.GetWeight(), Owner: hex.EncodeToString(a.GetOwner()),
 	}
 }
 
