@@ -34,6 +34,9 @@ func waits(e *pb.Epoch) (t text) {
 		return t
 	}
 	ms := func(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+	if e.GetAttempt() > 0 {
+		t.say("Its work phase began again %s, after a long outage, an order or an upgrade.", count(e.GetAttempt(), "time"))
+	}
 	if e.GetDrawAt() != 0 {
 		t.say("It began by surprise, at draw %d. The challenge came %v after that was due.", e.GetDraw(), ms(protocol.ChallengeAt(e)-e.GetDrawAt()))
 	}
@@ -141,7 +144,7 @@ func causeOfLoss(host *pb.HostRecord) string {
 	case p.GetPace() < protocol.PaidWeight(p):
 		return "claimed less than usual"
 	case protocol.PaidWeight(p) < p.GetPace():
-		return "had less weight than pace, being new, faster or back from an absence"
+		return "had less weight than pace, as after joining or an absence"
 	}
 	return "got less for another cause"
 }

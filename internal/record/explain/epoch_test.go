@@ -61,8 +61,9 @@ func TestAnEpochTellsWhatItWaitedForAndWhoLostPay(t *testing.T) {
 	}
 	said := wantSaidOfEpoch(t, e, "lacks the openings of 1 of 15 claims", "lacks timely votes for", "It settled",
 		lost(absent, 9870, "had no claim in the snapshot"), lost(unopened, 9870, "left a claim unopened"),
-		lost(silent, 2048, "left votes undone"), lost(short, 4750, "claimed less than usual"))
-	if strings.Count(said, "and lost") != 4 {
+		lost(silent, 2048, "left votes undone"), lost(short, 4750, "claimed less than usual"), "12 hosts had less weight than pace", "and lost 888. The most was 74")
+	wantSaid(t, e, n.Hosts[4], "catching up with its pace, which cost it 74")
+	if strings.Count(said, "and lost") != 5 {
 		t.Errorf("others lost pay too:\n%s", said)
 	}
 }
@@ -86,5 +87,5 @@ func TestAnEpochCountsWhatAFadedWeightCosts(t *testing.T) {
 	}
 	// Two epochs leave it 655 of its 1,024 units of weight, and a fifth of the pay goes by those.
 	wantSaid(t, e, back, "catching up with its pace, which cost it 738")
-	wantSaidOfEpoch(t, e, "1 host had less weight than pace, being new, faster or back from an absence, and lost 738.")
+	wantSaidOfEpoch(t, e, "1 host had less weight than pace, as after joining or an absence, and lost 738.")
 }
