@@ -44,6 +44,8 @@ groups:
         expr: >-
           max by (puzzle) (assay_keeper_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
           or on() (assay:work_rate and on() up{job="assay-keeper"})
+      - record: assay:weighted_work_rate
+        expr: max by (puzzle) (assay_keeper_weighted_work_rate and ignoring(puzzle) assay_keeper_ready == 1)
       - record: assay:upheld_ratio
         # An upheld claim is a sound one that was undecided. Fakes, unopened claims and small classes play no part.
         expr: >-
@@ -60,7 +62,8 @@ groups:
         annotations: {summary: "The open epoch's module fails on some units. Order another puzzle or cost."}
       - alert: AssayWorkFell
         # A flood that grows slowly enough never leaves 5% unbacked, because weight follows the scores down.
-        expr: assay:work_rate < 0.9 * max_over_time(assay:work_rate[1w])
+        # The peak leaves out work that had no weight yet, since a lease does not excuse that.
+        expr: assay:work_rate < 0.9 * max_over_time(assay:weighted_work_rate[1w])
         labels: {severity: page}
         annotations: {summary: "Accepted work is over 10% under its peak of the last week."}
       - alert: AssayMuchExcused

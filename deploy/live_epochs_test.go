@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -226,11 +225,13 @@ func TestLeasedHostsAlertOnlyOnceTheyAreMany(t *testing.T) {
 	p.scrape(1).wantFiring("AssayMuchExcused")
 }
 
-func TestKnownIssueALeasedNewcomerLowersTheWorkRate(t *testing.T) {
+func TestALeasedNewcomerRaisesNoAlertOfFallenWork(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Newcomers: 1, Measured: true})
+	p := n.prometheus()
 	rateAfter := func(claimants []*keepertest.Host) float64 {
 		n.play(claimants, n.Hosts)
+		p.scrape(1)
 		return n.nodes[0].value("assay_keeper_work_rate")
 	}
 	peak := rateAfter(n.Hosts)
@@ -239,6 +240,9 @@ func TestKnownIssueALeasedNewcomerLowersTheWorkRate(t *testing.T) {
 		t.Fatalf("leasing a host of full weight took the work rate from %v to %v", peak, rate)
 	}
 	get(n.AsOperator().Lease(t.Context(), "new", []string{"host-4"}, 5))
-	rate := rateAfter(n.Hosts[:4])
-	knownbug.Want(t, rate >= 0.9*peak, "leasing a newcomer took the work rate from %v to %v", peak, rate)
+	rateAfter(n.Hosts[:4])
+	p.wantNoneEver()
+	// A host that stops with no lease still does.
+	rateAfter([]*keepertest.Host{n.Hosts[0], n.Hosts[2], n.Hosts[3]})
+	p.wantFiring("AssayWeightUnbacked", "AssayWorkFell")
 }

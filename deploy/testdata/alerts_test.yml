@@ -14,6 +14,7 @@ tests:
       - {series: 'assay_keeper_due_seconds{instance="b"}', values: "9000x13 10440x26"}
       - {series: 'assay_keeper_unbacked_weight_ratio{instance="b"}', values: "0.05x40"}
       - {series: 'assay_keeper_work_rate{instance="b",puzzle="p"}', values: "100x14 91x30"}
+      - {series: 'assay_keeper_weighted_work_rate{instance="b",puzzle="p"}', values: "100x14 91x30"}
       - {series: 'assay_keeper_overdue_seconds{instance="b"}', values: "60x40"}
       - {series: 'process_start_time_seconds{job="assay-keeper",instance="a"}', values: "1x7 480x30"}
       - {series: 'assay_keeper_record_time_seconds{instance="b"}', values: "9000+60x40"}
@@ -70,7 +71,9 @@ tests:
       - {series: 'assay_keeper_phase{instance="b"}', values: "4x30"}
       - {series: 'assay_keeper_unbacked_weight_ratio{instance="b"}', values: "0.5x30"}
       - {series: 'assay_keeper_work_rate{instance="a",puzzle="p"}', values: "100x30"}
+      - {series: 'assay_keeper_weighted_work_rate{instance="a",puzzle="p"}', values: "100x30"}
       - {series: 'assay_keeper_work_rate{instance="b",puzzle="p"}', values: "200x9 50x20"}
+      - {series: 'assay_keeper_weighted_work_rate{instance="b",puzzle="p"}', values: "200x9 50x20"}
       - {series: 'assay_keeper_settled_counts{instance="b",of="accepted"}', values: "100x30"}
       - {series: 'assay_keeper_settled_counts{instance="b",of="upheld"}', values: "30x30"}
       - {series: 'up{job="assay-keeper",instance="c"}', values: "1x30"}
@@ -92,7 +95,9 @@ tests:
       - {series: 'assay_keeper_listed{job="assay-keeper",instance="a",keeper="3"}', values: "1x60"}
       - {series: 'assay_keeper_module_fails{job="assay-keeper",instance="a"}', values: "1x34 0x25"}
       - {series: 'assay_keeper_work_rate{job="assay-keeper",instance="a",puzzle="p"}', values: "100 50x33 stale"}
+      - {series: 'assay_keeper_weighted_work_rate{job="assay-keeper",instance="a",puzzle="p"}', values: "100 50x33 stale"}
       - {series: 'assay_keeper_work_rate{job="assay-keeper",instance="a",puzzle="q"}', values: "_x35 10x25"}
+      - {series: 'assay_keeper_weighted_work_rate{job="assay-keeper",instance="a",puzzle="q"}', values: "_x35 10x25"}
       - {series: 'assay_keeper_settled_counts{job="assay-keeper",instance="a",of="accepted"}', values: "100x60"}
       - {series: 'assay_keeper_settled_counts{job="assay-keeper",instance="a",of="upheld"}', values: "30x34 0x25"}
       - {series: 'up{job="assay-keeper",instance="b"}', values: "1 0x38 1 0x20"}

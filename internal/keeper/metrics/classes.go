@@ -12,14 +12,16 @@ var classCounts = prometheus.NewDesc("class_counts", "Each class's part in the l
 // collectClasses sends the figures of a settled epoch that each class has in units of its own.
 func collectClasses(to chan<- prometheus.Metric, settled *settlement) {
 	var unbacked float64
-	rates := map[string]float64{}
+	rates, weightedRates := map[string]float64{}, map[string]float64{}
 	for _, class := range protocol.Classes(settled.Epoch) {
 		e, excused := protocol.InClass(settled.Epoch, class), settled.excused[class]
 		staying, params := e.GetStayingWeight(), e.GetParams()
 		if !params.GetTrial() {
 			unbacked = max(unbacked, float64(staying-e.GetBackedWeight()-excused.weight)/float64(max(staying, 1)))
 			// The ledger converts weights by the same ratios when the cost or the work phase changes.
-			rates[params.GetPuzzle()] += float64(e.GetTotalPace()+excused.pace) * float64(params.GetCost()) / seconds(params.GetWorkMs())
+			ratePerUnit := float64(params.GetCost()) / seconds(params.GetWorkMs())
+			rates[params.GetPuzzle()] += float64(e.GetTotalPace()+excused.pace) * ratePerUnit
+			weightedRates[params.GetPuzzle()] += float64(e.GetBackedWeight()+excused.pace) * ratePerUnit
 		}
 		if len(e.GetClasses()) > 0 {
 			collectClass(to, e, class)
@@ -28,6 +30,7 @@ func collectClasses(to chan<- prometheus.Metric, settled *settlement) {
 	to <- prometheus.MustNewConstMetric(unbackedRatio, prometheus.GaugeValue, unbacked)
 	for puzzle, rate := range rates {
 		to <- prometheus.MustNewConstMetric(workRate, prometheus.GaugeValue, rate, puzzle)
+		to <- prometheus.MustNewConstMetric(weightedWorkRate, prometheus.GaugeValue, weightedRates[puzzle], puzzle)
 	}
 }
 

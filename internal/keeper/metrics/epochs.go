@@ -25,6 +25,8 @@ var (
 		"The largest share of a class's weight that had no accepted work behind it at the last settlement.", nil, nil)
 	workRate = prometheus.NewDesc("work_rate",
 		"All pace of the last settled epoch, times the cost, for each second of its work phase.", []string{"puzzle"}, nil)
+	weightedWorkRate = prometheus.NewDesc("weighted_work_rate",
+		"The part of the work rate that has weight behind it. A lease or a pause excuses only that part.", []string{"puzzle"}, nil)
 )
 
 // epochCollector reports on the open epoch and on the one before it. What is known only
@@ -35,7 +37,7 @@ type epochCollector struct {
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, classCounts, excusedWork, poolUsed, funds, settledRewards} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, weightedWorkRate, classCounts, excusedWork, poolUsed, funds, settledRewards} {
 		to <- desc
 	}
 }
