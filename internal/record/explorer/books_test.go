@@ -35,7 +35,7 @@ func TestTheBooksArePlottedAndHostsRanked(t *testing.T) {
 	s.expect("/ranking?q=onerror", http.StatusOK, "5 of 5", "1 to 1 of 1")
 	s.expect("/ranking?q="+label("", s.Hosts[2].Public()), http.StatusOK, "host-2 1 of 5", "1 to 1 of 1")
 	s.expect("/epochs/2/ranking?by=weight", http.StatusOK, "host-0 1 of 4 25%")
-	s.expect("/epochs/2/ranking?by=burnt", http.StatusOK, "No host is ranked")
+	s.expect("/epochs/2/ranking?by=burnt", http.StatusOK, "No host has a burnt bond")
 	s.expect("/epochs/2/ranking?by=luck", http.StatusBadRequest)
 }
 

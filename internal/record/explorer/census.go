@@ -40,8 +40,8 @@ type member struct {
 	// Score is 0 if it has no claim.
 	Score uint64
 	claim uint32
-	// Slots are its first-committee slots, of which it has voted Voted.
-	Slots, Voted uint32
+	// Slots are its first-committee slots, of which it has voted Voted. Of those, Invalid were so on a claim that is accepted and not ruled false.
+	Slots, Voted, Invalid uint32
 	// Owed and Done are the slots that the settlement counted, if Settled.
 	Owed, Done uint64
 	Settled    bool
@@ -49,6 +49,9 @@ type member struct {
 	// AcceptedScore is 0 unless its claim was accepted when it was counted.
 	AcceptedScore, Reward, Burnt uint64
 }
+
+// Silent returns how many of its first-committee slots have not voted.
+func (m *member) Silent() uint32 { return m.Slots - m.Voted }
 
 // PaidOtherwise reports whether the settlement counted other slots than those voted: it leaves out invalid votes and
 // claims that were not accepted, and adds second committees.
@@ -129,7 +132,7 @@ func (r *record) retake(t *censusTaker, e *pb.Epoch) {
 
 func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 	c := &census{claimants: make([]*member, protocol.SealedClaims(e.GetSeal())), takenAt: time.Now(), final: isSettled(e)}
-	votes := make([][]byte, len(c.claimants))
+	votes, sound := make([][]byte, len(c.claimants)), make([]bool, len(c.claimants))
 	get := func(token string) (*pb.ListHostsResponse, error) {
 		return call(ctx, r, (*client.Client).ListHosts, &pb.ListHostsRequest{Epoch: e.GetNumber(), PageSize: censusPage, PageToken: token})
 	}
@@ -156,9 +159,10 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 		}
 		if explain.Sat(claim) {
 			votes[m.claim] = claim.GetFirstVotes()
+			sound[m.claim] = protocol.ClaimAccepted(claim) && !claim.GetRuledFalse()
 		}
 	}
-	if err := c.countSlots(e, votes); err != nil {
+	if err := c.countSlots(e, votes, sound); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(c.members, func(a, b member) int {
@@ -178,12 +182,21 @@ func (r *record) takeCensus(ctx context.Context, e *pb.Epoch) (*census, error) {
 	return c, nil
 }
 
+// find returns the member with a key, or nil.
+func (c *census) find(key []byte) *member {
+	at := slices.IndexFunc(c.members, func(m member) bool { return bytes.Equal(m.Key, key) })
+	if at < 0 {
+		return nil
+	}
+	return &c.members[at]
+}
+
 func notAsSealed(e *pb.Epoch) error {
 	return fmt.Errorf("the hosts that keepers list for epoch %d are not those of its seal", e.GetNumber())
 }
 
 // countSlots repeats the draw to learn whose each vote is. Members must be in order of key.
-func (c *census) countSlots(e *pb.Epoch, votes [][]byte) error {
+func (c *census) countSlots(e *pb.Epoch, votes [][]byte, sound []bool) error {
 	var rows []committee.Row
 	var validators []*member
 	for i := range c.members {
@@ -205,6 +218,9 @@ func (c *census) countSlots(e *pb.Epoch, votes [][]byte) error {
 			validators[row].Slots++
 			if cast[slot] != protocol.SlotSilent {
 				validators[row].Voted++
+			}
+			if cast[slot] == protocol.SlotInvalid && sound[claim] {
+				validators[row].Invalid++
 			}
 		}
 	}

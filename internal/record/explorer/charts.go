@@ -187,7 +187,7 @@ func turnoutChart(e *pb.Epoch, members []member) chart {
 		}
 		from = to
 	}
-	c := chart{Label: "Share of slots voted along the weight line", Top: "100% of slots", Ticks: []string{"heaviest hosts", "half the weight", "lightest"}}
+	c := chart{Label: "Share of slots voted along the weight line", Top: "100% of slots", Ticks: []string{"heaviest", "half the weight", "lightest"}}
 	for i := range turnoutColumns {
 		if seated[i] > 0 {
 			done := int(math.Round(100 * voted[i] / seated[i]))

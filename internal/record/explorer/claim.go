@@ -31,6 +31,9 @@ type claimView struct {
 	Panels            []panel
 	Cover             *cover
 	Story, Settlement []string
+	// Conduct is how it voted, if it was not paid for all its slots. Counting is set until that is known.
+	Conduct  *member
+	Counting bool
 }
 
 // panel is one committee of a claim.
@@ -133,8 +136,10 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	if !isSettled(e) {
 		x.record.noteName(host.GetName(), host.GetKey())
 	}
+	view := claimView{Host: host}
+	view.readConduct(x.record, e)
 	e = protocol.InClass(e, host.GetClass())
-	view := claimView{Epoch: e, Host: host, Story: explain.Claim(e, host, nil, nil), Settlement: explain.Settlement(e, host)}
+	view.Epoch, view.Story, view.Settlement = e, explain.Claim(e, host, nil, nil), explain.Settlement(e, host)
 	reasons, err := explain.Score(ctx, recordAPI{x.record}, e, host)
 	if err != nil {
 		return page{}, err
@@ -145,8 +150,30 @@ func (x *Explorer) claim(ctx context.Context, r *http.Request) (page, error) {
 	return view.page(), err
 }
 
+// readConduct finds out from the census whether slots that were not paid for were silent or invalid. No one record says which.
+func (v *claimView) readConduct(r *record, e *pb.Epoch) {
+	if p := v.Host.GetPayout(); p.GetSlotsDone() >= p.GetSlotsOwed() {
+		return
+	}
+	hosts, err := r.census(e)
+	switch {
+	case err != nil: // the rest of the page stands without it
+	case hosts == nil || !hosts.final:
+		v.Counting = true
+	default:
+		v.Conduct = hosts.find(v.Host.GetKey())
+	}
+}
+
 // heldClaim shows a claim of the open epoch from its held facts, and from the record that was last shown, if any.
 func (x *Explorer) heldClaim(ctx context.Context, e *pb.Epoch, name string, shown *pb.HostRecord) (page, error) {
+	if shown == nil {
+		key, err := x.record.heldKey(ctx, name)
+		if err != nil {
+			return page{}, err
+		}
+		name = key
+	}
 	host, err := x.record.heldRecord(ctx, e, name, shown)
 	if err != nil {
 		return page{}, err
@@ -177,7 +204,7 @@ func (x *Explorer) heldClaim(ctx context.Context, e *pb.Epoch, name string, show
 
 func (v claimView) page() page {
 	title := fmt.Sprintf("%s in epoch %d", label(v.Host.GetName(), v.Host.GetKey()), v.Epoch.GetNumber())
-	return page{template: "claim", Title: title, Section: "Hosts", Data: v, Live: !isSettled(v.Epoch)}
+	return page{template: "claim", Title: title, Section: "Hosts", Data: v, Live: !isSettled(v.Epoch) || v.Counting}
 }
 
 // panels reads the committees that have sat on a host's claim.

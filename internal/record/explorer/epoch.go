@@ -102,10 +102,9 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 		view.Awaits, view.LeftMs = "Waiting for a quorum", 0
 		view.Troubles = append(view.Troubles, trouble{"Too few keepers answer.", "/keepers"})
 	}
+	view.Troubles = append(view.Troubles, epochTroubles(e)...)
 	if shown.GetSeal() != nil {
-		if shown.GetNumber() == e.GetNumber() {
-			view.Troubles = append(view.Troubles, epochTroubles(e)...)
-		} else {
+		if shown.GetNumber() != e.GetNumber() {
 			view.Earlier = epochTroubles(shown)
 		}
 		if err := x.record.study(ctx, shown, func(s *sealed) { view.Results = s.resultsAt(shown) }); err != nil {

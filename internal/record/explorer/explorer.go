@@ -11,6 +11,8 @@ import (
 	"embed"
 	"net"
 	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -79,6 +81,10 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		"/":                               (*Explorer).nothing,
 	} {
 		x.mux.Handle("GET "+pattern, x.handler(read))
+		// A host's name may end in a slash.
+		if !strings.HasSuffix(pattern, "/") && !strings.HasSuffix(pattern, "$}") && !strings.Contains(pattern, "{host") {
+			x.mux.Handle("GET "+pattern+"/{$}", x.handler((*Explorer).withoutSlash))
+		}
 	}
 	x.mux.HandleFunc("GET /hosts/{host}/statement.csv", x.download)
 	x.mux.HandleFunc("GET /network.json", x.networkFile)
@@ -116,6 +122,11 @@ func (x *Explorer) handler(read pageReader) http.HandlerFunc {
 		}
 		made.write(w)
 	}
+}
+
+func (*Explorer) withoutSlash(_ context.Context, r *http.Request) (page, error) {
+	to := url.URL{Path: strings.TrimSuffix(r.URL.Path, "/"), RawQuery: r.URL.RawQuery}
+	return page{redirect: to.String()}, nil
 }
 
 func (*Explorer) nothing(context.Context, *http.Request) (page, error) {

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -86,7 +89,7 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	log.mu.Lock()
 	defer log.mu.Unlock()
 	for !log.soFar.reaches(want) {
-		err := r.read(ctx, func(ctx context.Context, c *client.Client) error { return fetchFacts(ctx, c, e, log, want) })
+		err := r.read(ctx, func(ctx context.Context, c *client.Client) error { return r.extend(ctx, c, e, log, want) })
 		if err != nil && ctx.Err() != nil {
 			return nil, errStillReading
 		}
@@ -98,24 +101,56 @@ func (r *record) facts(ctx context.Context, e *pb.Epoch) ([]fact, error) {
 	return log.facts[:end:end], nil
 }
 
-func fetchFacts(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog, want progress) error {
-	most := len(log.facts) + factsACall
-	for f, err := range c.Facts(ctx, e.GetFirstFact()+uint64(len(log.facts))) {
-		if err != nil {
-			return err
-		}
-		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= protocol.SealedClaims(e.GetSeal()) || markOf(f.GetOutcome()) == (mark{}) {
-			return fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
-		}
+// extend adds the next facts to a log, unless a witness has others.
+func (r *record) extend(ctx context.Context, c *client.Client, e *pb.Epoch, log *factLog, want progress) error {
+	cursor := e.GetFirstFact() + uint64(len(log.facts))
+	next, err := fetchFacts(c.Facts(ctx, cursor), e, &factLog{soFar: log.soFar, accepted: slices.Clone(log.accepted)}, want)
+	if err != nil {
+		return err
+	}
+	agrees := func(ctx context.Context, witness *client.Client) (bool, error) {
+		return startsWith(witness.Facts(ctx, cursor), next)
+	}
+	if r.isGainsaid(ctx, agrees) {
+		return errNoQuorum
+	}
+	for _, f := range next {
 		log.add(e, newFact(e, f))
 		host := &log.claimants[f.GetClaim()]
 		copy(host.key[:], f.GetHost())
 		host.score = f.GetScore()
-		if len(log.facts) == most || log.soFar.reaches(want) {
+	}
+	return nil
+}
+
+// fetchFacts returns facts until there are enough for one call, or they take a scratch log as far as is wanted.
+func fetchFacts(stream iter.Seq2[*pb.Fact, error], e *pb.Epoch, scratch *factLog, want progress) (facts []*pb.Fact, _ error) {
+	for f, err := range stream {
+		if err != nil {
+			return nil, err
+		}
+		if f.GetEpoch() != e.GetNumber() || f.GetClaim() >= protocol.SealedClaims(e.GetSeal()) || markOf(f.GetOutcome()) == (mark{}) {
+			return nil, fmt.Errorf("fact %d is not of a claim of epoch %d", f.GetSeq(), e.GetNumber())
+		}
+		facts = append(facts, f)
+		scratch.add(e, newFact(e, f))
+		if len(facts) == factsACall || scratch.soFar.reaches(want) {
 			break
 		}
 	}
-	return nil
+	return facts, nil
+}
+
+func startsWith(stream iter.Seq2[*pb.Fact, error], facts []*pb.Fact) (bool, error) {
+	for f, err := range stream {
+		if err != nil || !proto.Equal(f, facts[0]) {
+			return false, err
+		}
+		if facts = facts[1:]; len(facts) == 0 {
+			break
+		}
+	}
+	return true, nil
 }
 
 func (l *factLog) add(e *pb.Epoch, f fact) {

@@ -13,7 +13,12 @@ const (
 	manyEscalated = 10
 	muchSilent    = 10
 	muchUnbacked  = 5
+	// Votes may still come after the midpoint, so only silence that would cost claims their quorum is reported then.
+	tooSilentToPass = 100.0 / 3
 )
+
+// A change of leader costs a few seconds, and is no trouble. Only an outage explains a long wait for the seed.
+const ordinaryOutageMs, slowSeedMs = 5000, 30_000
 
 // trouble is one reason why not all is well, with the page that says more.
 type trouble struct{ Text, Address string }
@@ -31,8 +36,29 @@ func keeperTroubles(h head) (found []trouble) {
 	return found
 }
 
-// epochTroubles lists what went wrong in a sealed epoch. A fake that is caught is no trouble.
-func epochTroubles(e *pb.Epoch) (found []trouble) {
+// outageTroubles lists what an epoch's record shows of times in which the keepers did not serve.
+func outageTroubles(e *pb.Epoch) (found []trouble) {
+	report := func(format string, args ...any) {
+		found = append(found, trouble{Text: fmt.Sprintf("In epoch %d, ", e.GetNumber()) + fmt.Sprintf(format, args...)})
+	}
+	if e.GetAttempt() > 0 {
+		report("the work phase began again, after a long outage, an order or an upgrade.")
+	}
+	if e.GetOutageMs() > ordinaryOutageMs {
+		report("no majority of keepers served hosts for a time, which put its windows off by %s.", span(e.GetOutageMs()))
+	}
+	if waitMs := e.GetSeedAt() - e.GetSealedAt(); waitMs > slowSeedMs {
+		report("keepers took %s to sign the seed.", span(waitMs))
+	}
+	return found
+}
+
+// epochTroubles lists what has gone wrong in an epoch. A fake that is caught is no trouble.
+func epochTroubles(e *pb.Epoch) []trouble {
+	found := outageTroubles(e)
+	if e.GetSeal() == nil {
+		return found
+	}
 	n := e.GetCounts()
 	report := func(list, format string, args ...any) {
 		text := fmt.Sprintf("In epoch %d, ", e.GetNumber()) + fmt.Sprintf(format, args...)
@@ -53,6 +79,8 @@ func epochTroubles(e *pb.Epoch) (found []trouble) {
 		report("silent", "voting was cut into, so duties are excused.")
 	} else if votingOver && share(silent, n.GetSlots()) > muchSilent {
 		report("silent", "%s of the slots did not vote.", percent(silent, n.GetSlots()))
+	} else if e.GetServedUntil() > e.GetMidpoint() && share(silent, n.GetSlots()) > tooSilentToPass {
+		report("silent", "%s of the slots have not voted, and over half of their time has passed.", percent(silent, n.GetSlots()))
 	}
 	if n.GetDisplaced() > 0 {
 		report("all", "%s found no place.", count(n.GetDisplaced(), "claim"))

@@ -85,7 +85,7 @@ type question struct {
 }
 
 // callAndKeep is call for an answer that a page shows. The held record gives the last such answer again.
-func callAndKeep[Q proto.Message, A any](
+func callAndKeep[Q, A proto.Message](
 	ctx context.Context, r *record, method func(*client.Client, context.Context, Q) (A, error), request Q,
 ) (none A, _ error) {
 	body, err := proto.MarshalOptions{Deterministic: true}.Marshal(request)

@@ -75,11 +75,10 @@ func (r *record) heldRecord(ctx context.Context, e *pb.Epoch, host string, shown
 	found := proto.CloneOf(shown)
 	err := r.study(ctx, e, func(s *sealed) {
 		known := r.heldHost(e, host)
-		at := slices.IndexFunc(s.census.members, func(m member) bool { return bytes.Equal(m.Key, known.Key) })
-		if at < 0 {
+		m := s.census.find(known.Key)
+		if m == nil {
 			return
 		}
-		m := s.census.members[at]
 		if found == nil {
 			found = &pb.HostRecord{Epoch: e.GetNumber(), Key: m.Key, Name: known.Name, Class: m.Class}
 		}

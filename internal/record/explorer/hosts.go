@@ -47,6 +47,7 @@ var filters = []filter{
 	{Key: "escalated", Name: "Escalated", keeps: row.escalated},
 	{Key: "open", Name: "Still open", keeps: func(r row) bool { return r.is(pb.Outcome_OUTCOME_UNSPECIFIED, pb.Outcome_OUTCOME_UNDECIDED) }},
 	{Key: "silent", Name: "Slots not voted", keeps: func(r row) bool { return r.Host.Voted < r.Host.Slots }},
+	{Key: "invalid", Name: "Invalid votes", keeps: func(r row) bool { return r.Host.Invalid > 0 }},
 	{Key: "punished", Name: "Bond burnt", keeps: func(r row) bool { return r.Host.Offence != pb.Offence_OFFENCE_UNSPECIFIED }},
 }
 

@@ -15,7 +15,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -229,7 +228,7 @@ func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWithoutAQuorumTheExplorerShowsOneKeepersWord(t *testing.T) {
+func TestWithoutAQuorumTheExplorerShowsNoWordThatAnotherKeeperGainsays(t *testing.T) {
 	t.Parallel()
 	s := siteWithALiar(t)
 	request := &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"}
@@ -248,7 +247,21 @@ func TestKnownIssueWithoutAQuorumTheExplorerShowsOneKeepersWord(t *testing.T) {
 	defer r.surveys.mu.Unlock()
 	said, err := call(t.Context(), r, (*client.Client).GetVerdict, request)
 	outcome := said.GetVerdict().GetOutcome()
-	knownbug.Want(t, err != nil || outcome == pb.Outcome_OUTCOME_PASSED, "keeper 2 says that the claim passed, and the explorer has %v", outcome)
+	if err == nil && outcome != pb.Outcome_OUTCOME_PASSED {
+		t.Errorf("keeper 2 says that the claim passed, and the explorer has %v", outcome)
+	}
+	// Both agree on the summary, so the verdicts are read.
+	e, err := r.settledEpoch(t.Context(), 1)
+	s.must(e, err)
+	facts, _ := r.facts(t.Context(), e)
+	if slices.ContainsFunc(facts, func(f fact) bool { return !protocol.Accepted(f.Outcome) }) {
+		t.Errorf("keeper 2 says that all claims passed, and the explorer has %v", facts)
+	}
+	e, err = r.settledEpoch(t.Context(), 2)
+	s.must(e, err)
+	if facts, err = r.facts(t.Context(), e); len(facts) == 0 {
+		t.Errorf("both keepers agree on epoch 2, and the explorer has %v", err)
+	}
 }
 
 func TestOneFalseStatusSpoilsNoPageBesideAQuorum(t *testing.T) {

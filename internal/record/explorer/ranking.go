@@ -14,16 +14,18 @@ import (
 // criterion is something that hosts are ranked by.
 type criterion struct {
 	Key, Name string
-	of        func(*member) uint64
+	// Any says what a host must have to be ranked.
+	Any string
+	of  func(*member) uint64
 	// byClass ranks each class apart, since the unit is its own.
 	byClass bool
 }
 
 var criteria = [...]criterion{
-	{"reward", "Reward", func(m *member) uint64 { return m.Reward }, false},
-	{"weight", "Weight", func(m *member) uint64 { return m.Weight }, true},
-	{"work", "Accepted score", func(m *member) uint64 { return m.AcceptedScore }, true},
-	{"burnt", "Burnt", func(m *member) uint64 { return m.Burnt }, false},
+	{"reward", "Reward", "a reward", func(m *member) uint64 { return m.Reward }, false},
+	{"weight", "Weight", "weight", func(m *member) uint64 { return m.Weight }, true},
+	{"work", "Accepted score", "an accepted claim", func(m *member) uint64 { return m.AcceptedScore }, true},
+	{"burnt", "Burnt", "a burnt bond", func(m *member) uint64 { return m.Burnt }, false},
 }
 
 // rank is a host's place by one criterion. Equal values share a place.

@@ -74,7 +74,7 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
 	r.heads.gap = headGap
-	r.source.Store(newSource(0, nil))
+	r.source.Store(newSource(0, nil, nil))
 	r.heldHead.Store(&head{err: errNoQuorum})
 	r.directory.places = map[protocol.Key]int{}
 	// These fail only for a size below 1.

@@ -72,8 +72,9 @@ func TestTheListOfHostsGivesTheSlotsThatWerePaid(t *testing.T) {
 	}
 	s.must(s.Client.PostBallot(t.Context(), &pb.PostBallotRequest{Ballot: lazy.Signer.Ballot(ballot)}))
 	s.RunTo(2, pb.Phase_PHASE_WORK)
-	s.expect("/epochs/1/hosts?q=host-0", http.StatusOK, "128 of 128 did 0 of 128 owed")
-	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "It did 0 of the 128 slots")
+	s.expect("/epochs/1/hosts?q=host-0", http.StatusOK, "128 of 128 128 invalid did 0 of 128 owed")
+	s.expect("/epochs/1/hosts?show=invalid", http.StatusOK, "host-0", "1 to 1 of 1")
+	s.expect("/epochs/1/hosts/host-0", http.StatusOK, "It did 0 of the 128 slots", "0 did not vote in time, and 128 voted invalid")
 	s.deny(s.expect("/epochs/1/hosts?q=host-1", http.StatusOK, "128 of 128"), "owed")
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -17,15 +19,15 @@ var errNoQuorum = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no keeper that answer
 type source struct {
 	// lone is the one keeper that is asked while none has a quorum. Otherwise it is 0, and the client chooses.
 	lone uint64
-	// absent are the keepers that the client is then to avoid.
-	absent []uint64
+	// absent are the keepers that the client is to avoid, and witnesses the others that answer beside a lone one.
+	absent, witnesses []uint64
 	// current ends when another source takes over.
 	current context.Context
 	replace context.CancelFunc
 }
 
-func newSource(lone uint64, absent []uint64) *source {
-	s := &source{lone: lone, absent: absent}
+func newSource(lone uint64, absent, witnesses []uint64) *source {
+	s := &source{lone: lone, absent: absent, witnesses: witnesses}
 	s.current, s.replace = context.WithCancel(context.Background())
 	return s
 }
@@ -38,8 +40,9 @@ func (r *record) chooseSource() {
 		return
 	}
 	r.unserved.Store(!survey.GetReady())
-	lone, absent := sourceFor(survey)
-	if (lone != old.lone || !slices.Equal(absent, old.absent)) && r.source.CompareAndSwap(old, newSource(lone, absent)) {
+	lone, absent, witnesses := sourceFor(survey)
+	differs := lone != old.lone || !slices.Equal(absent, old.absent) || !slices.Equal(witnesses, old.witnesses)
+	if differs && r.source.CompareAndSwap(old, newSource(lone, absent, witnesses)) {
 		old.replace()
 	}
 }
@@ -58,8 +61,8 @@ func (r *record) reconsider(ctx context.Context, s *source) {
 	r.chooseSource()
 }
 
-// sourceFor returns the keepers that do not serve. If none does, it returns only the one that has most of the record.
-func sourceFor(survey *pb.NetworkStatus) (lone uint64, absent []uint64) {
+// sourceFor returns the keepers that do not serve. If none does, it returns the one that has most of the record, and the others that answer.
+func sourceFor(survey *pb.NetworkStatus) (lone uint64, absent, witnesses []uint64) {
 	var furthest *pb.NetworkStatus_Report
 	for _, report := range survey.GetKeepers() {
 		status := report.GetStatus()
@@ -71,9 +74,14 @@ func sourceFor(survey *pb.NetworkStatus) (lone uint64, absent []uint64) {
 		}
 	}
 	if survey.GetReady() {
-		return 0, absent
+		return 0, absent, nil
 	}
-	return furthest.GetKeeper(), nil
+	for _, report := range survey.GetKeepers() {
+		if report.GetStatus() != nil && report != furthest {
+			witnesses = append(witnesses, report.GetKeeper())
+		}
+	}
+	return furthest.GetKeeper(), nil, witnesses
 }
 
 // fromSource runs a read, and runs it again if its lateness or its failure leads to another source.
@@ -115,13 +123,40 @@ func (r *record) read(ctx context.Context, read func(context.Context, *client.Cl
 	return r.spend(ctx, func() error { return r.fromSource(ctx, read) })
 }
 
-// call is read for a method of the client.
-func call[Q, A any](ctx context.Context, r *record, method func(*client.Client, context.Context, Q) (A, error), request Q) (answer A, err error) {
+// call is read for a method of the client. If a witness gainsays a lone keeper, the client looks for two that agree.
+func call[Q any, A proto.Message](ctx context.Context, r *record, method func(*client.Client, context.Context, Q) (A, error), request Q) (answer A, err error) {
 	err = r.read(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		answer, err = method(c, ctx, request)
+		if client.Retryable(err) {
+			return err
+		}
+		agrees := func(ctx context.Context, witness *client.Client) (bool, error) {
+			other, refusal := method(witness, ctx, request)
+			if refusal != nil && pb.ReasonOf(refusal) != pb.Reason_REASON_NOT_FOUND {
+				return false, refusal
+			}
+			return pb.ReasonOf(refusal) == pb.ReasonOf(err) && proto.Equal(answer, other), nil
+		}
+		if r.isGainsaid(ctx, agrees) {
+			answer, err = method(r.client, ctx, request)
+		}
 		return err
 	})
 	return answer, err
+}
+
+// isGainsaid reports whether a witness differs from the lone keeper, and none agrees. One that fails has no opinion, as it may be behind.
+func (r *record) isGainsaid(ctx context.Context, agrees func(context.Context, *client.Client) (bool, error)) (gainsaid bool) {
+	for _, witness := range r.source.Load().witnesses {
+		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+		same, err := agrees(ctx, r.client.Via(witness))
+		cancel()
+		if same {
+			return false
+		}
+		gainsaid = gainsaid || err == nil
+	}
+	return gainsaid
 }
 
 // blame returns the cause of a page's failure. Calls that wait for lost keepers fill the budget too.

@@ -50,7 +50,11 @@ var measures = []measure{
 type trend struct {
 	Title, Latest string
 	Chart         chart
+	// Values are the plot's, for those who cannot point at a bar.
+	Values []plotted
 }
+
+type plotted struct{ Period, Text string }
 
 func trendsOver(columns []period) (trends []trend) {
 	for _, m := range measures {
@@ -70,11 +74,13 @@ func (m measure) over(columns []period) trend {
 		Label: m.title + " over time", Top: m.show(top),
 		Ticks: []string{fmt.Sprint("epoch ", columns[0].First()), fmt.Sprint("epoch ", last.Last())},
 	}
+	var table []plotted
 	for i, p := range columns {
+		table = append(table, plotted{p.String(), m.show(values[i])})
 		if value := values[i]; value.Sign() > 0 {
 			height, _ := new(big.Rat).SetFrac(value, top).Float64()
 			c.stack(i, len(columns), 100, 100*height, "amount", fmt.Sprintf("%v: %s", p, m.show(value)))
 		}
 	}
-	return trend{m.title, m.show(m.of(last)), c}
+	return trend{m.title, m.show(m.of(last)), c, table}
 }
