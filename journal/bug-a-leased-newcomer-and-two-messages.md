@@ -2,7 +2,9 @@
 
 Testers, which are models, found all three.
 
-## Open: leasing a newcomer can raise `AssayWorkFell`
+## Leasing a newcomer could raise `AssayWorkFell`
+
+This [was fixed later](bug-120-wrong-figures.md#a-leased-newcomer-and-assayworkfell), with no new rule.
 
 **How it showed.** Of three equal hosts, one was leased and stopped. `assay_keeper_work_rate` fell from 24,000 to 17,600 if it had joined 2 epochs before, and to 20,720 after 5. The alert's limit is 90% of the week's peak; Prometheus itself was not run. With an imported host nothing fell. Version 5 does the same. It costs a false page, and no pay.
 

@@ -8,10 +8,12 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAFrozenHostsEarningsAreShownThoughNoneCanBePaid(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	expectOn(t, c, creditCommand(), 0, "1 credited", "--id", "earned", "--earnings", "host-0", "50")

@@ -11,9 +11,11 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestAnAuditorIsReadyWhileItsLastTrySucceeded(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	a := get(Open(c.Client, get(disk.OS(t.TempDir())), slog.New(slog.DiscardHandler)))

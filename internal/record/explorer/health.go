@@ -75,11 +75,12 @@ func epochTroubles(e *pb.Epoch) []trouble {
 		report("escalated", "%s of %s had to be escalated.%s", number(n.GetUndecided()), count(n.GetClaims(), "claim"), small)
 	}
 	silent, votingOver := n.GetSlots()-n.GetSlotsVoted(), e.GetPhase() > pb.Phase_PHASE_VALIDATION
-	if e.GetDutiesExcused() {
+	switch {
+	case e.GetDutiesExcused():
 		report("silent", "voting was cut into, so duties are excused.")
-	} else if votingOver && share(silent, n.GetSlots()) > muchSilent {
+	case votingOver && share(silent, n.GetSlots()) > muchSilent:
 		report("silent", "%s of the slots did not vote.", percent(silent, n.GetSlots()))
-	} else if e.GetServedUntil() > e.GetMidpoint() && share(silent, n.GetSlots()) > tooSilentToPass {
+	case e.GetServedUntil() > e.GetMidpoint() && share(silent, n.GetSlots()) > tooSilentToPass:
 		report("silent", "%s of the slots have not voted, and over half of their time has passed.", percent(silent, n.GetSlots()))
 	}
 	if n.GetDisplaced() > 0 {

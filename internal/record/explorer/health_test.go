@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestAnEpochWithAnOutageWasNotWell(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	outage := func(said string) {
@@ -45,6 +47,7 @@ func TestASeedThatAnOutageHeldUpIsReported(t *testing.T) {
 }
 
 func TestSilenceThatWouldCostTheQuorumIsReportedFromTheMidpoint(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	e := s.Seal(s.Hosts...)
@@ -58,6 +61,7 @@ func TestSilenceThatWouldCostTheQuorumIsReportedFromTheMidpoint(t *testing.T) {
 }
 
 func TestAHostThatEarnedNothingIsToldWhyItHasNoRank(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.playTroubled(4)
@@ -65,6 +69,7 @@ func TestAHostThatEarnedNothingIsToldWhyItHasNoRank(t *testing.T) {
 }
 
 func TestPagesOpenWithASlashAtTheEnd(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.Play()
@@ -77,6 +82,7 @@ func TestPagesOpenWithASlashAtTheEnd(t *testing.T) {
 }
 
 func TestAVerdictOpensByNameInAnExplorerThatStartsWithoutAQuorum(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	s.Play()
