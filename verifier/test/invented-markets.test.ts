@@ -20,6 +20,15 @@ const NETWORKS = Math.max(4, Number(process.env.NETWORKS ?? 0));
 const MOST_NETWORKS = 30;
 const folder = scratch();
 
+/** Looks for a checkpoint of some rules that ends an export of earlier ones. */
+function activates(rules: number): (item: Item) => boolean {
+  let began = 0;
+  return (item) => {
+    if (item.case === "before") began = item.value.version;
+    return item.case === "after" && item.value.version === rules && began < rules;
+  };
+}
+
 /** What no field shows by being set. */
 const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "a claim passed by its class": (i) => i.case === "fact" && i.value.class && i.value.outcome === pb.Outcome.PASSED,
@@ -37,7 +46,8 @@ const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "a recovered owner": (i) => i.case === "after" && i.value.accounts.some((a) => a.nonce && a.signer.length),
   "an enrolled machine": (i) => i.case === "after" && i.value.accounts.some((a) => /^acme\/\d/.test(a.name)),
   "a host's address in force": (i) => i.case === "after" && i.value.accounts.some((a) => !a.nonce && a.payee?.address),
-  "the next rules": (i) => i.case === "after" && i.value.version === 6,
+  "rules 6 activated": activates(6),
+  "rules 7 activated": activates(7),
 };
 
 const withInner = (field: DescField): DescField[] => [field, ...(field.message?.fields.flatMap(withInner) ?? [])];
@@ -57,7 +67,7 @@ test("the audit agrees on invented markets, which set every addition", () => {
     const starts =
       seed % 4 === 0
         ? [{ version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }]
-        : [{ version: 5 }, { version: 6 }];
+        : [{ version: 5 }, { version: 6 }, { version: 7 }];
     for (const start of starts) {
       agree(
         { seed, ...start, pruned: false, keys: true, market: true },

@@ -38,13 +38,7 @@ func TestWhicheverCallToTheStoreFailsARefoundingAndARestoreAreWholeOrFail(t *tes
 	for _, mishap := range buckettest.Mishaps {
 		t.Run(string(mishap), func(t *testing.T) {
 			t.Parallel()
-			store, files := new(buckettest.Server), os.DirFS(unpackFolder(t, protocol.Version2, "backup"))
-			check(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && !entry.IsDir() {
-					store.Set("assay/"+path, get(fs.ReadFile(files, path)))
-				}
-				return err
-			}))
+			store := storeOf(t, unpackFolder(t, protocol.Version2, "backup"), "assay/")
 			server := httptest.NewServer(store)
 			defer server.Close()
 			place := get(buckettest.Place(t.TempDir(), server.URL, "assay"))

@@ -31,6 +31,8 @@ const (
 	patience = 3 * time.Minute
 	// stepMs is short of the jump that counts as an outage, with the fixtures' windows.
 	stepMs = 600
+	// lastKeeper is the highest ID in any fixture.
+	lastKeeper = 7
 )
 
 // scores holds what each running host of the fixtures works to.
@@ -62,11 +64,11 @@ func startKeepers(t *testing.T, layout setup.Layout, wallMs int64, tune ...func(
 	// Cleanups run last to first, and the keepers must end before their listeners close.
 	defer t.Cleanup(n.stop)
 	genesis := get(setup.LoadGenesis(layout.Genesis(), n.Network))
-	// A removed keeper gets a port too, on which nothing answers.
+	// A keeper that was removed, or has yet to join, gets a port too, on which nothing answers.
 	peers, dial := map[uint64]net.Listener{}, map[uint64]string{}
-	for _, k := range genesis.GetRoster().GetKeepers() {
-		peers[k.GetId()] = n.listen()
-		dial[k.GetId()] = peers[k.GetId()].Addr().String()
+	for id := uint64(1); id <= lastKeeper; id++ {
+		peers[id] = n.listen()
+		dial[id] = peers[id].Addr().String()
 	}
 	for _, listed := range n.GetKeepers() {
 		id, api := listed.GetId(), n.listen()
@@ -175,7 +177,7 @@ func (n *network) vouch(id uint64) {
 func (n *network) awaitUpgrade() {
 	n.t.Helper()
 	n.await("the rules are upgraded", func(s *pb.GetStatusResponse) bool {
-		return protocol.RulesOf(s.GetEpoch()) == protocol.Version5
+		return protocol.RulesOf(s.GetEpoch()) >= protocol.Version5
 	})
 }
 

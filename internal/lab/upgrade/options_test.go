@@ -2,7 +2,6 @@ package upgrade_test
 
 import (
 	"encoding/hex"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,12 +12,19 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func TestAMarketOfVersion5KeepsItsOptions(t *testing.T) {
-	t.Parallel()
-	s := unpackPhase(t, protocol.Version5, "options")
+func TestAMarketKeepsItsOptions(t *testing.T) {
+	eachFormat(t, func(t *testing.T, format uint32) {
+		if format >= protocol.Version5 {
+			expectOptionsKept(t, format)
+		}
+	})
+}
+
+func expectOptionsKept(t *testing.T, format uint32) {
+	s := unpackPhase(t, format, "options")
 	n := startKeepers(t, s.layout, s.atMs)
 	n.awaitUpgrade()
-	expectReleasedExport(t, exportBytes(t, n.client.Export(n.ctx, openEpoch)), filepath.Join(string(s.layout), "..", "seen", epochName(openEpoch)))
+	expectReleasedExport(t, exportBytes(t, n.client.Export(n.ctx, openEpoch)), s.beside("seen", epochName(openEpoch)))
 	cleanAudit(t, n.saveExports(openEpoch, true), audit.Options{Network: n.Network, Receipts: s.receipts})
 
 	now := get(n.client.GetSettings(n.ctx, new(pb.GetSettingsRequest)))

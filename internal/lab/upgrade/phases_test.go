@@ -73,7 +73,7 @@ func upgradeAndFinish(t *testing.T, format uint32, fixture string, down time.Dur
 	upgraded := get(n.client.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})).GetEpoch()
 	sealed := s.epoch.GetSeal() != nil
 	closedOut := sealed && format < protocol.Version5
-	if protocol.FormatOf(upgraded) != protocol.Version5 || (upgraded.GetClosedOutAt() != 0) != closedOut {
+	if protocol.FormatOf(upgraded) != max(format, protocol.Version5) || (upgraded.GetClosedOutAt() != 0) != closedOut {
 		t.Errorf("the open epoch kept its rules: %v", upgraded)
 	}
 	if sealed && !proto.Equal(upgraded.GetSeal(), s.epoch.GetSeal()) {
@@ -124,7 +124,7 @@ func (n *network) expectCleanAudits(s stopped, format uint32, last uint64, prove
 		for _, e := range cleanAudit(t, n.saveExports(last, withOpenings), options).Epochs {
 			rules := format
 			if e.Number >= openEpoch {
-				rules = protocol.Version5
+				rules = max(format, protocol.Version5)
 			}
 			if e.Rules != rules || e.Upgraded != (e.Number == openEpoch && format < protocol.Version5) {
 				t.Errorf("the audit reports %+v", e)
@@ -188,7 +188,7 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		fixtures := []string{"sealed", "validation", "escalation"}
-		if format == protocol.Version5 {
+		if format >= protocol.Version5 {
 			fixtures = append(fixtures, "challenge", "voting", "undecided") // no other test opens these yet
 		}
 		for _, fixture := range fixtures {

@@ -5,7 +5,7 @@ import { MAIN, withShared } from "../../src/classes.js";
 import { EMPTY, greatest, hex, same, sha256 } from "../../src/frame.js";
 import { HOUR_MS } from "../../src/grants.js";
 import * as hashes from "../../src/hashes.js";
-import { MAX_CLAIMS } from "../../src/limits.js";
+import { LATEST_VERSION, MAX_CLAIMS } from "../../src/limits.js";
 import { dueTo, payeeOf } from "../../src/payees.js";
 import { QUOTA } from "../../src/quota.js";
 import type { Dice, Signer } from "./cast.js";
@@ -135,7 +135,7 @@ export class Market {
     if (dice.oneIn(4)) order.payoutDelayMs = dice.pick([1n, 3000n, 20_000n]);
     if (dice.oneIn(5)) {
       const epoch = this.scene.lastEpoch + dice.pick([1n, 2n]);
-      order.upgrade = create(pb.UpgradeSchema, { version: dice.pick([4, 5, 6, 6, 6, 7]), epoch });
+      order.upgrade = create(pb.UpgradeSchema, { version: books.rules + dice.pick([-1, 0, 1, 1, 1, 2]), epoch });
     }
     if (dice.oneIn(12)) order.closeBackups = dice.oneIn(2);
     if (this.scene.version >= 6 && dice.oneIn(8))
@@ -238,7 +238,9 @@ export class Market {
 
   private readiness(): Kind {
     const { dice, keeper } = this.scene;
-    const fields = { keeper, version: dice.pick([5, 6, 6, 6, 6, 7]), seenIndex: seenIndex(this.scene) };
+    // Nobody could replay the rules after the latest, so no keeper says that it knows them.
+    const version = Math.min(this.scene.books.rules + dice.pick([0, 1, 1, 1, 1, 2]), LATEST_VERSION);
+    const fields = { keeper, version, seenIndex: seenIndex(this.scene) };
     return { case: "readiness", value: create(pb.ReadinessSchema, fields) };
   }
 }

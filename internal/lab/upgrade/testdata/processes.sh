@@ -3,6 +3,7 @@
 
 work=$(mktemp -d)
 declare -A pids
+keeper_flags=()
 declare -A scores=([alice]=1600 [bob]=1200 [carol]=800 [dave]=600 [erin]=300)
 export ASSAY_NETWORK=net/network.json ASSAY_OWNER_KEY=net/owner.key
 
@@ -26,7 +27,7 @@ start() {
 }
 
 start_keepers() {
-	for id in "$@"; do start "keeper-$id" keeper --config "net/keeper-$id/keeper.toml"; done
+	for id in "$@"; do start "keeper-$id" keeper --config "net/keeper-$id/keeper.toml" "${keeper_flags[@]}"; done
 	await '.number != null'
 }
 
@@ -36,6 +37,14 @@ start_host() {
 
 start_hosts() {
 	for name in "${!scores[@]}"; do start_host "$name"; done
+}
+
+# pack zips files into the folder that the caller has set as out.
+pack() {
+	local name=$1
+	shift
+	rm -f "$out/$name.zip"
+	zip -q -r -9 -X "$out/$name.zip" "$@"
 }
 
 # await waits until the open epoch meets a jq condition.

@@ -14,13 +14,6 @@ mkdir -p "$out"
 # shellcheck source-path=SCRIPTDIR
 source "$here/processes.sh"
 
-pack() {
-	local name=$1
-	shift
-	rm -f "$out/$name.zip"
-	zip -q -r -9 -X "$out/$name.zip" "$@"
-}
-
 # begin starts a copy of the held network.
 begin() {
 	cp -a "$work/held" "$work/$1"
