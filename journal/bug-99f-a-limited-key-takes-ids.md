@@ -1,4 +1,6 @@
-# A limited key stores orders, and takes IDs (open for credits)
+# A limited key stores orders, and takes IDs
+
+> **Later:** Rules 7 give [each role its own IDs](roles.md).
 
 **Found by** a model tester, at 42241152.
 

@@ -28,11 +28,13 @@ import (
 )
 
 // settledOnDisk returns a network that has settled one epoch, and the data folder of keeper 1.
-func settledOnDisk(t *testing.T) (*keepertest.Cluster, string) {
+func settledOnDisk(t *testing.T) (*keepertest.Cluster, string) { return settledOnDiskFrom(t, nil) }
+
+func settledOnDiskFrom(t *testing.T, books *pb.Checkpoint) (*keepertest.Cluster, string) {
 	t.Helper()
 	data := t.TempDir()
 	var files disk.FS
-	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, From: books, Configure: func(id uint64, config *keeper.Config) {
 		if id == 1 && files != nil {
 			config.Data = files
 		}

@@ -19,9 +19,9 @@ import (
 
 // grantFlags are the terms of a grant, as they were typed.
 type grantFlags struct {
-	rights       []string
-	limit, until string
-	quota        uint64
+	rights             []string
+	limit, until, role string
+	quota              uint64
 }
 
 func grantCommand(f *operating) *cobra.Command {
@@ -31,7 +31,10 @@ func grantCommand(f *operating) *cobra.Command {
 A grant replaces the one that the key has. What the key has moved still counts against the new limit.
 
 "deposit" credits funds that are no earnings. "reward" credits earnings, which payouts pay.
-"name" names accounts. No grant covers keys, keepers, relays or settings.`,
+"name" names accounts. No grant covers keys, keepers, relays or settings.
+
+An order's ID belongs to the role of its key. Give a key that replaces another the same role,
+and each service one of its own. The same order again is a repeat, whichever key signs it.`,
 		Example: `  assay keys grant "$(assay keys new deposit.key)" --may deposit,name --limit 50000000 --until 2030-06-01`,
 	}
 	var terms grantFlags
@@ -39,6 +42,7 @@ A grant replaces the one that the key has. What the key has moved still counts a
 	cmd.Flags().StringVar(&terms.limit, "limit", "", "the `amount` that each key can credit and debit in any 24 hours, or none")
 	cmd.Flags().StringVar(&terms.until, "until", "", "end the grant at this `time`: a date in UTC, a time as in RFC 3339, or a duration from now")
 	cmd.Flags().Uint64Var(&terms.quota, "quota", 0, "the `rows` that each key can order in a day; each order and new account adds 32 (default: a million, or less for a small limit)")
+	cmd.Flags().StringVar(&terms.role, "role", "", "the `name` of the role whose order IDs the keys share (default: the one that a key was given, or its first right of debit, reward, deposit, lease)")
 	cobra.CheckErr(cmd.MarkFlagRequired("may"))
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		grant, badTerms := terms.parse(time.Now())
@@ -107,7 +111,7 @@ func rightsByName() map[string]pb.Right {
 func rightNames() string { return strings.Join(slices.Sorted(maps.Keys(rightsByName())), ", ") }
 
 func (f grantFlags) parse(now time.Time) (*pb.Grant, error) {
-	grant := &pb.Grant{Quota: f.quota}
+	grant := &pb.Grant{Quota: f.quota, Role: f.role}
 	for _, name := range f.rights {
 		grant.Rights = append(grant.Rights, rightsByName()[name])
 	}
@@ -116,10 +120,13 @@ func (f grantFlags) parse(now time.Time) (*pb.Grant, error) {
 	if len(grant.Rights) == 0 || grant.Rights[0] == protocol.OperatorsRight {
 		return nil, fmt.Errorf("--may takes some of %s; not %q", rightNames(), strings.Join(f.rights, ","))
 	}
-	var badLimit, badEnd error
+	var badLimit, badEnd, badRole error
+	if f.role != "" {
+		badRole = protocol.CheckRole(f.role)
+	}
 	grant.Limit, badLimit = parseLimit(f.limit, grant.Rights)
 	grant.Until, badEnd = parseGrantsEnd(f.until, now)
-	return grant, errors.Join(badLimit, badEnd)
+	return grant, errors.Join(badLimit, badEnd, badRole)
 }
 
 func parseLimit(text string, rights []pb.Right) (uint64, error) {

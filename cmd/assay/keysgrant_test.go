@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -69,7 +69,7 @@ func TestTermsOfAGrantThatAreMistypedAreRefused(t *testing.T) {
 
 func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{})
+	c := keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6)})
 	file, key := newKeyFile(t, c)
 	expectOn(t, c, keysCommand(), 0, "a quota of 2210 rows", "grant", key, "--may", "deposit", "--limit", "2")
 	for _, id := range []string{"week-1", "week-1 (debit 1)"} {
@@ -82,6 +82,8 @@ func TestALimitedKeyNeitherSwellsTheRecordNorBlocksADebit(t *testing.T) {
 	if lines := expectOn(t, c, statementCommand(), 0, "week-1 (debit 2)", "host-1", "--order", "week-1", "--json"); strings.Count(lines, "week-1") != 1 {
 		t.Errorf("the debits are %s", lines)
 	}
+	activateNextRules(t, c)
+	expectOn(t, c, debitCommand(), 0, "1 already before", "--id", "week-1", "host-1", "7")
 	many := fileHolding(t, "name,amount\n"+strings.Repeat("host-0,1\n", 2200))
 	expectOn(t, c, creditCommand(), exitBadInput, "2210 rows a day", "--id", "many", "--csv", many, "--operator-key", file)
 	expectOn(t, c, keysCommand(), 0, "a quota of 9000 rows", "grant", key, "--may", "hold", "--quota", "9000")
@@ -96,7 +98,7 @@ func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
 	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)
 	expectOn(t, c, debitCommand(), 0, "", "--id", "paid", "host-0", "2", "--earnings", "--operator-key", file)
 	expectOn(t, c, creditCommand(), 0, "", "--id", "invoice", "host-0", "1")
-	activateRules6(t, c)
+	activateNextRules(t, c)
 
 	debit := func(id, amount string) []string { return []string{"--id", id, "host-1", amount, "--earnings"} }
 	expectOn(t, c, debitCommand(), 0, "1 debited now", debit("week-1", "7")...)
@@ -111,36 +113,46 @@ func TestAnIDThatAKeyTookUnderRules5BlocksNoDebitUnder6(t *testing.T) {
 	check(keepertest.New(t, keepertest.Options{From: backupOf(t, c)}))
 }
 
-func activateRules6(t *testing.T, c *keepertest.Cluster) {
-	c.Until("rules 6 are ordered", func() bool {
+func activateNextRules(t *testing.T, c *keepertest.Cluster) {
+	c.Until("the next rules are ordered", func() bool {
 		_, err := c.AsOperator().Activate(t.Context(), 0, time.Minute)
 		return err == nil
 	})
 	c.Play()
 }
 
-func TestKnownIssueAnIDTakenUnderRules5BlocksADebitAfterARefounding(t *testing.T) {
+func TestAnIDTakenUnderRules5BlocksNoDebitAfterARefounding(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	c := underRules5(t)
+	c, data := settledOnDiskFrom(t, keepertest.BooksOfRules(t, protocol.Version5))
 	file, key := newKeyFile(t, c)
-	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit", "--limit", "9")
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit,debit", "--limit", "9")
 	expectOn(t, c, creditCommand(), 0, "", "--id", "week-1", "host-0", "1", "--operator-key", file)
-	activateRules6(t, c)
-	debit, refounded := debitCommand(), keepertest.New(t, keepertest.Options{From: backupOf(t, c)})
-	debit.SetArgs([]string{"--network", refounded.Layout.Network(), "--id", "week-1", "host-1", "7"})
-	debit.SetOut(t.Output())
-	debit.SetErr(t.Output())
-	err := debit.ExecuteContext(t.Context())
-	if err != nil && !strings.Contains(err.Error(), "before this network was founded") {
-		t.Fatal(err)
+	expectOn(t, c, debitCommand(), 0, "", "--id", "paid", "host-0", "2", "--earnings", "--operator-key", file)
+	short := fileHolding(t, "name,amount\nhost-0,9000000000000000\n")
+	expectOn(t, c, debitCommand(), exitBadAnswer, "", "--id", "short", "--csv", short, "--operator-key", file)
+	expectOn(t, c, creditCommand(), 0, "", "--id", "invoice", "host-0", "1")
+	activateNextRules(t, c)
+
+	c.Play()
+	copied, err := backup.OpenOrCreate(t.TempDir(), "", c.Network, c.Genesis)
+	noError(t, err)
+	defer copied.Close()
+	copied.AtLeast = c.Epoch().GetNumber() - 2
+	noError(t, copied.Update(t.Context(), data, 1))
+	books, err := copied.Books(t.Context())
+	noError(t, err)
+	refounded := keepertest.New(t, keepertest.Options{From: books.Checkpoint})
+	expectOn(t, refounded, debitCommand(), 0, "1 debited now", "--id", "week-1", "host-1", "7")
+	expectOn(t, refounded, debitCommand(), 0, "1 already before", "--id", "week-1", "host-1", "7")
+	for _, id := range []string{"paid", "short", "invoice"} {
+		expectOn(t, refounded, debitCommand(), exitBadInput, "before this network was founded", "--id", id, "host-1", "7")
 	}
-	knownbug.Want(t, err == nil, "the debit is refused: %v", err)
 }
 
 func TestTheLongestIDHasASpare(t *testing.T) {
 	t.Parallel()
-	c, id := keepertest.New(t, keepertest.Options{}), strings.Repeat("x", protocol.MaxNameSize)
+	c, id := keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6)}), strings.Repeat("x", protocol.MaxNameSize)
 	file, key := newKeyFile(t, c)
 	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit", "--limit", "2")
 	expectOn(t, c, creditCommand(), 0, "", "--id", id, "host-0", "1", "--operator-key", file)

@@ -34,8 +34,6 @@ const (
 	quotaPrefix  = "quota "
 )
 
-func idSubject(id string) string { return "id " + id }
-
 func keySubject(key []byte) string { return fmt.Sprintf("key %x", key) }
 
 func ownerSubject(key []byte) string { return fmt.Sprintf("owner %x", key) }

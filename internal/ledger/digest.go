@@ -128,6 +128,6 @@ func (l *Ledger) listRestarted(r *rules4.Restart) {
 	byTime := func(a, b *pb.Line) int { return cmp.Compare(a.GetStamp(), b.GetStamp()) }
 	l.bank.booked.add(slices.SortedStableFunc(slices.Values(r.Lines), byTime)...)
 	for _, done := range r.Orders {
-		l.bank.orders.add(Summarize(done.Order, l.ordersByID.get(done.Order.GetId()), done.Stamp))
+		l.bank.orders.add(Summarize(done.Order, l.lastOrderUnder(done.Order.GetId()).PastOrder, done.Stamp))
 	}
 }

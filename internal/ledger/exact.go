@@ -1,10 +1,7 @@
 package ledger
 
 import (
-	"slices"
-
 	"kestrelgrid.example/assay/internal/support/undo"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -44,12 +41,6 @@ func (v *View) find(host string) *account {
 		return nil
 	}
 	return a
-}
-
-// isLater reports whether the View is exact, and an order was carried out after its entry.
-func (v *View) isLater(orderID string) bool {
-	hasID := func(o *pb.OrderSummary) bool { return o.GetOrder().GetId() == orderID }
-	return v.pastBank != nil && slices.ContainsFunc(v.bank.orders.all()[v.ordersListed:], hasID)
 }
 
 // then returns an account as an exact View has it, which is nil if it was opened later. It may be a copy.

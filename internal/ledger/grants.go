@@ -55,6 +55,9 @@ func checkGrantList(grants []*pb.Grant) error {
 		if checkKey(g.GetKey()) != nil || bytes.Compare(last, g.GetKey()) >= 0 || g.GetUntil() < 0 {
 			return malformed("grants have keys of 32 bytes in ascending order, and no end before 1970")
 		}
+		if g.GetRole() != "" && protocol.CheckRole(g.GetRole()) != nil {
+			return protocol.CheckRole(g.GetRole())
+		}
 		before := protocol.OperatorsRight
 		for _, right := range g.GetRights() {
 			if right <= before || pb.Right_name[int32(right)] == "" {
@@ -82,7 +85,7 @@ func (s *state) grantsAfter(o *pb.Order) []*pb.Grant {
 	for _, g := range o.GetGrants() {
 		if len(g.GetRights()) > 0 {
 			spent := cmp.Or(protocol.FindGrant(s.formerGrants, nil, g.GetKey()), s.grantOf(g.GetKey())).GetSpent()
-			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent, Quota: g.GetQuota()})
+			grants = append(grants, &pb.Grant{Key: g.GetKey(), Rights: g.GetRights(), Limit: g.GetLimit(), Until: g.GetUntil(), Spent: spent, Quota: g.GetQuota(), Role: g.GetRole()})
 		}
 	}
 	slices.SortFunc(grants, grantsByKey)

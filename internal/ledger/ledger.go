@@ -203,7 +203,7 @@ type change func(*Ledger)
 func (s *state) result(cmd *pb.Command, planned change, err error) Result {
 	r := Result{Err: err, Changes: planned != nil && err == nil, Voids: planned != nil && err != nil}
 	if o := cmd.GetOrder(); o != nil && err == nil {
-		r.Short = s.ordersByID.get(o.GetId()).GetShort()
+		r.Short = s.repeatedBy(o).GetShort()
 	}
 	return r
 }

@@ -6,7 +6,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -126,19 +125,6 @@ func TestAGrantHasItsOwnQuota(t *testing.T) {
 		n.Settle()
 	}
 	wantRefusal(t, n.Post(orderBy(n, clerk, depositOf(n, 0))), overLimit)
-}
-
-func TestKnownIssueAThiefTakesTheIDOfACredit(t *testing.T) {
-	t.Parallel()
-	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-	clerk := inOperatorsName(n, "clerk")
-	grantTo(t, n, clerk, 1, pb.Right_RIGHT_DEPOSIT)
-	stolen := orderBy(n, clerk, depositOf(n, 1))
-	accept(t, n.Post(stolen))
-	invoice := datedNow(n, depositOf(n, 5))
-	invoice.Id = stolen.GetOrder().GetId()
-	err := n.Post(orderCommand(n.Operator.Order(invoice))).Err
-	knownbug.Want(t, err == nil, "the true credit gives %v", err)
 }
 
 func TestAKeyCannotFillOneEpochWithItsWholeQuota(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -88,15 +87,6 @@ func TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands(t *testing.T) {
 		n.Settle()
 		equal(t, "the machine's funds", protocol.Total(n.AccountOf(h.Public())), want)
 	}
-}
-
-func TestKnownIssueAStrangersRefusalVoidsNoEarlierTry(t *testing.T) {
-	n := smallNet(t)
-	stalled := orderBy(n, n.Operator, depositOf(n, 5))
-	repeat := depositOf(n, 5)
-	repeat.Id = stalled.GetOrder().GetId()
-	wantRefusal(t, n.Post(signedNow(n, inOperatorsName(n, "stranger"), repeat)), pb.Reason_REASON_WRONG_KEY)
-	knownbug.Want(t, !n.Post(stalled).Changes, "an earlier try is carried out after a key with no right was refused under its ID")
 }
 
 func TestARefusedInstructionNeverCounts(t *testing.T) {

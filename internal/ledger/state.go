@@ -33,7 +33,9 @@ type state struct {
 	nextClasses []*pb.Class
 	totals      totals
 	bank        *bank
-	ordersByID  *lookup[string, *pb.PastOrder]
+	// oldOrders has the last order under each ID in the checkpoint, and newOrders in the open epoch.
+	oldOrders map[string]*keptOrder
+	newOrders *lookup[string, *keptOrder]
 	// ordersListed counts the bank's orders up to this entry.
 	ordersListed int
 	// cutoffsBySubject has only added keys, since a cutoff can be replaced.
@@ -125,7 +127,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 	}
 	l.state = state{
 		network: l.network, firstOperator: l.firstOperator, verifier: l.verifier, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
-		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()), ordersByID: newLookup[string, *pb.PastOrder](len(orders)),
+		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()),
 	}
 	l.bank.seat(table)
 	l.epochUses = newLookup[string, epochUse](0)
@@ -134,9 +136,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 		l.addCutoff(c)
 	}
 	l.orders = slices.Clone(orders)
-	for _, o := range orders {
-		l.ordersByID.first[o.GetId()] = o
-	}
+	l.indexOrders(orders)
 	return l.totals.audit(accounts)
 }
 

@@ -28,7 +28,7 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 	for _, g := range now.GetGrants() {
 		if at := slices.Index(g.GetRights(), pb.Right_RIGHT_DEBIT); at >= 0 && !bytes.Equal(g.GetKey(), key) {
 			rights := slices.Delete(slices.Clone(g.GetRights()), at, at+1)
-			order.Grants = append(order.Grants, &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil(), Quota: g.GetQuota()})
+			order.Grants = append(order.Grants, &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil(), Quota: g.GetQuota(), Role: g.GetRole()})
 		}
 	}
 	_, err = o.give(ctx, now, order)
@@ -76,7 +76,7 @@ func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) [
 }
 
 // Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it, and void any on its way.
-// It puts the default quota in terms that have none.
+// It puts the default quota in terms that have none. Without a role, each key keeps any that it was given.
 func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Key) error {
 	now, err := o.settings(ctx)
 	if err != nil {
@@ -85,6 +85,8 @@ func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Ke
 	switch hasQuotas := protocol.RulesOf(now.GetEpoch()) >= protocol.Version6; {
 	case !hasQuotas && terms.GetQuota() > 0:
 		return errors.New("a grant has a quota of its own only from rules 6; see `assay upgrade`")
+	case terms.GetRole() != "" && protocol.RulesOf(now.GetEpoch()) < protocol.Version7:
+		return errors.New("a grant has a role only from rules 7; see `assay upgrade`")
 	case hasQuotas && len(terms.GetRights()) > 0:
 		terms.Quota = cmp.Or(terms.GetQuota(), protocol.DefaultQuota(terms))
 	}
@@ -92,6 +94,9 @@ func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Ke
 	for _, key := range keys {
 		grant := proto.CloneOf(terms)
 		grant.Key = key.Public
+		if len(grant.GetRights()) > 0 {
+			grant.Role = cmp.Or(grant.GetRole(), protocol.FindGrant(now.GetGrants(), nil, key.Public).GetRole())
+		}
 		order.Grants = append(order.Grants, grant)
 	}
 	slices.SortFunc(order.Grants, func(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) })

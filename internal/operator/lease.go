@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,13 +15,24 @@ func (o Operator) Lease(ctx context.Context, id string, hosts []string, epochs u
 	if err := protocol.CheckName(id); err != nil {
 		return false, fmt.Errorf("the ID: %w", err)
 	}
-	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+	now, err := o.settingsWith(ctx, id)
 	if err != nil {
 		return false, err
 	}
-	order, err := o.leaseOrder(ctx, id, hosts, epochs)
-	if past := now.GetOrder(); past != nil && (pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND || err == nil && !hasContentOf(order, past)) {
-		order, err = o.repeatLease(ctx, past, hosts, epochs)
+	order, unknown := o.leaseOrder(ctx, id, hosts, epochs)
+	if unknown != nil && pb.ReasonOf(unknown) != pb.Reason_REASON_NOT_FOUND {
+		return false, unknown
+	}
+	err = chooseRepeated(now, func(past *pb.PastOrder) error {
+		if unknown == nil && hasContentOf(order, past) {
+			return nil
+		}
+		first, err := o.repeatLease(ctx, past, hosts, epochs)
+		order = cmp.Or(first, order)
+		return err
+	})
+	if now.GetOrder() == nil {
+		err = cmp.Or(err, unknown)
 	}
 	if err != nil {
 		return false, err

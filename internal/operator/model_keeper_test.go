@@ -55,7 +55,8 @@ func answerOf(err error) error {
 
 func (k *modelKeeper) GetSettings(_ context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
 	v := k.n.Open()
-	return &pb.GetSettingsResponse{Epoch: v.Summary(), Index: v.Index(), Order: v.PastOrder(r.GetOrderId()), Roster: k.roster, NextRoster: k.nextRoster}, nil
+	first, others := v.PastOrders(r.GetOrderId())
+	return &pb.GetSettingsResponse{Epoch: v.Summary(), Index: v.Index(), Order: first, OtherOrders: others, Roster: k.roster, NextRoster: k.nextRoster}, nil
 }
 
 func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {

@@ -65,8 +65,8 @@ func (o Operator) withKeys(ctx context.Context, given []*pb.Transfer) ([]*pb.Tra
 
 // findHosts gives a new order's rows their keys. An earlier try may be carried out meanwhile, and a name pass on after it.
 // It reports whether that may have happened, and the order must then be made again as a repeat.
-func (o Operator) findHosts(ctx context.Context, order *pb.Order, first bool) (overtaken bool, err error) {
-	given := order.GetTransfers()
+func (o Operator) findHosts(ctx context.Context, p part, first bool) (overtaken bool, err error) {
+	order, given := p.order, p.order.GetTransfers()
 	byName := slices.ContainsFunc(given, func(t *pb.Transfer) bool { return t.GetHost() == nil })
 	if order.Transfers, err = o.withKeys(ctx, given); err != nil {
 		return false, err
@@ -78,8 +78,7 @@ func (o Operator) findHosts(ctx context.Context, order *pb.Order, first bool) (o
 	if err != nil || !byName {
 		return false, err
 	}
-	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
-	return now.GetOrder() != nil, err
+	return o.isOvertaken(ctx, p)
 }
 
 // withoutAddedNames takes the name from each row that was given by key, or one that its account gets later would make a repeat differ.

@@ -31,10 +31,13 @@ func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (_ *pb.PostOr
 	if order.HoldEpoch != nil {
 		now, err = o.Client.GetSettingsForHold(ctx)
 	} else {
-		now, err = o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+		now, err = o.settingsWith(ctx, order.GetId())
 	}
 	if err != nil {
 		return nil, err
+	}
+	if past := protocol.FindRepeated(ordersIn(now), order); past != nil {
+		chooseOrder(now, past)
 	}
 	return o.send(ctx, now, order)
 }

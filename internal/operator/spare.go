@@ -10,8 +10,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A key that may not debit cannot block a debit by taking its ID: the debit takes the next of a series.
-// IDs stay taken, so every repeat comes to the same one.
+// An ID that was used before rules 7 is closed to every role. If a key that could not debit took it, a debit takes
+// the next of a series. IDs stay taken, so every repeat comes to the same one.
 
 // seriesID has the arguments of weights.SpareID.
 type seriesID struct {
@@ -21,18 +21,18 @@ type seriesID struct {
 
 func (id seriesID) next() seriesID { return seriesID{id.given, id.before, id.taken + 1} }
 
-// lookUp gives an order its ID, and returns the record. If that has an order under the ID, this one is made its repeat, or refused.
+// lookUp gives an order its ID, and returns the record. If that has an Order, this one is made its repeat, or refused.
 func (o Operator) lookUp(ctx context.Context, order *pb.Order, id seriesID, direction Direction) (*pb.GetSettingsResponse, error) {
 	order.Id = weights.SpareID(id.given, id.before, id.taken)
-	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: order.GetId()})
+	now, err := o.settingsWith(ctx, order.GetId())
 	past := now.GetOrder()
 	switch {
-	case err != nil || past == nil:
+	case err != nil:
 		return now, err
 	case direction != Credit && past.GetCouldNotDebit():
 		return o.lookUp(ctx, order, id.next(), direction)
 	}
-	refusal := o.makeRepeat(ctx, order, past)
+	refusal := chooseRepeated(now, func(past *pb.PastOrder) error { return o.makeRepeat(ctx, order, past) })
 	if direction == Credit || pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT || protocol.RulesOf(now.GetEpoch()) < protocol.Version6 {
 		return now, refusal
 	}

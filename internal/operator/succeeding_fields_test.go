@@ -25,7 +25,7 @@ var notCopied = map[protoreflect.Name]string{
 	"Recovery":    "next next_at takeover_at keepers_at",
 	"RecoveryKey": "index appointer appointment",
 	"PastOrder":   "epoch",
-	"Grant":       "rights limit until quota",
+	"Grant":       "rights limit until quota role",
 }
 
 // fullBooks sets each field that is to be copied, in at least one place.
@@ -38,7 +38,7 @@ func fullBooks() *pb.Checkpoint {
 	return &pb.Checkpoint{
 		Version: protocol.Version, Epoch: 9, Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("main"), PayoutDelayMs: 3,
 		Classes:      []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
-		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true}},
+		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true, Role: "debit"}},
 		FormerGrants: []*pb.Grant{{Key: key("revoked"), Spent: []*pb.Spending{{Hour: 1, Amount: 2, LastAt: 3}}}},
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{
 			Key: key("machine"), Name: "machine", Balance: 1, Bond: 2, Weight: 3, Earnings: 4, Class: "gpu",

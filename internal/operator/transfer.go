@@ -91,7 +91,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		if p.now.GetOrder() != nil {
 			continue
 		}
-		overtaken, err := o.findHosts(ctx, order, before == 0)
+		overtaken, err := o.findHosts(ctx, p, before == 0)
 		if overtaken {
 			return o.makeParts(ctx, id, rows, direction)
 		}
@@ -100,7 +100,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		}
 		if isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
-			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)].order.GetId()); unknown != nil {
+			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)]); unknown != nil {
 				return nil, unknown
 			} else if cameFirst {
 				return o.makeParts(ctx, id, rows, direction)
@@ -135,12 +135,12 @@ func (o Operator) lookUpPart(ctx context.Context, p *part, id seriesID, directio
 	}
 	p.now, err = o.lookUp(ctx, p.order, id, direction)
 	mayNotName := err == nil && p.now.GetOrder() == nil && o.checkRights(p.now, pb.Right_RIGHT_NAME) != nil
-	differs := pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT || pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+	unmatched := differs(err) || p.now.GetOrder() == nil && len(p.now.GetOtherOrders()) > 0
 	if len(debits) == 0 && direction >= DebitCovered {
 		// An order needs a row, and the ID must be taken. This key can have no funds, so the row is left out.
 		debits = []*pb.Transfer{{Host: make([]byte, len(protocol.Key{})), Debit: 1}}
 	}
-	if len(debits) > 0 && len(numbers) < len(p.numbers) && (mayNotName || differs) {
+	if len(debits) > 0 && len(numbers) < len(p.numbers) && (mayNotName || unmatched) {
 		p.order.Transfers, p.numbers = debits, numbers
 		p.now, err = o.lookUp(ctx, p.order, id, direction)
 	}
@@ -163,7 +163,7 @@ func isOwnRefusal(err error) bool {
 
 // voidTries makes a refusal final that no keeper has seen, by having one refuse an order under the ID.
 // It reports whether an earlier try was carried out first.
-func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ error) {
+func (o Operator) voidTries(ctx context.Context, p part) (cameFirst bool, _ error) {
 	if o.Key().Private == nil {
 		return false, nil // nobody should have to sign for a refusal
 	}
@@ -171,12 +171,11 @@ func (o Operator) voidTries(ctx context.Context, id string) (cameFirst bool, _ e
 	if err != nil {
 		return false, err
 	}
-	_, err = o.give(ctx, now, impossibleOrder(id, o.grant(now), o.Client.Network().GetOperatorKey()))
+	_, err = o.give(ctx, now, impossibleOrder(p.order.GetId(), o.grant(now), o.Client.Network().GetOperatorKey()))
 	if !slices.Contains([]pb.Reason{pb.Reason_REASON_UNFUNDED, pb.Reason_REASON_LIMIT, pb.Reason_REASON_CONFLICT}, pb.ReasonOf(err)) {
 		return false, err
 	}
-	now, err = o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
-	return now.GetOrder() != nil, err
+	return o.isOvertaken(ctx, p)
 }
 
 // impossibleAmount fits no balance.

@@ -3,6 +3,7 @@ import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { Activation } from "./activation.js";
 import { isBlsKey, threshold } from "./bls.js";
+import { keepOrder } from "./roles.js";
 import { MAIN, checkClasses, withShared, type MachineClass } from "./classes.js";
 import { ENROLMENT } from "./cutoffs.js";
 import { demand } from "./errors.js";
@@ -47,7 +48,8 @@ export class Books {
   readonly totals: pb.Totals;
   /** By key in hex. */
   readonly accounts: Map<string, pb.Account>;
-  readonly orders: Map<string, pb.PastOrder>;
+  /** The first order under an ID is filed by that, and each later one by a key that no ID can be. */
+  readonly orders = new Map<string, pb.PastOrder>();
   /** By subject, in the order in which they were set. */
   readonly cutoffs: Map<string, pb.Cutoff>;
   /** By ID. */
@@ -132,7 +134,7 @@ export class Books {
     this.timetable = new Timetable(params, start.dueAt);
     this.totals = totals ?? create(pb.TotalsSchema);
     this.accounts = new Map(accounts.map((account) => [hex(account.key), account]));
-    this.orders = new Map(orders.map((order) => [order.id, order]));
+    for (const order of orders) keepOrder(this, order);
     this.cutoffs = new Map(start.cutoffs.map((cutoff) => [cutoff.subject, cutoff]));
     const next = start.nextRoster;
     demand(!next || (start.version >= 4 && next.generation > roster.generation), "it cannot have that next roster");

@@ -22,7 +22,8 @@ const RIGHT_OF_FIELD: Record<string, pb.Right> = {
 
 export function checkGrants(grants: pb.Grant[], mayHaveSpent: boolean): void {
   demand(grants.length <= MAX_GRANTS && isRising(grants.map(({ key }) => key)), "its grants are too many, or unsorted");
-  for (const { key, rights, until, spent } of grants) {
+  for (const { key, rights, until, spent, role } of grants) {
+    demand(/^[a-z0-9-]{0,32}$/.test(role), "a grant's role is malformed");
     const known = rights.every((right, i) => right in pb.Right && right > (rights[i - 1] ?? 0));
     demand(key.length === 32 && known && until >= 0n && (mayHaveSpent || spent.length === 0), "a grant is malformed");
   }

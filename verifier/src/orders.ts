@@ -27,6 +27,7 @@ import { changePayee, clearOf, dueTo, holdCredit, needsMark, payeeOf, takeBack }
 import { isModuleOf } from "./puzzle.js";
 import { endBar, sharedSubject, useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
+import { idSubject, isSettledByID, keepOrder, roleOf } from "./roles.js";
 import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
 import { subjectsOf } from "./subjects.js";
 
@@ -71,16 +72,19 @@ export function carryOut(books: Books, order: pb.Order, nextToBegin: bigint): bo
     return false;
   }
   const author = authorOf(books, order);
-  if (!author || books.orders.has(order.id)) return false;
+  if (!author) return false;
   const grant = author === "granted" ? books.grants.get(hex(key)) : undefined;
-  const [ownSubject, { heeded, set }] = [`id ${order.id}`, subjectsOf(books, order)];
   const byOperator = author === "operator";
+  const role = roleOf(books, byOperator, grant);
+  if (isSettledByID(books, order, role)) return false;
+  const [ownSubject, { heeded, set }] = [idSubject(role, order.id), subjectsOf(books, order)];
+  heeded.push(idSubject("", order.id));
   const shared = sharedSubject(books, byOperator, order);
   if (shared) heeded.push(shared);
   if (!byOperator && books.rules >= 5) heeded.push(quotaSubject(key));
   if (!isLive(books, order, [ownSubject, grant ? keySubject(key) : `${author} key`, ...heeded])) return false;
   if (books.rules >= 5 && !useQuota(books, key, byOperator, order)) return false;
-  const done = enter(books, order, byOperator || !!grant?.rights.includes(pb.Right.NAME), grant);
+  const done = enter(books, order, role, byOperator || !!grant?.rights.includes(pb.Right.NAME), grant);
   for (const subject of done ? set : [ownSubject]) cutOff(books, subject);
   if (!done) return false;
   for (const granted of order.grants) endBar(books, quotaSubject(granted.key));
@@ -113,7 +117,7 @@ function allows(books: Books, { leases, freeze, thaw, upgrade, recovery }: pb.Or
   return !recovery || mayAppoint(books, recovery, operatorKeys(books.network, roster));
 }
 
-function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant): boolean {
+function enter(books: Books, order: pb.Order, role: string, mayName: boolean, grant?: pb.Grant): boolean {
   const [settings, keys, tried] = [
     settingsAfter(books, order),
     keysAfter(books, order),
@@ -155,9 +159,16 @@ function enter(books: Books, order: pb.Order, mayName: boolean, grant?: pb.Grant
   books.backupsClosed = order.closeBackups ?? books.backupsClosed;
   if (order.upgrade) books.activation.order(order.upgrade);
   if (order.recovery) appoint(books, books, order.recovery);
-  const couldNotDebit = books.rules >= 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);
-  const past = { id: order.id, short, couldNotDebit, contentHash: hashes.orderContent(order), epoch: books.epoch };
-  books.orders.set(order.id, create(pb.PastOrderSchema, past));
+  const couldNotDebit = books.rules === 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);
+  const past = {
+    id: order.id,
+    short,
+    couldNotDebit,
+    role,
+    contentHash: hashes.orderContent(order),
+    epoch: books.epoch,
+  };
+  keepOrder(books, create(pb.PastOrderSchema, past));
   if (order.recall) recall(books, order.recall, order.seenIndex);
   return true;
 }

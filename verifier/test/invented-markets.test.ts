@@ -46,6 +46,9 @@ const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "a recovered owner": (i) => i.case === "after" && i.value.accounts.some((a) => a.nonce && a.signer.length),
   "an enrolled machine": (i) => i.case === "after" && i.value.accounts.some((a) => /^acme\/\d/.test(a.name)),
   "a host's address in force": (i) => i.case === "after" && i.value.accounts.some((a) => !a.nonce && a.payee?.address),
+  "two orders under one ID": (i) =>
+    i.case === "after" && new Set(i.value.orders.map(({ id }) => id)).size < i.value.orders.length,
+  "a refusal in a role": (i) => i.case === "after" && i.value.cutoffs.some((c) => c.subject.startsWith("role ")),
   "rules 6 activated": activates(6),
   "rules 7 activated": activates(7),
 };

@@ -42,8 +42,9 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	first, others := view.PastOrders(r.GetOrderId())
 	return &pb.GetSettingsResponse{
-		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Order: view.PastOrder(r.GetOrderId()),
+		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Order: first, OtherOrders: others,
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
 		Grants: view.Grants(), Usage: view.Usage(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),

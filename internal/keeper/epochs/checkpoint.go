@@ -36,7 +36,7 @@ func newEnding(before, after *pb.Checkpoint) *Ending {
 	ending := &Ending{Layout: recordLayout, After: shallow.Copy(after)}
 	accountKey := func(a *pb.Account) string { return string(a.GetKey()) }
 	ending.Accounts, ending.After.Accounts = split(before.GetAccounts(), after.GetAccounts(), accountKey)
-	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), (*pb.PastOrder).GetId)
+	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), protocol.KeyOfPastOrder)
 	if samePuzzle(before, after) {
 		ending.After.Module = nil
 	}

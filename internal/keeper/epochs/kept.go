@@ -7,8 +7,8 @@ import (
 )
 
 // split returns the runs of rows that newer shares with older, and the rest of newer.
-func split[M proto.Message](older, newer []M, key func(M) string) (kept *Kept, added []M) {
-	positions := make(map[string]int, len(older))
+func split[M proto.Message, K comparable](older, newer []M, key func(M) K) (kept *Kept, added []M) {
+	positions := make(map[K]int, len(older))
 	for position, row := range older {
 		positions[key(row)] = position
 	}

@@ -1,8 +1,6 @@
 package epochs
 
 import (
-	"bytes"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -14,19 +12,16 @@ func (s *Store) Transfers(number uint64) (orders []*pb.Order, _ error) {
 		return nil, err
 	}
 	// The log may also hold refused orders under the same IDs, and repeats.
-	sought := map[string][]byte{}
-	for _, past := range end.GetOrders() {
-		sought[past.GetId()] = past.GetContentHash()
-	}
+	sought := protocol.OrderKeys(end.GetOrders())
 	for entry, err := range (stored{store: s, number: number}).skim() {
 		if err != nil {
 			return nil, err
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
 			o := command.GetOrder()
-			if len(o.GetTransfers()) > 0 && bytes.Equal(protocol.OrderContentHash(o), sought[o.GetId()]) {
+			if len(o.GetTransfers()) > 0 && sought[protocol.KeyOfOrder(o)] {
 				orders = append(orders, o)
-				delete(sought, o.GetId())
+				delete(sought, protocol.KeyOfOrder(o))
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -58,6 +59,7 @@ func (n *network) expectRepeats() {
 }
 
 func TestADeployedNetworkOfVersion6ActivatesTheNextRules(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version6, "deployed")
 	n := startDeployed(t, s)
@@ -87,6 +89,7 @@ func TestADeployedNetworkOfVersion6ActivatesTheNextRules(t *testing.T) {
 }
 
 func TestTheStreamedBackupOfVersion6FoundsANetworkWithTheOpenEpochsOrders(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := unpackPhase(t, protocol.Version6, "deployed")
 	b := get(backup.Open(s.beside("backup")))

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -65,14 +64,11 @@ func (l *Log) checkLeadsTo(ctx context.Context, before, later *pb.Checkpoint) er
 	}
 	word := findListed(id, later.GetBackups())
 	stamps := map[uint64]int64{word.GetIndex(): word.GetStamp(), later.GetIndex(): later.GetStamp()}
-	contents := map[string][]byte{}
-	for _, past := range later.GetOrders() {
-		contents[past.GetId()] = past.GetContentHash()
-	}
+	carriedOut := protocol.OrderKeys(later.GetOrders())
 	var doubt error
 	err = l.Read(ctx, before, func(e replica.Entry) error {
 		for _, c := range ordersIn(e) {
-			if o := c.GetOrder(); o == nil || !bytes.Equal(contents[o.GetId()], protocol.OrderContentHash(o)) {
+			if o := c.GetOrder(); o == nil || !carriedOut[protocol.KeyOfOrder(o)] {
 				doubt = fmt.Errorf("nothing shows that the keeper's history has %q, which the backup has in entry %d", describeOrder(c), e.Index)
 			}
 		}

@@ -55,6 +55,10 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 		books.Doubtful = doubts
 		return books, err
 	}
+	books := replayed.Books()
+	if err := b.markTakenIDs(ctx, books); err != nil {
+		return Books{}, err
+	}
 	id, err := readID(ctx, b.log.store)
 	if isFailedRead(err) {
 		return Books{}, err
@@ -62,10 +66,10 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	listed := replayed.View().Backups()
 	if err == nil && findListed(id, listed) != nil {
 		// Refusals waited for it too, so no tail that continues its log has a refused order.
-		return Books{Checkpoint: replayed.Books(), Awaited: true, Streamed: true}, nil
+		return Books{Checkpoint: books, Awaited: true, Streamed: true}, nil
 	}
 	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(listed, hasWorked) || replayed.View().Index() == last.GetIndex()
-	return Books{Checkpoint: replayed.Books(), Streamed: streamed, Doubtful: doubts}, nil
+	return Books{Checkpoint: books, Streamed: streamed, Doubtful: doubts}, nil
 }
 
 // isFailedRead reports whether a store or volume did not say what a file holds, or that it is missing. Another try may do.

@@ -164,5 +164,8 @@ func DescribeGrant(g *pb.Grant) string {
 	if g.GetQuota() != 0 {
 		text += fmt.Sprintf(", with a quota of %d rows", g.GetQuota())
 	}
+	if g.GetRole() != "" {
+		text += fmt.Sprintf(", in the role %q", g.GetRole())
+	}
 	return text
 }

@@ -99,6 +99,7 @@ type signedCredits struct {
 	payoutDelayMs uint64
 	credits       []credit
 	files         map[string]openFile
+	names         orderNames
 }
 
 func (s *signedCredits) noteCheckpoint(item *pb.ExportResponse) {
@@ -119,13 +120,17 @@ func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
 			amounts[key] += min(t.GetCredit(), ^amounts[key])
 		}
 	}
-	file := s.notePart(o, amounts)
+	if s.names == nil {
+		_, s.names = namesIn(s.before)
+	}
+	name := s.names.next(o.GetId())
+	file := s.notePart(o, name, amounts)
 	signer := protocol.SigningKey(s.network.GetOperatorKey(), o.GetSigner())
 	if bytes.Equal(signer, s.operatorAt(s.before)) || bytes.Equal(signer, s.operatorAt(s.after)) {
 		return
 	}
 	for key, amount := range amounts {
-		c := credit{deposit: deposit{o.GetId(), key, amount}, Signer: hex.EncodeToString(signer), Due: dueAfter(stamp, s.payoutDelayMs)}
+		c := credit{deposit: deposit{name, key, amount}, Signer: hex.EncodeToString(signer), Due: dueAfter(stamp, s.payoutDelayMs)}
 		if file.ID != "" {
 			c.InFile = deposit{file.ID, key, file.Credited[key]}
 		}
@@ -134,16 +139,16 @@ func (s *signedCredits) noteOrder(o *pb.Order, stamp int64, short []uint32) {
 }
 
 // notePart returns the file of which an order is a part, if any, with the order's amounts added.
-func (s *signedCredits) notePart(o *pb.Order, amounts map[string]uint64) openFile {
-	before, continues := s.files[o.GetId()]
+func (s *signedCredits) notePart(o *pb.Order, name string, amounts map[string]uint64) openFile {
+	before, continues := s.files[name]
 	if len(amounts) == 0 || !continues && !weights.HasLaterPart(o) {
 		return openFile{}
 	}
-	file := openFile{cmp.Or(before.ID, o.GetId()), before.Rows + protocol.MaxTransfers, maps.Clone(amounts)}
+	file := openFile{cmp.Or(before.ID, name), before.Rows + protocol.MaxTransfers, maps.Clone(amounts)}
 	for key, amount := range before.Credited {
 		file.Credited[key] += min(amount, ^file.Credited[key])
 	}
-	delete(s.files, o.GetId())
+	delete(s.files, name)
 	if weights.HasLaterPart(o) {
 		s.files[weights.PartID(file.ID, file.Rows)] = file
 	}

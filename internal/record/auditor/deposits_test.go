@@ -212,3 +212,18 @@ func TestNoLagLetsAnEndedHoldHideANewOne(t *testing.T) {
 		}
 	}
 }
+
+func TestARowOfTheBankConfirmsNoSecondCreditUnderItsID(t *testing.T) {
+	m := newMarket(t)
+	thief := signing.AtHand(ledgertest.Key("thief"))
+	get(0, m.AsOperator().Grant(t.Context(), &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000, Role: "other"}, thief))
+	m.deposit("invoice", 0, 100)
+	m.Play()
+	m.wantAlerts(delay / 2)
+	rows := []weights.Amount{{Key: m.Hosts[0].Public(), Amount: 100}, {Key: m.Hosts[1].Public(), Amount: 1}}
+	get(m.AsOperator().With(thief).Transfer(t.Context(), "invoice", rows, operator.Credit))
+	m.Play()
+	m.wantAlerts(delay/2, 1, 100)
+	m.bank += fmt.Sprintf("invoice (order 2),%x,100\n", m.Hosts[0].Public())
+	m.wantAlerts(delay/2, 1)
+}

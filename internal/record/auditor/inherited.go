@@ -27,8 +27,8 @@ type seen struct {
 
 func seenIn(c *pb.Checkpoint) seen {
 	s := seen{Held: map[string][]*pb.Held{}, Due: dueAfter(c.GetStamp(), c.GetPayoutDelayMs()), Stamp: c.GetStamp(), PayoutDelayMs: c.GetPayoutDelayMs()}
-	if orders := c.GetOrders(); len(orders) > 0 {
-		s.LastOrder = orders[len(orders)-1].GetId()
+	if names, _ := namesIn(c); len(names) > 0 {
+		s.LastOrder = names[len(names)-1]
 	}
 	for _, a := range c.GetAccounts() {
 		if held := a.GetPayee().GetHeld(); len(held) > 0 {
@@ -41,11 +41,12 @@ func seenIn(c *pb.Checkpoint) seen {
 // newOrders returns the IDs that follow the last one seen, or all if the genesis lacks that.
 func (s seen) newOrders(genesis *pb.Checkpoint) map[string]bool {
 	ids := map[string]bool{}
-	for _, o := range slices.Backward(genesis.GetOrders()) {
-		if o.GetId() == s.LastOrder {
+	names, _ := namesIn(genesis)
+	for _, name := range slices.Backward(names) {
+		if name == s.LastOrder {
 			break
 		}
-		ids[o.GetId()] = true
+		ids[name] = true
 	}
 	return ids
 }

@@ -171,8 +171,10 @@ type GetSettingsResponse struct {
 	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
 	// The last log entry that this answer covers. An order names it as seen_index.
 	Index uint64 `protobuf:"varint,61,opt,name=index,proto3" json:"index,omitempty"`
-	// The order that was carried out under order_id, if one was.
+	// The first order that was carried out under order_id, if one was.
 	Order *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
+	// Those that keys of other roles have given under it since.
+	OtherOrders []*PastOrder `protobuf:"bytes,70001,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
 	// The backups that answers to orders wait for.
 	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The keepers whose last word on the record is that they know the next rules.
@@ -274,6 +276,13 @@ func (x *GetSettingsResponse) GetIndex() uint64 {
 func (x *GetSettingsResponse) GetOrder() *PastOrder {
 	if x != nil {
 		return x.Order
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetOtherOrders() []*PastOrder {
+	if x != nil {
+		return x.OtherOrders
 	}
 	return nil
 }
@@ -1796,7 +1805,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\aescrows\x18\xe0\xd4\x03 \x03(\fR\aescrows\"V\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc2\x05\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xfc\x05\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1807,7 +1816,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
 	"nextRoster\x12\x14\n" +
 	"\x05index\x18= \x01(\x04R\x05index\x12)\n" +
-	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\x12*\n" +
+	"\x05order\x18> \x01(\v2\x13.assay.v1.PastOrderR\x05order\x128\n" +
+	"\fother_orders\x18\xf1\xa2\x04 \x03(\v2\x13.assay.v1.PastOrderR\votherOrders\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12#\n" +
 	"\rready_keepers\x18d \x03(\x04R\freadyKeepers\x12(\n" +
 	"\x06grants\x18\xa0\x01 \x03(\v2\x0f.assay.v1.GrantR\x06grants\x12/\n" +
@@ -1992,60 +2002,61 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	30, // 5: assay.v1.GetSettingsResponse.table_origin:type_name -> assay.v1.TableOrigin
 	26, // 6: assay.v1.GetSettingsResponse.next_roster:type_name -> assay.v1.Roster
 	31, // 7: assay.v1.GetSettingsResponse.order:type_name -> assay.v1.PastOrder
-	32, // 8: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
-	33, // 9: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
-	34, // 10: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
-	35, // 11: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
-	36, // 12: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
-	27, // 13: assay.v1.GetSettingsResponse.as_of:type_name -> assay.v1.AsOf
-	27, // 14: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	37, // 15: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	37, // 16: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	38, // 17: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	27, // 18: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	26, // 19: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	39, // 20: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 21: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	40, // 22: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	41, // 23: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	26, // 24: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	42, // 25: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	43, // 26: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 27: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	23, // 28: assay.v1.Draft.papers:type_name -> assay.v1.Paper
-	21, // 29: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
-	25, // 30: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
-	39, // 31: assay.v1.Paper.order:type_name -> assay.v1.Order
-	26, // 32: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
-	44, // 33: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
-	24, // 34: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
-	45, // 35: assay.v1.Paper.approval:type_name -> assay.v1.Consent
-	29, // 36: assay.v1.Paper.replaced:type_name -> assay.v1.Params
-	1,  // 37: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 38: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 39: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 40: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 41: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
-	11, // 42: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	13, // 43: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	15, // 44: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	17, // 45: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	19, // 46: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 47: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 48: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 49: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 50: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 51: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
-	12, // 52: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	14, // 53: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	16, // 54: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	18, // 55: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	20, // 56: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	47, // [47:57] is the sub-list for method output_type
-	37, // [37:47] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	31, // 8: assay.v1.GetSettingsResponse.other_orders:type_name -> assay.v1.PastOrder
+	32, // 9: assay.v1.GetSettingsResponse.backups:type_name -> assay.v1.Backup
+	33, // 10: assay.v1.GetSettingsResponse.grants:type_name -> assay.v1.Grant
+	34, // 11: assay.v1.GetSettingsResponse.recovery:type_name -> assay.v1.Recovery
+	35, // 12: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
+	36, // 13: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
+	27, // 14: assay.v1.GetSettingsResponse.as_of:type_name -> assay.v1.AsOf
+	27, // 15: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	37, // 16: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	37, // 17: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	38, // 18: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	27, // 19: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	26, // 20: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	39, // 21: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 22: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	40, // 23: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	41, // 24: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 25: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	42, // 26: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	43, // 27: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 28: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	23, // 29: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 30: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 31: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	39, // 32: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 33: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	44, // 34: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 35: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	45, // 36: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	29, // 37: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 38: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 39: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 40: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 41: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 42: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 43: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 44: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 45: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 46: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 47: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 48: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 49: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 50: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 51: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 52: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 53: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 54: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 55: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 56: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 57: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	48, // [48:58] is the sub-list for method output_type
+	38, // [38:48] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

@@ -1884,8 +1884,10 @@ type PastOrder struct {
 	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The transfers that were left out, counted from 0.
 	Short []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
-	// The key that gave it could not debit, so it is no earlier try of any debit.
+	// The key that gave it could not debit, so it is no earlier try of any debit. Rules 7 have `role` instead.
 	CouldNotDebit bool `protobuf:"varint,60001,opt,name=could_not_debit,json=couldNotDebit,proto3" json:"could_not_debit,omitempty"`
+	// The role of the key that gave it. Empty for the operator's key, and before rules 7.
+	Role          string `protobuf:"bytes,70001,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1955,13 @@ func (x *PastOrder) GetCouldNotDebit() bool {
 		return x.CouldNotDebit
 	}
 	return false
+}
+
+func (x *PastOrder) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
 }
 
 // A place in the log. Orders on its subject are void if they were signed before it.
@@ -4299,7 +4308,9 @@ type Grant struct {
 	// What its orders have moved lately, in ascending order of hour. An order leaves this out.
 	Spent []*Spending `protobuf:"bytes,5,rep,name=spent,proto3" json:"spent,omitempty"`
 	// The most rows that it may order in a day. 0 stands for 10,000,000.
-	Quota         uint64 `protobuf:"varint,60001,opt,name=quota,proto3" json:"quota,omitempty"`
+	Quota uint64 `protobuf:"varint,60001,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Keys of one role share the IDs of their orders. If this is empty, the role is named after the key's highest right.
+	Role          string `protobuf:"bytes,70001,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4374,6 +4385,13 @@ func (x *Grant) GetQuota() uint64 {
 		return x.Quota
 	}
 	return 0
+}
+
+func (x *Grant) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
 }
 
 // What one key moved in one hour.
@@ -8011,13 +8029,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rrewarded_high\x18\xac\x01 \x01(\x04R\frewardedHigh\x12\x1c\n" +
 	"\tfees_high\x18\xad\x01 \x01(\x04R\bfeesHigh\x12\x1e\n" +
 	"\n" +
-	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"\x94\x01\n" +
+	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"\xaa\x01\n" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05short\x18< \x03(\rR\x05short\x12(\n" +
-	"\x0fcould_not_debit\x18\xe1\xd4\x03 \x01(\bR\rcouldNotDebit\"N\n" +
+	"\x0fcould_not_debit\x18\xe1\xd4\x03 \x01(\bR\rcouldNotDebit\x12\x14\n" +
+	"\x04role\x18\xf1\xa2\x04 \x01(\tR\x04role\"N\n" +
 	"\x06Cutoff\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -8238,14 +8257,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
-	"seen_index\x18\x03 \x01(\x04R\tseenIndex\"\xb0\x01\n" +
+	"seen_index\x18\x03 \x01(\x04R\tseenIndex\"\xc6\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x06rights\x18\x02 \x03(\x0e2\x0f.assay.v1.RightR\x06rights\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x14\n" +
 	"\x05until\x18\x04 \x01(\x03R\x05until\x12(\n" +
 	"\x05spent\x18\x05 \x03(\v2\x12.assay.v1.SpendingR\x05spent\x12\x16\n" +
-	"\x05quota\x18\xe1\xd4\x03 \x01(\x04R\x05quota\"Q\n" +
+	"\x05quota\x18\xe1\xd4\x03 \x01(\x04R\x05quota\x12\x14\n" +
+	"\x04role\x18\xf1\xa2\x04 \x01(\tR\x04role\"Q\n" +
 	"\bSpending\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\x04R\x04hour\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x19\n" +

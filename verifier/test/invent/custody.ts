@@ -52,6 +52,7 @@ export class Custody {
       limit: dice.pick([0n, 100n, 300n, 300n, 2n ** 64n - 1n]),
       until: dice.oneIn(4) ? books.now + 500n : 0n,
       quota: this.scene.version >= 6 ? dice.pick([0n, 0n, 200n, 2000n]) : 0n,
+      role: this.scene.version >= 7 ? dice.pick(["", "", "shop", "debit"]) : "",
     }));
     const paymentsKey = dice.oneIn(8) ? dice.pick(this.keyring.payers).key : undefined;
     return this.keyring.give("grant", create(pb.OrderSchema, { grants, paymentsKey }));

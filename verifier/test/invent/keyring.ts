@@ -150,7 +150,10 @@ export class Keyring {
   /** Dates an order, and mostly has the given key or the operator's sign it. */
   give(name: string, order: pb.Order, by?: Uint8Array): Kind {
     const { index, epoch } = this.scene.books;
-    return this.order({ ...order, id: `${name}-${index}`, epoch, seenIndex: seenIndex(this.scene) }, by);
+    // Keys of several roles then meet under one ID, some with the same content.
+    const shared = this.scene.version >= 7 && order.transfers.length > 0 && this.scene.dice.oneIn(2);
+    const id = shared ? `shared-${index / 16n}` : `${name}-${index}`;
+    return this.order({ ...order, id, epoch, seenIndex: seenIndex(this.scene) }, by);
   }
 
   order(value: pb.Order, by?: Uint8Array, sound = false): Kind {

@@ -22,7 +22,7 @@ var slowSamples = bt.Rewrite("time-samples", "$note($took, $samples)", "inject.D
 var bugs = map[string][]bt.Mutation{
 	"slow-samples":    {slowSamples},
 	"burns-abandoned": {bt.Rewrite("bad-claim", "$a", "$a || !${accepted-claim}")},
-	"forgets-orders":  {bt.Rewrite("remember-order", "$add($id, $past)", "if $1.GetSkipShort() { $0 }")},
+	"forgets-orders":  {bt.Rewrite("remember-order", "$index($past)", "if $1.GetSkipShort() { $0 }")},
 	"ignores-outages": {bt.Drop("make-up-outage")},
 	"small-quorum":    {bt.Rewrite("quorum", "$quorum($slots)", "$0 - 20")},
 	// An epoch settles at its deadline, though the claim of a host that has vanished is still open.
@@ -41,7 +41,7 @@ var bugs = map[string][]bt.Mutation{
 	"old-machine-keys-stay":    {bt.Rewrite("machine-key", "$equal($signer, $inForce)", "$0 || len($inForce) > 0")},
 	"old-payments-keys-stay":   {bt.Never("payments-key")},
 	"opens-failed-units":       {bt.Never("failed-sample")},
-	"pays-twice":               {bt.Rewrite("remember-order", "$add($id, $past)", "if !$1.GetSkipShort() { $0 }")},
+	"pays-twice":               {bt.Rewrite("remember-order", "$index($past)", "if !$1.GetSkipShort() { $0 }")},
 	// Keepers halt by themselves if a sweep changes the sum of all accounts.
 	"sweeps-to-stranger": {bt.Rewrite("sweep-in", "$move($owner, $line)", "$move($1[0], $line)")},
 	"unsteady-lines":     {bt.Rewrite("line-index", "$line.Index = $place", "$0; $line.Stamp = inject.WallClock()")},

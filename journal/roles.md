@@ -1,0 +1,42 @@
+# An order's ID belongs to its key's role
+
+**Decision.** Under rules 7, the same content under an ID is carried out once, whoever signs it. Other content is refused only if the key's own role, or the operator, has used the ID. A refusal voids only the tries of its own role, unless it is the operator's.
+
+## The problem
+
+All keys shared one space of IDs. A thief with a deposit key and a limit of 1 could credit 1 under `invoice-7`, and the true credit was then refused for good. By being refused under an ID, it could also void another key's order that was on its way. Rules 6 let only debits go round this, by a series of spare IDs.
+
+[We had argued](bug-99f-a-limited-key-takes-ids.md) that no rule could mend it: IDs of each key's own would carry out a repeat twice once the key was replaced. That ran two questions together. *Is this a repeat?* needs no owner, since the content answers it. Only *is this a slip?* needs one.
+
+## Options
+
+They were compared on paper.
+
+| who owns an ID | why not |
+| --- | --- |
+| the key | After a replacement, other rows under an old ID would be carried out. |
+| the key, and whoever is granted after it is revoked | A key is replaced by granting the new one first. The rule would guess. |
+| the kind of order: debits, credits, leases | The thief of one deposit key still blocks the other, and its successor. |
+| a role that is a prefix of the ID, as in `shop/invoice-7` | IDs would stay unique, but every program with a granted key would break, and a repeat by the operator would count twice. |
+| a role that the operator must name | An operator who forgets it at a replacement loses the guard against slips. |
+| **a role that is the key's highest right, unless the operator names one** | |
+
+The operator's IDs close all roles. It is trusted, and an order that it gave by hand while a service was down should stop that service's differing try.
+
+## What we had not expected
+
+- **An ID is no longer unique, and the auditor relied on that.** A thief in another role could copy a true deposit, add one row so that the content differs, and have the bank's row confirm both. The auditor now numbers later orders under an ID (`TestARowOfTheBankConfirmsNoSecondCreditUnderItsID`). Remembering which rows were used would have grown its file without bound.
+- **The same command does not always make the same content.** A key that may not name accounts drops a payout's rows of 0, and the operator's key keeps them. The conflict used to make the command try both forms. With no conflict between roles, it would have debited twice (`TestTheOperatorRepeatsAPayoutOfALostKey`).
+- **The spare IDs cannot be deleted.** A debit that went to `week-1 (debit 1)` under rules 6 must find itself there for good. Rules 7 only stop making new ones.
+
+A refounding now reads the orders of rules 5 from the backup, and marks those that a debit may go past (`TestAnIDTakenUnderRules5BlocksNoDebitAfterARefounding`). A checkpoint of version 5 has no field for the mark, so a network should activate later rules before it is refounded.
+
+## A known issue that we turned round
+
+One test wanted a stranger's refusal to void the operator's earlier try under that ID. That is the bug itself, seen from the other side: any key could then void any order. `TestARefusalVoidsOnlyTheTriesOfItsRoleUnlessItIsTheOperators` states the opposite. A command whose key has no right still says that an earlier try may count.
+
+## What stays
+
+- Keys of one role can take each other's IDs. That is what a role is for.
+- A thief who knows an order's exact content can give it first, with rows left out. The repeat then says which rows those were.
+- Other rows under another role's ID are a new order, also when that was a slip.
