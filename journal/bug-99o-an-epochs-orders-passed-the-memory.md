@@ -33,7 +33,13 @@ We had thought that a row took 700 bytes. It took 513 for a debit, 571 for a lea
 
 ## The operator's bound was undone
 
-It refused programs that work under version 5, such as the load of two fault cases. The operator's orders are now in no sum, so they also stop no granted key. Granted keys keep their bounds, and all rows their smaller size. The operator can again take keepers past their memory (`TestKnownIssueTheOperatorsRowsOfAnEpochHaveNoBound`). Lines on disk would mend that, and were not built.
+It refused programs that work under version 5, such as the load of two fault cases. The operator's orders are now in no sum, so they also stop no granted key. Granted keys keep their bounds, and all rows their smaller size. So the operator could again take keepers past their memory.
+
+## Each keeper now bounds the operator's transfers
+
+A fixed bound is wrong for somebody: it refuses what a large keeper can hold, or lets a small one die. So a keeper answers `OVERLOADED` to the operator's transfers once the epoch's lines and orders take a quarter of its own `--memory`. That is 1.2 million rows at the least memory, and a program that fitted before still does, unless it came within a factor of four of the limit. The answer is not final, so the same order works after the settlement (`TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory`).
+
+The table above rejected this, because another keeper could log the orders all the same. That holds for a thief's orders, which the rules still bound. The operator's reach a faulty keeper only as fast as the operator sends them, so it takes both that keeper and millions of rows. Keepers of unequal memory are the case that stays: the largest one decides.
 
 ## What still grows
 

@@ -59,7 +59,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		return err
 	}
 	k.intake = posts.New(posts.Config{
-		ID: k.ID(), Network: k.config.Network, Signer: k.signer,
+		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Memory: k.memory(),
 		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
 		OwnBackupLacks: k.feeder.Lacks, BucketReaders: reader.BucketReaders,
 	})

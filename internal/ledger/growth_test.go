@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/knownbug"
-	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -36,19 +35,4 @@ func TestKnownIssueAGrantedKeyGrowsTheRecordEachDayForFree(t *testing.T) {
 	accounts, orders := len(today.GetAccounts())-len(yesterday.GetAccounts()), len(today.GetOrders())-len(yesterday.GetOrders())
 	knownbug.Want(t, accounts+orders == 0 || today.GetTotals().GetFees() > 0,
 		"on day %d the key still adds %d accounts and %d IDs, or %d bytes, and pays nothing", days, accounts, orders, proto.Size(today)-proto.Size(yesterday))
-}
-
-func TestKnownIssueTheOperatorsRowsOfAnEpochHaveNoBound(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	const orders = 100
-	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-	n.Unsigned = true
-	rows := 0
-	for range orders {
-		if n.Log(orderBy(n, n.Operator, debitsOf(n.Hosts[0].Public(), protocol.MaxTransfers)))[0].Changes {
-			rows += protocol.MaxTransfers
-		}
-	}
-	knownbug.Want(t, rows < orders*protocol.MaxTransfers, "the open epoch holds %d of the operator's rows in memory", rows)
 }

@@ -61,6 +61,8 @@ type Config struct {
 
 	ID      uint64
 	Network *pb.Network
+	// Memory is the limit of the whole process, in bytes.
+	Memory int64
 	// Signer signs receipts.
 	Signer protocol.Signer
 	Core   Core
@@ -140,6 +142,9 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		p := ticket.Item
 		if failures[i] == nil && p.result.NeedsEntry() {
 			failures[i] = checkModule(view, p.command.GetOrder())
+		}
+		if failures[i] == nil && p.result.Changes {
+			failures[i] = s.needRoom(view, p.command.GetOrder())
 		}
 		switch {
 		case failures[i] != nil:

@@ -1,0 +1,47 @@
+package keeper_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { config.Memory = serve.MinMemory }})
+	rows := slices.Repeat([]*pb.Transfer{{Host: c.Hosts[0].Public(), Credit: 1}}, protocol.MaxTransfers)
+	give := func(order *pb.Order) error {
+		order.Epoch = c.Epoch().GetNumber()
+		_, err := c.Client.At(1).PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+		return err
+	}
+	credit := func(number int) error { return give(&pb.Order{Id: fmt.Sprint(number), Transfers: rows}) }
+
+	const fewest, most = 100, 150
+	taken, refusal := -1, error(nil)
+	for refusal == nil && taken < most {
+		taken++
+		refusal = credit(taken)
+	}
+	if pb.ReasonOf(refusal) != pb.Reason_REASON_OVERLOADED || taken < fewest {
+		t.Fatalf("after %d orders the answer is %v", taken, refusal)
+	}
+	if err := credit(0); err != nil {
+		t.Errorf("a repeat gets %v", err)
+	}
+	if err := give(&pb.Order{Id: "revoke", PaymentsKey: []byte{}}); err != nil {
+		t.Errorf("an order with no transfer gets %v", err)
+	}
+	c.Play()
+	if err := credit(taken); err != nil {
+		t.Errorf("in the next epoch the order gets %v", err)
+	}
+}
