@@ -52,6 +52,7 @@ type mock struct {
 	refusesAll atomic.Pointer[pb.Refusal]
 	*wire
 
+	notes                                            atomic.Int32
 	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool
 	// delay is how long every call waits, that for the status too.
 	delay atomic.Int64
@@ -218,6 +219,11 @@ func (m *mock) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusRe
 		return &pb.GetStatusResponse{Keeper: m.id}, nil
 	}
 	return &pb.GetStatusResponse{Keeper: m.id, Leader: 1, Ready: !m.behind.Load(), Roster: m.roster}, nil
+}
+
+func (m *mock) PostNote(context.Context, *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	m.notes.Add(1)
+	return new(pb.PostNoteResponse), nil
 }
 
 func (m *mock) PostClaim(ctx context.Context, _ *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {

@@ -72,6 +72,26 @@ func TestARelayThatHangsHoldsNoUrgentCallBack(t *testing.T) {
 	}
 }
 
+func TestANoteGoesOnceByEachPathAndWaitsForNoneThatHangs(t *testing.T) {
+	for hosts, paths := range map[uint32]int32{25: 3, 12_000: 2} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				r := newStandbyRig(t, hosts)
+				r.poll(Urgently(t.Context()), t)
+				r.relays[0].paused.Store(true)
+				start := time.Now()
+				must[*pb.PostNoteResponse](t)(r.PostNote(t.Context(), new(pb.PostNoteRequest)))
+				took := time.Since(start)
+				time.Sleep(time.Minute)
+				notes := total(r.relays[1:], func(m *mock) *atomic.Int32 { return &m.notes })
+				if dials := total(r.relays, dialsOf); took != 0 || notes != paths-1 || dials != paths {
+					t.Errorf("among %d hosts it took %v, and the standbys got %d notes, after %d dials", hosts, took, notes, dials)
+				}
+			})
+		})
+	}
+}
+
 // The home ends each poll that has no news, and hangs only when it has some.
 func TestARelayThatHoldsOnlyTheNewsDelaysItByNothing(t *testing.T) {
 	for _, after := range []time.Duration{time.Millisecond, 3 * time.Second, 65 * time.Second} {

@@ -62,6 +62,7 @@ var words = map[string]word{
 	"PostOpening": checkedLater,
 	"PostBallot":  checkedLater,
 	"GetBriefs":   checkedLater,
+	"PostNote":    checkedLater, // by the seal
 
 	"GetModule":       proven,
 	"Export":          proven,
@@ -77,6 +78,7 @@ var words = map[string]word{
 	"Ask":             proven,
 	"Follow":          proven,
 	"Forward":         proven,
+	"PassNotes":       proven,
 
 	"GetStatus":      itsOwn,
 	"GetCertificate": itsOwn,

@@ -133,12 +133,23 @@ func (r refusals) inEpoch(epoch uint64, claim *pb.Claim, opening *pb.Opening, ba
 	}
 }
 
+// ofForgedNotes sends them until the server begins to check.
+func (r refusals) ofForgedNotes(claim *pb.Claim) {
+	forged := &pb.PostNoteRequest{Claim: with(claim, func(c *pb.Claim) { c.Score++ })}
+	r.c.Until("a forged note is refused", func() bool {
+		_, err := r.c.Client.PostNote(r.t.Context(), forged)
+		return pb.ReasonOf(err) == pb.Reason_REASON_BAD_SIGNATURE
+	})
+	r.seen[refusalCase{"PostNote", "BAD_SIGNATURE"}] = true
+}
+
 func (r refusals) inWork() *pb.Claim {
 	e := r.c.Epoch()
 	claim := r.member.Claim(e).GetClaim()
 	changed := func(change func(*pb.Claim)) proto.Message { return &pb.PostClaimRequest{Claim: with(claim, change)} }
 	get(r.c.Client.PostClaim(r.t.Context(), &pb.PostClaimRequest{Claim: claim}))
-	r.expect("MALFORMED", changed(func(c *pb.Claim) { c.Root = nil }), new(pb.PostGoodbyeRequest))
+	r.expect("MALFORMED", changed(func(c *pb.Claim) { c.Root = nil }), new(pb.PostGoodbyeRequest), new(pb.PostNoteRequest))
+	r.ofForgedNotes(claim)
 	pause := func(h *keepertest.Host, until uint64) *pb.PostGoodbyeRequest {
 		return &pb.PostGoodbyeRequest{Goodbye: h.Goodbye(&pb.Goodbye{Epoch: 1, PauseUntil: until})}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/testmode"
@@ -26,20 +27,33 @@ func claimed(e *pb.Epoch) bool { return e.GetCounts().GetClaims() > 0 }
 const postsAnEpoch, postsAShortEpoch = 4, 5
 
 func TestHostPostsEarlyAndRaisesUntilJustBeforeTheSeal(t *testing.T) {
+	ledgertest.EachRules(t, protocol.Version6, wantRaisesUntilJustBeforeTheSeal)
+}
+
+func wantRaisesUntilJustBeforeTheSeal(t *testing.T, rules uint32) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, testScore)
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore}, Rules: rules}))
 		e := r.until(func(*pb.Epoch) bool { return true })
-		var times []int64
+		var times, noteTimes []int64
 		var score uint64
 		spy := &tap{after: func(request, _ proto.Message) error {
-			if q, ok := request.(*pb.PostClaimRequest); ok {
+			switch q := request.(type) {
+			case *pb.PostClaimRequest:
 				times, score = append(times, r.clock.now()), q.GetClaim().GetScore()
+			case *pb.PostNoteRequest:
+				noteTimes, score = append(noteTimes, r.clock.now()), q.GetClaim().GetScore()
 			}
 			return nil
 		}}
 		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, spy.install, func(c *Config) { c.Pool = NewPool(1) })
 		r.until(sealed)
 		synctest.Wait()
+		if rules >= protocol.Version7 {
+			if len(noteTimes) != 2 || noteTimes[1]-noteTimes[0] < 200 {
+				t.Fatalf("sent notes at %v for a seal at %d", noteTimes, e.GetSealAt())
+			}
+			times = append(times, noteTimes[1]) // it takes the place of the closing post
+		}
 		posts, units := len(times), h.Status().Units
 		if posts != postsAShortEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())

@@ -20,6 +20,7 @@ import (
 type API interface {
 	Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error)
 	PostClaim(context.Context, *pb.PostClaimRequest) (*pb.PostClaimResponse, error)
+	PostNote(context.Context, *pb.PostNoteRequest) (*pb.PostNoteResponse, error)
 	PostOpening(context.Context, *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error)
 	PostBallot(context.Context, *pb.PostBallotRequest) (*pb.PostBallotResponse, error)
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)

@@ -14,7 +14,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -96,8 +95,7 @@ func (n *fiveKeepers) GetProgress(ctx context.Context, r *pb.GetProgressRequest)
 	return answerAs(ctx, n.home.Load(), r, n.record.GetProgress)
 }
 
-// These keepers get no copies of a closing post, as in a crowd that has no room for them.
-func TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise(t *testing.T) {
+func TestAFalseAcknowledgementCostsNoClosingRaise(t *testing.T) {
 	scoreDespite := func(told lie) (score uint64) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRecord(t, testScore)
@@ -114,6 +112,11 @@ func TestKnownIssueAFalseAcknowledgementCostsTheClosingRaise(t *testing.T) {
 		return score
 	}
 	full := scoreDespite(nil)
-	got := scoreDespite(liesToHosts()["acknowledges a claim"])
-	knownbug.Want(t, got >= full, "the host was paid for %d of %d", got, full)
+	dropsNotes := inPlaceOf(func(*pb.PostNoteRequest) (proto.Message, error) { return new(pb.PostNoteResponse), nil })
+	dropsAll := func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
+		return dropsNotes(request, func() (proto.Message, error) { return liesToHosts()["acknowledges a claim"](request, truth) })
+	}
+	if got := scoreDespite(dropsAll); got < full {
+		t.Errorf("the host was paid for %d of %d", got, full)
+	}
 }

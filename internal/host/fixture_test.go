@@ -145,6 +145,10 @@ func (t *tap) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostCl
 	return through(ctx, t, q, t.API.PostClaim)
 }
 
+func (t *tap) PostNote(ctx context.Context, q *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	return through(ctx, t, q, t.API.PostNote)
+}
+
 func (t *tap) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	return through(ctx, t, q, t.API.PostOpening)
 }

@@ -71,6 +71,14 @@ func (n *fiveKeepers) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*p
 	return n.home.Load().PostClaim(ctx, r)
 }
 
+// PostNote goes by the fewest paths that a client keeps in a crowd: its own keeper, and one standby.
+func (n *fiveKeepers) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	home := n.home.Load()
+	standby := n.all[int(home.id)%len(n.all)]
+	go func() { _, _ = answerAs(ctx, standby, r, n.record.PostNote) }()
+	return answerAs(ctx, home, r, n.record.PostNote)
+}
+
 func (n *fiveKeepers) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	return n.home.Load().PostOpening(ctx, r)
 }

@@ -28,7 +28,8 @@ type posts struct {
 	acceptedPace uint64
 	times        postTimes
 	// sent is the highest score that this process can account for.
-	sent uint64
+	sent  uint64
+	noted sentNote
 	// inherited is set for a process's first claim, for which posts of earlier processes may still reach the record.
 	inherited bool
 	// sawRecord is set once such a claim has taken up what the record holds.
@@ -41,8 +42,8 @@ type posts struct {
 type post struct {
 	// funds is what the host had when it began, or just after it was refused for lack of them.
 	score, funds uint64
-	// early is set if all hosts post at this moment, and spared if relays should give spare copies to further keepers.
-	early, spared bool
+	// early is set if all hosts post at this moment, and closing if relays should also make a note of it.
+	early, closing bool
 
 	// reaching is the part of sending until a keeper had it.
 	building, sending, reaching time.Duration
@@ -51,7 +52,7 @@ type post struct {
 
 func (c *claimant) postPlan(v *view) postPlan {
 	return postPlan{
-		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly,
+		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly, notes: c.sendsNotes(v),
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.shared && c.score.Load() > 0,
 	}
@@ -61,14 +62,16 @@ func (c *claimant) postPlan(v *view) postPlan {
 func (c *claimant) nextPost(v *view) (at int64, early bool) {
 	plan := c.postPlan(v)
 	if c.mayOvertake(v) {
-		return plan.closingAt(), false
+		at, _ = plan.closingAfter(c.postedAt)
+		return at, false
 	}
 	return plan.next(c.postedAt)
 }
 
-// mayOvertake reports whether a post is under way that is not the closing one, which waits for no other.
+// mayOvertake reports whether a post is under way, and a closing raise is still to come. That waits for no post.
 func (c *claimant) mayOvertake(v *view) bool {
-	return c.posting != nil && !c.postPlan(v).closes(c.postedAt)
+	_, follows := c.postPlan(v).closingAfter(c.postedAt)
+	return c.posting != nil && follows
 }
 
 // noteTime has the posts made again that a wrong reading of the clock brought forward.
@@ -83,7 +86,7 @@ func (c *claimant) noteTime(now int64) {
 // wantsPost reports whether to post a score now. It is final if no more work will raise it.
 func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	blocked := c.posting != nil && (!due || !c.mayOvertake(v) || score <= c.sent)
-	if blocked || v.recalled || score < c.least || score <= c.score.Load() || c.lowersPace(v, score) {
+	if blocked || v.recalled || score < c.least || score <= c.score.Load() || c.hasNoted(v, score) || c.lowersPace(v, score) {
 		return false
 	}
 	// A refused post is not repeated, except that time lifts a limit.
@@ -132,10 +135,16 @@ func (c *claimant) lowersPace(v *view, score uint64) bool {
 func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool) {
 	start := time.Now()
 	c.save()
+	plan := c.postPlan(v)
+	closes := plan.closes(c.postedAt)
+	if closes && plan.notes && v.clock.now() <= v.epoch.GetSealAt() {
+		c.sendNote(ctx, v, score)
+		return
+	}
 	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
 	urgent := false
-	if plan := c.postPlan(v); plan.closes(c.postedAt) {
-		urgent, p.spared = plan.roomForCopies()
+	if closes {
+		urgent, p.closing = plan.roomForCopies()
 	}
 	tree := c.outputs.hashed().Tree(score)
 	if urgent {
@@ -184,12 +193,15 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	}
 }
 
-func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
-	claim := &pb.Claim{
-		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: p.score, Root: root, Class: c.class,
+func (c *claimant) signedClaim(score uint64, root []byte) *pb.Claim {
+	return c.host.signer.Claim(&pb.Claim{
+		Epoch: c.epoch.GetNumber(), Challenge: c.epoch.GetChallenge(), Score: score, Root: root, Class: c.class,
 		KnowsNextRules: protocol.KnowsNextRules(c.epoch),
-	}
-	request := &pb.PostClaimRequest{Claim: c.host.signer.Claim(claim), Closing: p.spared}
+	})
+}
+
+func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
+	request := &pb.PostClaimRequest{Claim: c.signedClaim(p.score, root), Closing: p.closing}
 	clock := c.host.view.Load().clock
 	sentAt := clock.now()
 	return c.retry(ctx, "post the claim", func() error {
@@ -210,7 +222,8 @@ func (c *claimant) finish(p post) {
 		c.scoredAt = time.Now()
 		c.log.Info("claimed", "score", p.score)
 	case errors.Is(p.error, errOtherOutputs):
-		c.log.Error("this machine has computed wrongly", "in", "its own claim", "advice", adviceFault)
+		c.reportOtherOutputs()
+	case reason == pb.Reason_REASON_CONFLICT && p.score <= c.noted.score: // its own note has overtaken it
 	case reason == pb.Reason_REASON_CONFLICT:
 		c.noteForeignClaim("a claim conflicts with one on the record")
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:
@@ -221,6 +234,10 @@ func (c *claimant) finish(p post) {
 	case reason != pb.Reason_REASON_UNSPECIFIED:
 		c.reportRefusal("post the claim", p.error)
 	}
+}
+
+func (c *claimant) reportOtherOutputs() {
+	c.log.Error("this machine has computed wrongly", "in", "its own claim", "advice", adviceFault)
 }
 
 // noteLostClaim starts the posts afresh if the record has dropped the claim, as a replacement of the key does.

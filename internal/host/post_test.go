@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -134,7 +135,7 @@ func (s slowAnswer) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.
 	return answer, err
 }
 
-// distant holds each claim on its way to the record.
+// distant holds each claim and note on its way to the record.
 type distant struct {
 	API
 	delay func() time.Duration
@@ -148,6 +149,11 @@ func (d distant) install(c *Config) {
 func (d distant) PostClaim(_ context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	time.Sleep(d.delay())
 	return d.API.PostClaim(context.Background(), q)
+}
+
+func (d distant) PostNote(_ context.Context, q *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	time.Sleep(d.delay())
+	return d.API.PostNote(context.Background(), q)
 }
 
 func TestBestClaimOfAKeyOnSeveralMachinesIsSealedAndOpened(t *testing.T) {
@@ -212,8 +218,16 @@ func TestHostOnASlowLinkStillMakesItsClosingRaise(t *testing.T) {
 }
 
 func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
+	ledgertest.EachRules(t, protocol.Version6, wantNoWarningOfALateClosingRaise)
+}
+
+func wantNoWarningOfALateClosingRaise(t *testing.T, rules uint32) {
+	line := "sent a closing note"
+	if rules < protocol.Version7 {
+		line = "a raise came after the seal"
+	}
 	synctest.Test(t, func(t *testing.T) {
-		r := timedRecord(t)
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore}, Rules: rules, Tune: func(p *pb.Params) { p.Cost = 16 }}))
 		sealAt := r.until(working).GetSealAt()
 		slow := distant{delay: func() time.Duration {
 			if r.clock.now() > sealAt-500 {
@@ -225,7 +239,7 @@ func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
 		if share := r.shareOfPossible(r.settle()); share < 0.96 {
 			t.Errorf("%.3f of the work was accepted", share)
 		}
-		h.log.want(t, "a raise came after the seal")
+		h.log.want(t, line)
 		h.log.wantCalm(t)
 	})
 }

@@ -28,7 +28,8 @@ func TestDroppedOutputsOpenAnEarlierClaimAfterARestart(t *testing.T) {
 		lose := &tap{before: func(request proto.Message) error {
 			_, opens := request.(*pb.PostOpeningRequest)
 			q, claims := request.(*pb.PostClaimRequest)
-			if opens || claims && first > 0 {
+			_, notes := request.(*pb.PostNoteRequest)
+			if opens || notes || claims && first > 0 {
 				return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "lost")
 			} else if claims {
 				first = q.GetClaim().GetScore()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,8 @@ type record struct {
 	changed chan struct{}
 	clock   clock
 	down    bool
+	// notes came in time for the next seal, and are not logged yet.
+	notes []*pb.Claim
 }
 
 func newRecord(tb testing.TB, weights ...uint64) *record {
@@ -87,6 +90,7 @@ func (r *record) outage(length time.Duration) {
 	time.Sleep(length)
 	r.write(func() {
 		r.down, r.net.Now = false, from
+		r.logNotes()
 		r.net.Outage(length.Milliseconds())
 	})
 }
@@ -104,11 +108,24 @@ func (r *record) tick() {
 	if r.down {
 		return
 	}
+	r.logNotes()
 	r.net.GoTo(r.net.Now)
 	r.net.Sign()
 	r.net.RuleOn(vote.Spot())
 	if r.net.Now > r.net.View().Summary().GetMidpoint() {
 		r.net.Rule()
+	}
+}
+
+// logNotes plays keepers that log their notes once the seal is due, the highest first.
+func (r *record) logNotes() {
+	if len(r.notes) > 0 && r.clock.now() >= r.net.View().Summary().GetSealAt() {
+		slices.SortFunc(r.notes, func(a, b *pb.Claim) int { return cmp.Compare(b.GetScore(), a.GetScore()) })
+		current := slices.DeleteFunc(r.notes, func(c *pb.Claim) bool { return !r.net.View().WantsNote(1, c) })
+		if len(current) > 0 {
+			r.net.LogNotes(current...)
+		}
+		r.notes = nil
 	}
 }
 
@@ -188,6 +205,15 @@ func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.Wa
 
 func (r *record) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	return new(pb.PostClaimResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: q.GetClaim()}}).Err
+}
+
+func (r *record) PostNote(_ context.Context, q *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	r.read(func() {
+		if !r.down && r.clock.now() <= r.net.View().Summary().GetSealAt() {
+			r.notes = append(r.notes, q.GetClaim())
+		}
+	})
+	return new(pb.PostNoteResponse), nil
 }
 
 func (r *record) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {

@@ -2,9 +2,9 @@ package host
 
 import (
 	"cmp"
+	"math"
 	"time"
 
-	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -20,8 +20,6 @@ const (
 	queueFactor = 3
 	// slowestPostMs is the most that one post adds to a queue.
 	slowestPostMs = 1
-	// Keepers may get six copies of a closing post. They log those of mostClaimsCopied hosts within the passage that the rules allow.
-	mostClaimsCopied = 25_000
 	// quarters divide the work phase.
 	quarters = 4
 	// The early posts come after these percentages of the work phase. A host that a flood then shuts
@@ -64,7 +62,7 @@ func (t *leastTimes) note(took time.Duration, early bool) {
 // Two early posts, after 30% and 75% of the work phase, measure how long the keepers
 // take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
 // In a phase so short that it cannot, a reserve post before it does.
-// A closing one is as late as a healthy keeper allows. journal/seal-margin.md has the reasons.
+// Two notes close: the last is as late as healthy servers allow. journal/seal-margin.md has the reasons.
 type postPlan struct {
 	epoch *pb.Epoch
 	postTimes
@@ -73,23 +71,37 @@ type postPlan struct {
 	skipEarly bool
 	// afterEarly is set if the newest post was an early one.
 	afterEarly bool
+	// notes is set if the closing raises are notes. Otherwise there is one, and it is a post.
+	notes bool
 }
 
-// margins returns how long before the seal the safe and the closing post are made.
-// They are equal if the keepers have no room for the host's closing post.
+// margins returns how long before the seal the safe post and the last raise are made. They are equal if there is no time for the latter.
 func (p postPlan) margins() (safeMs, closingMs int64) {
-	length := p.epoch.GetParams().GetWorkMs()
-	spareMs := max(length/safeParts, leastSpareMs)
-	aloneMs, queuedMs := p.aloneMs(), p.queuedMs(p.toAnswer)
-	safeMs = min(spareMs+queueFactor*(aloneMs+queuedMs), length/quarters)
-	// A post is in time once a keeper has it, so a short queue from there on needs no margin.
-	harmfulMs := max(min(p.queuedMs(p.toKeeper), queuedMs), queuedMs-p.harmlessMs())
-	closingMs = max(ClosingMargin(millis(aloneMs)).Milliseconds(), closingSlackMs+queueFactor*harmfulMs)
-	// All closing posts must follow all the safe ones, or in a short phase the reserve posts.
-	if queueFactor*harmfulMs >= max(spareMs, changeKeeperMs) || closingMs+aloneMs >= safeMs {
+	aloneMs := p.aloneMs()
+	safeMs = min(p.spareMs()+queueFactor*(aloneMs+p.queuedMs(p.toAnswer)), p.epoch.GetParams().GetWorkMs()/quarters)
+	closingMs = ClosingMargin(millis(aloneMs)).Milliseconds()
+	if !p.notes {
+		closingMs = p.closingPostMs(closingMs, safeMs)
+	}
+	// After posts that slow, the safe one must first measure again.
+	if closingMs+aloneMs >= safeMs {
 		return safeMs, safeMs
 	}
 	return safeMs, closingMs
+}
+
+func (p postPlan) spareMs() int64 {
+	return max(p.epoch.GetParams().GetWorkMs()/safeParts, leastSpareMs)
+}
+
+// firstClosingMs returns how long before the seal the first closing raise is made.
+// Of two notes, the first has as many times the last one's margin as the safe post has of its own.
+func (p postPlan) firstClosingMs() int64 {
+	safeMs, closingMs := p.margins()
+	if !p.notes {
+		return closingMs
+	}
+	return int64(math.Sqrt(float64(safeMs) * float64(closingMs)))
 }
 
 // aloneMs returns how long a post takes that meets no queue.
@@ -105,16 +117,6 @@ func (p postPlan) queuedMs(times leastTimes) int64 {
 		return min(queuedMs, claims*slowestPostMs) // the rest is the log's, whose commits vary
 	}
 	return queuedMs
-}
-
-// harmlessMs is half of the wait at a keeper that the rules allow for, since the queue can be twice the lesser of a host's two waits.
-func (p postPlan) harmlessMs() int64 { return ledger.PassageMs(p.epoch.GetParams()) / 2 }
-
-// roomForCopies reports whether the closing post may go to several servers, and whether those may pass
-// it to several keepers. In a long queue the copies would make other hosts' posts late.
-func (p postPlan) roomForCopies() (toServers, toKeepers bool) {
-	few := p.epoch.GetCounts().GetClaims() <= mostClaimsCopied
-	return few || 2*p.queuedMs(p.toAnswer) <= p.harmlessMs(), few
 }
 
 // ClosingMargin returns how long before the seal a host makes its closing post, if posts take so long and meet no queue.
@@ -135,23 +137,31 @@ func (p postPlan) reserveMs() int64 {
 // gapMs is the least time between two of the last posts. The margins shift a little with each post, which must not make it due again.
 func (p postPlan) gapMs() int64 {
 	safeMs, closingMs := p.margins()
-	if closingMs < safeMs {
+	switch firstMs := p.firstClosingMs(); {
+	case closingMs < firstMs:
+		return min(closingMs, (firstMs-closingMs+1)/2)
+	case closingMs < safeMs:
 		return min(closingMs, (safeMs-closingMs)/2)
 	}
 	return safeMs / 2
 }
 
-// closingAt returns the time of the closing post, or one that never comes if there is none.
-func (p postPlan) closingAt() int64 {
+// closingAfter returns the time of the closing raise that follows a raise made at some time, or one that never comes if there is none.
+func (p postPlan) closingAfter(after int64) (at int64, found bool) {
 	safeMs, closingMs := p.margins()
-	if closingMs == safeMs {
-		return p.epoch.GetSealAt() + p.epoch.GetParams().GetWorkMs()
+	for _, marginMs := range [...]int64{p.firstClosingMs(), closingMs} {
+		if at := p.epoch.GetSealAt() - marginMs; marginMs < safeMs && at >= after+p.gapMs() {
+			return at, true
+		}
 	}
-	return p.epoch.GetSealAt() - closingMs
+	return p.epoch.GetSealAt() + p.epoch.GetParams().GetWorkMs(), false
 }
 
-// closes reports whether a post that is made at some time is the closing one, or takes its place.
-func (p postPlan) closes(at int64) bool { return at > p.closingAt()-p.gapMs() }
+// closes reports whether a raise that is made at some time is a closing one, or takes the place of one.
+func (p postPlan) closes(at int64) bool {
+	safeMs, closingMs := p.margins()
+	return closingMs < safeMs && at > p.epoch.GetSealAt()-p.firstClosingMs()-p.gapMs()
+}
 
 // inDoubt reports whether the host has timed just one of two early posts, whose wait may have been an outage.
 func (p postPlan) inDoubt() bool {
@@ -180,16 +190,19 @@ func (p postPlan) next(after int64) (at int64, early bool) {
 			return at, true
 		}
 	}
-	safeMs, closingMs := p.margins()
+	safeMs, _ := p.margins()
 	reserveMs, gapMs := p.reserveMs(), p.gapMs()
 	// An early post's wait may have been an outage. The safe post measures again, so it is made even if it is overdue.
 	if p.afterEarly {
 		return max(sealAt-reserveMs, after+1), false
 	}
-	for _, at := range [...]int64{sealAt - reserveMs, sealAt - safeMs, sealAt - closingMs} {
+	for _, at := range [...]int64{sealAt - reserveMs, sealAt - safeMs} {
 		if at >= after+gapMs {
 			return at, false
 		}
+	}
+	if at, found := p.closingAfter(after); found {
+		return at, false
 	}
 	// A post that has waited past the usual seal is paced by when it was logged, so it is raised however little time is left.
 	if usualSealAt := p.epoch.GetWorkAt() + length; after <= usualSealAt && usualSealAt < min(sealAt, after+p.aloneMs()) {

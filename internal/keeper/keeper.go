@@ -146,7 +146,7 @@ type Keeper struct {
 	uplink  *uplink.Service
 	server  *serve.Server
 
-	toPropose, toArchive wake.Nudge
+	toPropose, toLogNotes, toArchive wake.Nudge
 	// skipWarnings keeps a faulty keeper from filling the others' logs.
 	skipWarnings rate.Sometimes
 	// stopped is closed when the keeper stops.
@@ -170,7 +170,8 @@ func Open(config Config) (*Keeper, error) {
 		config: config, identity: identity, listing: listing, log: cmp.Or(config.Logger, slog.Default()).With("keeper", identity.ID()),
 		signer:  protocol.Signer{Network: protocol.NetworkID(config.Network), Key: identity.Signing},
 		startID: []byte(rand.Text()), metrics: metrics.New(),
-		toPropose: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1), skipWarnings: rate.Sometimes{Interval: time.Second},
+		toPropose: make(wake.Nudge, 1), toLogNotes: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
+		skipWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	k.trials = newTrials(checkWorkers(), k.memory())
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
@@ -237,7 +238,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
-		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner,
+		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, NotesWait: k.toLogNotes.Send,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {
@@ -302,7 +303,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run, k.keepBucket, k.evidence.Run, k.tryEngines,
+		k.feeder.Run, k.keepBucket, k.evidence.Run, k.logNotes, k.tryEngines,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

@@ -30,6 +30,15 @@ func (k *Keeper) propose(ctx context.Context) error {
 	}
 }
 
+// logNotes checks hosts' closing notes once the seal is due, which takes too long for the loop that proposes.
+func (k *Keeper) logNotes(ctx context.Context) error {
+	for wake.Sleep(ctx, time.Hour, k.toLogNotes) {
+		k.core.LogNotes()
+		k.toPropose.Send()
+	}
+	return nil
+}
+
 // longestLastReport is how long a keeper that is told to stop waits for its last heartbeat.
 const longestLastReport = time.Second
 

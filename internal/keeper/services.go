@@ -33,6 +33,7 @@ const messageMemoryParts = 8
 type nodeService struct {
 	*posts.Intake
 	*polls.Service
+	*serve.NoteDoor
 }
 
 // recordService serves anyone who reads the record.
@@ -77,11 +78,13 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.uplink = uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
 		Latest: k.latest, Health: k.health, Peers: k.peers.Client(), Now: k.replica.Now, Logger: k.log,
-		Posts: k.intake, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
+		Posts: k.intake, HoldNotes: k.core.HoldNotes, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
 	})
 	poller.RelaysAfter, k.health.CheckRelays = k.uplink.RelaysAfter, k.uplink.CheckCurrent
 	peerMux.HandleFunc("GET "+uplink.PeerPath, k.uplink.ServePeer)
 	peerMux.HandleFunc("POST "+uplink.CarriedPath, k.uplink.ServeCarried)
+	peerMux.HandleFunc("POST "+uplink.NotesPath, k.uplink.ServeNotes)
+	notes := &serve.NoteDoor{Network: k.signer.Network, Pass: k.uplink.SpreadNotes}
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
@@ -89,7 +92,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	})
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
-		Node: nodeService{k.intake, poller}, Record: record, Proof: proofs, Admin: operator, Operator: operator,
+		Node: nodeService{k.intake, poller, notes}, Record: record, Proof: proofs, Admin: operator, Operator: operator,
 		OpenEpoch: k.latest.OpenEpoch, Health: k.health.Check, Guard: k.health.Guard, NeverWaits: polls.NeverWaits,
 		Metrics: k.metrics.Prefixed, Gatherer: k.metrics.Registry, Logger: k.log,
 	})

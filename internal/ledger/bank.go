@@ -56,6 +56,8 @@ type holding struct {
 	class  string
 	root   [32]byte
 	raised *raisedClaim
+	// notes are those that too few keepers have logged. It is replaced whole.
+	notes []loggedNote
 	// claimedAt is when the score was logged.
 	claimedAt int64
 	// posts counts how often the claim was posted in postsQuarter of the work phase.
@@ -95,6 +97,7 @@ func (h *holding) stake(amount uint64) { h.balance, h.staked = h.balance+h.stake
 func (h *holding) refund() {
 	h.stake(0)
 	h.score, h.class, h.root, h.raised, h.posts = 0, protocol.MainClass, [32]byte{}, nil, 0
+	h.notes = nil
 }
 
 func (h *holding) claims(score uint64, root []byte) bool {

@@ -120,6 +120,8 @@ func Speaker(cmd *pb.Command) (keeper uint64, names bool) {
 		return kind.Closing.GetKeeper(), true
 	case *pb.Command_Backup:
 		return kind.Backup.GetKeeper(), true
+	case *pb.Command_Notes:
+		return kind.Notes.GetKeeper(), true
 	case *pb.Command_Readiness:
 		return kind.Readiness.GetKeeper(), true
 	}

@@ -9,12 +9,17 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// mostChecked is more posts than a keeper has on their way to the log at once.
-const mostChecked = 1 << 15
+const (
+	// mostChecked is more posts than a keeper has on their way to the log at once.
+	mostChecked = 1 << 15
+	// mostCheckedNotes is two for each of 131,000 hosts. With more, some are checked again.
+	mostCheckedNotes = 1 << 18
+)
 
 // checkedSignatures holds valid signatures from their check as posts until they come back in the log.
 // It goes by all that the check depends on, so forgetting one only costs a second check.
 type checkedSignatures struct {
+	most int
 	mu   sync.Mutex
 	held map[wholeSignature]struct{}
 }
@@ -35,7 +40,7 @@ func (c *checkedSignatures) add(valid protocol.Signed) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// Posts that were never logged pile up.
-	if c.held == nil || len(c.held) >= mostChecked {
+	if c.held == nil || len(c.held) >= c.most {
 		c.held = map[wholeSignature]struct{}{}
 	}
 	c.held[whole] = struct{}{}
@@ -49,4 +54,19 @@ func (c *checkedSignatures) take(s protocol.Signed) bool {
 	_, found := c.held[whole]
 	delete(c.held, whole)
 	return found
+}
+
+// has reports whether a signature is known to be valid.
+func (c *checkedSignatures) has(s protocol.Signed) bool {
+	whole := wholeOf(s)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, found := c.held[whole]
+	return found
+}
+
+func (c *checkedSignatures) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = nil
 }

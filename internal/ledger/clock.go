@@ -29,6 +29,8 @@ type clock struct {
 	// told lists the keepers that say they told their hosts the challenge in time, and hadAt when each had it. Both are replaced, never changed.
 	told  []uint64
 	hadAt map[uint64]int64
+	// notedAt has the latest seal_at for which each keeper has logged notes. It is replaced, never changed.
+	notedAt map[uint64]int64
 	// Each is set once its milestone has been dealt with.
 	pastMidpoint, pastSecondDeadline bool
 	// announced is Counts.Called when hosts were last woken for it, at announcedAt.

@@ -216,6 +216,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
 		return s.planClaim(kind.Claim)
+	case *pb.Command_Notes:
+		return s.planNotes(kind.Notes)
 	case *pb.Command_Opening:
 		return s.planOpening(kind.Opening, read)
 	case *pb.Command_Ruling:

@@ -48,6 +48,7 @@ func (l *Ledger) seal() {
 	}
 	l.freeze()
 	l.countReadyWeight()
+	l.verifier.notes.forget()
 	// Hosts have nothing to do until the seed exists, so they are not woken.
 	l.summary.Phase, l.summary.SealedAt, l.signing = pb.Phase_PHASE_SEALED, l.now, signing{}
 }

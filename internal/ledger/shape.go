@@ -16,6 +16,8 @@ func checkShape(cmd *pb.Command) error {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
 		return checkCommitment(kind.Claim.GetHost(), kind.Claim.GetScore(), kind.Claim.GetRoot())
+	case *pb.Command_Notes:
+		return checkNotesShape(kind.Notes)
 	case *pb.Command_Opening:
 		return checkOpeningShape(kind.Opening)
 	case *pb.Command_Ballot:

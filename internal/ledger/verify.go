@@ -11,6 +11,9 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 )
 
+// signaturesAWorker is how many signatures are checked together. Larger groups cost hardly less for each.
+const signaturesAWorker = 128
+
 // Verified is a command whose signature and proof have been checked.
 type Verified struct {
 	cmd   *pb.Command
@@ -28,12 +31,13 @@ func (v Verified) Proof() []byte { return v.proof }
 type Verifier struct {
 	network *pb.Network
 	id      []byte
-	checked *checkedSignatures
+	// checked has the signatures of posts, and notes those of the open epoch's notes.
+	checked, notes *checkedSignatures
 }
 
 // NewVerifier returns the verifier of a network.
 func NewVerifier(network *pb.Network) Verifier {
-	return Verifier{network, protocol.NetworkID(network), new(checkedSignatures)}
+	return Verifier{network, protocol.NetworkID(network), &checkedSignatures{most: mostChecked}, &checkedSignatures{most: mostCheckedNotes}}
 }
 
 // Verifier returns the ledger's own verifier. What that has checked as a post is not checked again in the log.
@@ -101,8 +105,6 @@ func (v Verifier) VerifyOpenings(openings []*pb.Opening) error {
 
 // verifyLogged is every keeper's check of a batch's commands. Of an opening it checks only the form, since two keepers have checked the rest.
 func (v Verifier) verifyLogged(commands []*pb.Command) error {
-	// Larger groups of signatures cost hardly less for each.
-	const signaturesAWorker = 128
 	var others []*pb.Command
 	for _, cmd := range commands {
 		if cmd.GetOpening() == nil {
@@ -149,7 +151,7 @@ func (v Verifier) VerifySigned(cmd *pb.Command) error {
 func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
 	switch kind := cmd.GetKind().(type) {
 	case *pb.Command_Claim:
-		return signedFor(kind.Claim.GetHost(), protocol.ClaimHash(v.id, kind.Claim), kind.Claim), true
+		return v.signedClaim(kind.Claim), true
 	case *pb.Command_Opening:
 		return signedFor(kind.Opening.GetHost(), protocol.OpeningHash(v.id, kind.Opening), kind.Opening), true
 	case *pb.Command_Ballot:
@@ -170,6 +172,10 @@ func (v Verifier) signed(cmd *pb.Command) (protocol.Signed, bool) {
 	return protocol.Signed{}, false
 }
 
+func (v Verifier) signedClaim(c *pb.Claim) protocol.Signed {
+	return signedFor(c.GetHost(), protocol.ClaimHash(v.id, c), c)
+}
+
 // signedMessage may name the key that signed it. Whether that key may sign is for the rules to say.
 type signedMessage interface {
 	GetSigner() []byte
@@ -183,6 +189,9 @@ func signedFor(first, hash []byte, m signedMessage) protocol.Signed {
 func (v Verifier) verifyContent(cmd *pb.Command) error {
 	if o := cmd.GetOpening(); o != nil {
 		return v.verifyProof(o)
+	}
+	if notes := cmd.GetNotes(); notes != nil {
+		return v.verifyLoggedNotes(notes)
 	}
 	if e := cmd.GetEnrolment(); e != nil {
 		return cmp.Or(protocol.CheckKey(e.GetHost()), protocol.CheckSignature(e.GetToken(), protocol.EnrolmentHash(v.id, e), e.GetTokenSignature()))

@@ -15,7 +15,7 @@ func PassageMs(p *pb.Params) int64 {
 
 func (l *Ledger) beginWork(challenge []byte) {
 	l.summary.Challenge, l.summary.WorkAt = challenge, l.now
-	l.clock.windowAt, l.clock.told, l.clock.hadAt = l.now, nil, nil
+	l.clock.windowAt, l.clock.told, l.clock.hadAt, l.clock.notedAt = l.now, nil, nil, nil
 	l.setDue(theSeal, l.now+l.params().GetWorkMs())
 	l.placeInPeriod()
 	l.enter(pb.Phase_PHASE_WORK)
@@ -39,6 +39,12 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	if s.hasRules6() && s.RepeatsSealedClaim(posted) {
 		return nil, nil
 	}
+	const posts = 1
+	return s.planClaimAt(posted, s.claimTime(), posts)
+}
+
+// planClaimAt plans a claim that counts as made at some time, and as so many posts under the limit on those.
+func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (change, error) {
 	if err := s.needWork(posted); err != nil {
 		return nil, err
 	}
@@ -46,7 +52,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 	if err := a.checkSigner(posted.GetSigner()); err != nil {
 		return nil, err
 	}
-	h, claimedAt := a.read(), s.claimTime()
+	h := a.read()
 	if err := a.checkClass(&h, posted.GetClass()); err != nil {
 		return nil, err
 	}
@@ -61,7 +67,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 		return nil, nil
 	case posted.GetScore() <= h.score:
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.score)
-	case h.posts >= protocol.MaxRaises:
+	case h.posts+posts > protocol.MaxRaises:
 		return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "a claim can be posted %d times in each quarter of the work phase; the score of %d stands", protocol.MaxRaises, h.score)
 	case protocol.LowersPace(pace, s.paceOf(&h)):
 		// A host cannot take back a raise that an outage holds up.
@@ -81,7 +87,7 @@ func (s *state) planClaim(posted *pb.Claim) (change, error) {
 			to.score, to.root, to.claimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), claimedAt
 			to.knowsNextRules = posted.GetKnowsNextRules()
 			to.class = posted.GetClass()
-			to.posts, to.postsQuarter = h.posts+1, h.postsQuarter
+			to.posts, to.postsQuarter = h.posts+posts, h.postsQuarter
 		})
 	}, nil
 }
@@ -103,6 +109,10 @@ func (s *state) quarter() int32 {
 // claimTime returns the time at which a claim in this entry counts. The way through a keeper's queue and the log
 // is not its host's, so one that is stamped after seal_at counts as that much earlier.
 func (s *state) claimTime() int64 {
+	// While the freeze waits only for notes, a faulty keeper's friends must gain no time.
+	if s.hasRules7() && s.now > s.summary.GetSealAt() && s.postsAreIn() {
+		return s.now
+	}
 	return max(min(s.now, s.summary.GetSealAt()), s.now-PassageMs(s.params()))
 }
 

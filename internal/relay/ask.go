@@ -57,6 +57,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 	if kind == envelope.Opening && q.GetKeeper() == 0 {
 		return nil, envelope.ErrUnsealed
 	}
+	r.noteIfClosing(ctx, q)
 	expired, err := r.hold(ctx, q, knownRelays)
 	if err != nil {
 		if kind.IsLookUp() && ctx.Err() == nil {

@@ -198,7 +198,6 @@ func (b *batcher) send(batch []queued) {
 	for i, t := range batch {
 		request.Questions[i] = t.question
 	}
-	b.sendSpares(u, request)
 	start := time.Now()
 	err := b.forward(u, request, finish)
 	b.took.Store(int64(time.Since(start)))

@@ -61,6 +61,7 @@ type Relay struct {
 	// exporter calls the keepers for exports and modules, which are too large for batches.
 	exporter *client.Client
 	modules  modules
+	notes    serve.NoteDoor
 
 	state                  atomic.Pointer[state]
 	revised, marked, facts wake.Signal
@@ -94,11 +95,12 @@ func Open(config Config) (*Relay, error) {
 	r.keepers.Store(new([]*uplink))
 	r.state.Store(&state{network: config.Network, relays: config.Network.GetRelays(), trouble: "no keeper has fed it yet"})
 	r.batchers = r.newBatchers(r.leastBusy)
+	r.notes.Network, r.notes.Pass = protocol.NetworkID(config.Network), r.passNotes
 	r.metrics = newMetrics(r)
 	plain := plainService{Caller: r.callPlainly, relay: r}
 	r.server = serve.New(serve.Config{
 		Network: r.networkID(), TLS: identity.APIConfig(), Memory: config.Memory, Node: plain, Record: plain, Proof: plain,
-		Operator:  r.newOperatorService(),
+		Operator: r.newOperatorService(), NeverWaits: isNote,
 		OpenEpoch: func() uint64 { return r.state.Load().epoch.GetNumber() }, Health: r.health, Logger: r.log,
 		Metrics: prometheus.WrapRegistererWithPrefix(metricsPrefix, r.metrics.registry), Gatherer: r.metrics.registry,
 	})

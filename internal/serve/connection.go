@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/listen"
 )
@@ -29,6 +31,8 @@ type connection struct {
 	closed context.CancelFunc
 	// isRelays is done once a relay's token has come on it.
 	isRelays sync.Once
+	// uncheckedNotes counts the notes that are passed on with no look at their signatures.
+	uncheckedNotes *rate.Limiter
 	// onRead, if set, is told of the bytes of each read.
 	onRead func(bytes int)
 }
@@ -38,7 +42,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: conn, records: tlsRecords()}
+	c := &connection{Conn: conn, records: tlsRecords(), uncheckedNotes: newNoteLimiter()}
 	c.open, c.closed = context.WithCancel(context.Background())
 	c.client = l.memory.Connect(listen.AddressOf(conn.RemoteAddr()), c.hangUp)
 	return c, nil

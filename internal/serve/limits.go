@@ -93,6 +93,7 @@ func limitsByPath() map[string]*Limits {
 		api.NodeServicePostBallotProcedure:      ballots,
 		api.NodeServicePostOpeningProcedure:     openings,
 		api.NodeServicePostClaimProcedure:       claims,
+		api.NodeServicePostNoteProcedure:        claims,
 		api.NodeServicePostGoodbyeProcedure:     claims,
 		api.NodeServicePostInstructionProcedure: claims,
 		api.NodeServicePostEnrolmentProcedure:   claims,

@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // StrangersHeader marks a relay's batch of strangers' questions. It is no field, since room is taken before a body is read.
@@ -24,6 +25,7 @@ func RelayLimits() map[string]*Limits {
 			Name: "batches", MaxBody: 2 * envelope.MaxRequest, DecodedPerByte: 4, MaxFields: 2 * envelope.MaxBatch,
 			Stream: true, Timeout: answerTimeout,
 		},
+		api.UplinkServicePassNotesProcedure:   {Name: "batches of notes", MaxBody: MaxNotesBytes, DecodedPerByte: 4, MaxFields: protocol.MaxNotes + 1},
 		api.UplinkServiceFollowProcedure:      {Name: "feeds", MaxBody: largestList, DecodedPerByte: 64, ExtraBytes: 4 * mib, Stream: true},
 		api.UplinkServiceOfferRelaysProcedure: {Name: "lists of relays", MaxBody: largestList, DecodedPerByte: 64, ExtraWork: time.Millisecond},
 	}

@@ -39,7 +39,12 @@ func Post(ctx context.Context, client *http.Client, id uint64, path string, mess
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(id, path), bytes.NewReader(body))
+	return Upload(ctx, client, id, path, bytes.NewReader(body), into)
+}
+
+// Upload is Post with any body, which is sent as it is read.
+func Upload(ctx context.Context, client *http.Client, id uint64, path string, body io.Reader, into proto.Message) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, URL(id, path), body)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Runner *trust.Runner
 	// NewestRules is the last version that this keeper will run; protocol.Version if 0.
 	NewestRules uint32
+	// NotesWait is called, and must not block, when LogNotes has work to do.
+	NotesWait func()
 	// Skipped is told of each entry that the rules skip.
 	Skipped func(*pb.Entry, ledger.Skip)
 }
@@ -73,7 +75,7 @@ type Moment struct {
 func (m Moment) Ready() bool { return m.Leader != 0 && !m.Recovering }
 
 // Core is one keeper's state. Apply and Restore belong to one goroutine, and Step,
-// Archive and GatherProofs to one each. All else is safe for concurrent use.
+// LogNotes, Archive and GatherProofs to one each. All else is safe for concurrent use.
 type Core struct {
 	config  Config
 	network []byte
@@ -97,6 +99,7 @@ type Core struct {
 	joining, sayingReadiness atomic.Bool
 
 	pulse     pulse
+	noting    noting
 	refill    refill
 	gathering gathering
 }
@@ -129,6 +132,7 @@ func New(config Config) (*Core, error) { // guard: new-core
 		return nil, err
 	}
 	c.planner = c.newPlanner()
+	c.noting.holder.Keeper = config.ID
 	c.state.Store(&state{view: first.View()})
 	c.store.LeadTo(c.LastArchived)
 	return c, nil
@@ -183,6 +187,9 @@ func (c *Core) Apply(committed replica.Entry) error {
 	}
 	if digests := epochs.ProofsOf(entry.Entry, epoch); len(digests) > 0 {
 		c.config.Proofs.Logged(epoch, digests)
+	}
+	if was := c.View(); was.Phase() == pb.Phase_PHASE_WORK && c.ledger.View().Phase() != pb.Phase_PHASE_WORK {
+		c.noting.holder.Drop(was.Summary())
 	}
 	c.recent.pass(c.View(), c.ledger.View())
 	c.publish(func(s *state) {

@@ -65,7 +65,10 @@ type beat struct {
 	dequeued, cleared, logged, givenUp atomic.Bool
 	// waitsSince is when Step saw it leave the queue, and once it is sent, when it first was.
 	waitsSince time.Duration
-	sent       bool
+	// wasFree is set once it has waited only for notes, which count however late they are logged.
+	wasFree, sent bool
+	// noteRounds is how many rounds of notes had ended when Step last looked.
+	noteRounds int
 }
 
 // isFree reports whether all that came before a heartbeat is in the log: this keeper's posts, and those that others have pleaded for.
@@ -110,7 +113,7 @@ func (p *pulse) takeBack(since int64) {
 // posts. Those claims are stamped too late to count in full, so the seal must move and hosts post again.
 func (p *pulse) retractLastClaims(b *beat, now time.Duration, view *ledger.View) {
 	sealAt := view.Summary().GetSealAt()
-	if view.Phase() == pb.Phase_PHASE_WORK && b.until >= sealAt && !b.sent && p.overdue(b, now, view) {
+	if view.Phase() == pb.Phase_PHASE_WORK && b.until >= sealAt && !b.wasFree && p.overdue(b, now, view) {
 		p.takeBack(sealAt - hitch(view).Milliseconds())
 	}
 }
@@ -164,10 +167,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)
 		p.retractLastClaims(b, now.Now, view)
-		again := b.givenUp.Swap(false)
-		if again || !b.sent && b.isFree(now) {
-			c.send(b, heard, now.Now)
-		}
+		c.sendIfFree(b, heard, now, view)
 	}
 	until := max(p.servedUntil(), p.awayUntil)
 	// A keeper that applies nothing may not have seen the epoch begin.
@@ -189,10 +189,24 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 		c.outbox.press()
 		p.submitted.after(func() { b.cleared.Store(true) })
 	})
-	if b.isFree(now) {
-		c.send(b, heard, now.Now)
-	}
+	c.sendIfFree(b, heard, now, view)
 	return tickGap
+}
+
+// sendIfFree sends a heartbeat that has been given up, or that nothing holds back any more.
+func (c *Core) sendIfFree(b *beat, heard int64, now Moment, view *ledger.View) {
+	again := b.givenUp.Swap(false)
+	if !again && (b.sent || !b.isFree(now)) {
+		return
+	}
+	b.wasFree = true
+	waits, rounds := c.awaitNotes(b, view)
+	switch {
+	case again || !waits: // guard: await-notes
+		c.send(b, heard, now.Now)
+	case rounds != b.noteRounds:
+		b.noteRounds, b.waitsSince = rounds, now.Now // the log works, so the heartbeat is not overdue
+	}
 }
 
 // nextReport returns the record time of this keeper's next heartbeat. The first majority that reports decides, so

@@ -111,6 +111,7 @@ func replicaGauges(s *Sources) []gauge {
 		{"waiting_posts", "Posts that wait for their turn at the log.", func() float64 {
 			return float64(s.Posts.Waiting())
 		}},
+		{"hosts_with_notes", "Hosts whose closing notes are held for the coming seal.", func() float64 { return float64(s.Core.HostsWithNotes()) }},
 		{"record_time_seconds", "Record time.", func() float64 { return seconds(status().Record) }},
 		{"record_time_offset_seconds", "Record time, less this machine's.", func() float64 {
 			return seconds(status().Record - s.Clock().UnixMilli())

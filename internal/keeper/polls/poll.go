@@ -67,7 +67,7 @@ func CheckHostSuits(view *ledger.View, r *pb.WatchRequest) error {
 // NeverWaits reports whether a keeper answers a request at once, from memory.
 func NeverWaits(request proto.Message) bool {
 	switch r := request.(type) {
-	case *pb.GetStatusRequest:
+	case *pb.GetStatusRequest, *pb.PostNoteRequest:
 		return true
 	case *pb.WatchRequest:
 		return r.GetAfterRevision() == 0

@@ -47,9 +47,6 @@ func (s *Service) Forward(ctx context.Context, r *pb.ForwardRequest, stream *con
 	if err := s.Health.AwaitRevision(ctx, max(r.GetRevision(), 1)-1, revisionWait); err != nil {
 		return err
 	}
-	if r.GetSpare() {
-		return s.keepSpares(ctx, r.GetQuestions())
-	}
 	return s.answerAll(ctx, r.GetQuestions(), stream.Send)
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	// Now returns record time.
 	Now    func() int64
 	Logger *slog.Logger
+	// HoldNotes is that of the core.
+	HoldNotes func(now int64, claims []*pb.Claim) (checked int)
 
 	// These answer the questions that relays pass on.
 	Posts     *posts.Intake
@@ -67,12 +69,16 @@ type Service struct {
 	marks   marksCache
 	// These bound the questions that it carries to other keepers, and that they carry to it.
 	carrying, answering *admit.Gate
+	// takingNotes bounds the batches of notes that it takes from other keepers at once.
+	takingNotes *admit.Gate
+	uploads     noteUploads
 }
 
 // New returns a service that starts from the later of the given list of relays and the stored one.
 func New(config Config) *Service {
 	s := &Service{Config: config, unseal: envelope.Unsealer(config.Signer.Network, keys.CeremonyIdentity(config.Signer.Key))}
 	s.carrying, s.answering = admit.NewGate(maxCarried), admit.NewGate(maxCarried)
+	s.takingNotes = admit.NewGate(checkedBatches)
 	s.lookUps = s.lookUpsByProcedure()
 	s.list.Store(config.Relays)
 	s.load()

@@ -130,6 +130,7 @@ type Event struct {
 	//	*Event_Debited
 	//	*Event_FeedRead
 	//	*Event_BooksRead
+	//	*Event_Noted
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -484,6 +485,15 @@ func (x *Event) GetBooksRead() *BooksRead {
 	return nil
 }
 
+func (x *Event) GetNoted() *Claimed {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Noted); ok {
+			return x.Noted
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -609,6 +619,11 @@ type Event_BooksRead struct {
 	BooksRead *BooksRead `protobuf:"bytes,73,opt,name=books_read,json=booksRead,proto3,oneof"`
 }
 
+type Event_Noted struct {
+	// A closing note was sent. Its answer promises nothing.
+	Noted *Claimed `protobuf:"bytes,74,opt,name=noted,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -668,6 +683,8 @@ func (*Event_Debited) isEvent_Kind() {}
 func (*Event_FeedRead) isEvent_Kind() {}
 
 func (*Event_BooksRead) isEvent_Kind() {}
+
+func (*Event_Noted) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -2613,7 +2630,7 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xc3\x0e\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xf6\x0e\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -2653,7 +2670,8 @@ const file_history_proto_rawDesc = "" +
 	"\adebited\x18G \x01(\v2\x16.assay.history.v1.PaidH\x00R\adebited\x129\n" +
 	"\tfeed_read\x18H \x01(\v2\x1a.assay.history.v1.FeedReadH\x00R\bfeedRead\x12<\n" +
 	"\n" +
-	"books_read\x18I \x01(\v2\x1b.assay.history.v1.BooksReadH\x00R\tbooksReadB\x06\n" +
+	"books_read\x18I \x01(\v2\x1b.assay.history.v1.BooksReadH\x00R\tbooksRead\x121\n" +
+	"\x05noted\x18J \x01(\v2\x19.assay.history.v1.ClaimedH\x00R\x05notedB\x06\n" +
 	"\x04kind\"\xab\x01\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -2897,31 +2915,32 @@ var file_history_proto_depIdxs = []int32{
 	7,  // 28: assay.history.v1.Event.debited:type_name -> assay.history.v1.Paid
 	31, // 29: assay.history.v1.Event.feed_read:type_name -> assay.history.v1.FeedRead
 	32, // 30: assay.history.v1.Event.books_read:type_name -> assay.history.v1.BooksRead
-	35, // 31: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	3,  // 32: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
-	36, // 33: assay.history.v1.Call.request:type_name -> google.protobuf.Any
-	36, // 34: assay.history.v1.Call.response:type_name -> google.protobuf.Any
-	33, // 35: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
-	11, // 36: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
-	37, // 37: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 38: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	38, // 39: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	38, // 40: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	38, // 41: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	38, // 42: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	39, // 43: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	40, // 44: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	41, // 45: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
-	39, // 46: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	42, // 47: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	43, // 48: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
-	44, // 49: assay.history.v1.FeedRead.items:type_name -> assay.v1.FeedItem
-	45, // 50: assay.history.v1.BooksRead.books:type_name -> assay.v1.Books
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	14, // 31: assay.history.v1.Event.noted:type_name -> assay.history.v1.Claimed
+	35, // 32: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	3,  // 33: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
+	36, // 34: assay.history.v1.Call.request:type_name -> google.protobuf.Any
+	36, // 35: assay.history.v1.Call.response:type_name -> google.protobuf.Any
+	33, // 36: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
+	11, // 37: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
+	37, // 38: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 39: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	38, // 40: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	38, // 41: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	38, // 42: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	38, // 43: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	39, // 44: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	40, // 45: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	41, // 46: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
+	39, // 47: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	42, // 48: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	43, // 49: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	44, // 50: assay.history.v1.FeedRead.items:type_name -> assay.v1.FeedItem
+	45, // 51: assay.history.v1.BooksRead.books:type_name -> assay.v1.Books
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -2960,6 +2979,7 @@ func file_history_proto_init() {
 		(*Event_Debited)(nil),
 		(*Event_FeedRead)(nil),
 		(*Event_BooksRead)(nil),
+		(*Event_Noted)(nil),
 	}
 	file_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}

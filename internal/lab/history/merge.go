@@ -57,13 +57,13 @@ type Process struct {
 
 // Epoch holds one epoch's events by kind, each in the order of its file.
 type Epoch struct {
-	Number                  uint64
-	Claims, Openings, Seats []*Event
-	Goodbyes, Outputs       []*Event
-	Received, KeeperUsages  []*Event
-	Ballots                 []*Ballot
-	Checks, Samples         uint64
-	RightOutputs            []*RightOutputs
+	Number                         uint64
+	Claims, Notes, Openings, Seats []*Event
+	Goodbyes, Outputs              []*Event
+	Received, KeeperUsages         []*Event
+	Ballots                        []*Ballot
+	Checks, Samples                uint64
+	RightOutputs                   []*RightOutputs
 	// Observers are kept apart because their clocks cannot be compared.
 	Observers []*Observed
 }
@@ -216,6 +216,8 @@ func (s sorter) add(epoch *Epoch, e *Event) error {
 		return s.answer(e)
 	case *Event_Claimed:
 		epoch.Claims = append(epoch.Claims, e)
+	case *Event_Noted:
+		epoch.Notes = append(epoch.Notes, e)
 	case *Event_Opened:
 		epoch.Openings = append(epoch.Openings, e)
 	case *Event_Goodbye:

@@ -57,6 +57,8 @@ func (s *shortener) shorten(c Exchange) {
 	switch r := c.Request.(type) {
 	case *pb.PostClaimRequest:
 		s.addPost(c, r.GetClaim().GetEpoch(), r.GetClaim().GetHost(), &Event_Claimed{NewClaimed(r.GetClaim())})
+	case *pb.PostNoteRequest:
+		s.addPost(c, r.GetClaim().GetEpoch(), r.GetClaim().GetHost(), &Event_Noted{NewClaimed(r.GetClaim())})
 	case *pb.PostOpeningRequest:
 		o := r.GetOpening()
 		s.addPost(c, o.GetEpoch(), o.GetHost(), &Event_Outputs{&Outputs{Root: o.GetRoot(), Outputs: o.GetOutputs()}})

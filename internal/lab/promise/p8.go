@@ -46,6 +46,7 @@ func rightOutcomes(r *run, result *Result) {
 	}
 	for rec := range r.settled(new(Result)) {
 		checkOvertime(r, rec, result)
+		checkClaimsLogged(r, rec, result)
 		checkMoment(rec, result)
 		for _, class := range rec.classes {
 			checkNextTable(r, class, result)

@@ -222,8 +222,12 @@ func checkOvertime(r *run, rec *record, result *Result) {
 }
 
 // mayCountAt reports whether a claim may be paced by a time. From rules 5, up to five ticks or 2 s are
-// taken off its stamp, but none before the seal_at of that moment.
+// taken off its stamp, but none before the seal_at of that moment. From rules 7 a note counts at
+// its seal_at, and nothing is taken off a post's stamp once the freeze waits only for notes.
 func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
+	if at.noteFor != 0 {
+		return pacedAt == at.noteFor
+	}
 	p := rec.summary.GetParams()
 	var passageMs int64
 	if rec.hasServiceClock() {
@@ -233,6 +237,9 @@ func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
 		return max(min(at.stamp, sealAt), at.stamp-passageMs, rec.summary.GetWorkAt()+p.GetWorkMs())
 	}
 	least, most := rec.log.clock.work.sealThen(at, rec.summary.GetSealAt())
+	if at.unforgiven && at.stamp > least {
+		return pacedAt == at.stamp || at.sealAt < most && countsAt(least) <= pacedAt && pacedAt <= at.stamp
+	}
 	return countsAt(least) <= pacedAt && pacedAt <= countsAt(most)
 }
 

@@ -21,6 +21,9 @@ type recount struct {
 	openings []*pb.Opening
 	// claimedAt is when each claim was first logged.
 	claimedAt map[claimPost]claimTime
+	// holders has the keepers that have logged each note, and notedAt the last seal_at for which each has logged any.
+	holders map[heldNote][]uint64
+	notedAt map[uint64]int64
 	// takenBack holds the keys that were replaced in the work phase, and whose claims were refunded.
 	takenBack map[signedBy]bool
 	// receipts holds the one that each ballot should get, by its hash.
@@ -44,7 +47,13 @@ type claimPost struct {
 }
 
 // claimTime is a claim's stamp, with seal_at as it was then recounted.
-type claimTime struct{ stamp, sealAt int64 }
+type claimTime struct {
+	stamp, sealAt int64
+	// unforgiven is set if the freeze was by then waiting only for notes.
+	unforgiven bool
+	// noteFor is set, and nothing else, for a note. It is the seal_at that its keepers named.
+	noteFor int64
+}
 
 // loggedClaim is what the log says of a sealed claim.
 type loggedClaim struct {
@@ -71,7 +80,8 @@ type loggedRuling struct {
 func (rec *record) readLog(log *history.Log) *recount {
 	l := &recount{
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
-		clock:     serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
+		clock:   serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
+		holders: map[heldNote][]uint64{}, notedAt: map[uint64]int64{},
 		claimedAt: map[claimPost]claimTime{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}
@@ -124,6 +134,8 @@ func (l *recount) read(entry *pb.Entry, command *pb.Command) {
 	switch c := command.GetKind().(type) {
 	case *pb.Command_Claim:
 		l.readClaim(entry, c.Claim)
+	case *pb.Command_Notes:
+		l.readNotes(c.Notes)
 	case *pb.Command_Opening:
 		l.readOpening(entry, c.Opening)
 	case *pb.Command_Ruling:
@@ -141,10 +153,14 @@ func (l *recount) read(entry *pb.Entry, command *pb.Command) {
 
 func (l *recount) inForce(host, signer []byte) bool { return l.signers[string(host)] == string(signer) }
 
+func postOf(c *pb.Claim) claimPost {
+	return claimPost{signedBy{string(c.GetHost()), string(c.GetSigner())}, string(c.GetRoot())}
+}
+
 func (l *recount) readClaim(entry *pb.Entry, c *pb.Claim) {
-	post := claimPost{signedBy{string(c.GetHost()), string(c.GetSigner())}, string(c.GetRoot())}
+	post := postOf(c)
 	if bytes.Equal(c.GetChallenge(), l.rec.summary.GetChallenge()) {
-		l.claimedAt[post] = cmp.Or(l.claimedAt[post], claimTime{entry.GetStamp(), l.clock.work.seal.due})
+		l.claimedAt[post] = cmp.Or(l.claimedAt[post], claimTime{stamp: entry.GetStamp(), sealAt: l.clock.work.seal.due, unforgiven: l.postsAreIn()})
 	}
 }
 

@@ -119,6 +119,9 @@ func TestTheLogIsCountedAgain(t *testing.T) {
 		{"wrong outputs are ruled clean", "ruled wrongly", func(p patient) { clear(p.rightOutputs()) }},
 		{"wrong outputs are voted for", "signed a wrong tag", func(p patient) { clear(p.rightOutputs()) }},
 		{"wrong outputs cost no bond", "keeps its bond", func(p patient) { clear(p.rightOutputs()) }},
+		{"a note that one keeper held", "nor a note that two keepers held", func(p patient) {
+			p.dropFromLog(func(c *pb.Command) bool { return c.GetNotes().GetKeeper() > 1 })
+		}},
 		{"a fee too low", "was charged a fee", func(p patient) { p.honest().Payout.Fee-- }},
 		{"a reward off by one", "was paid", func(p patient) { p.honest().Payout.Reward++ }},
 	})

@@ -145,6 +145,7 @@ func (a *auditor) extend(e replica.Entry) {
 		a.w.fail("time", "the stamp of entry %d falls", e.Index)
 	}
 	a.w.followRollout(entry, applied)
+	a.w.checkNotes(before, a.ledger.View())
 	after := cmp.Or[ledger.Record](applied.Settled, a.ledger.View())
 	for i, command := range entry.GetBatch().GetCommands() {
 		if !applied.Results[i].Changes {

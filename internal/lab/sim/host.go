@@ -44,7 +44,10 @@ type host struct {
 	// rested lists the epochs in which it has held back a claim, as it was excused.
 	rested []uint64
 
-	trees  map[string]*puzzle.Tree // by challenge
+	// notedFor is the last seal_at for which it has planned notes.
+	notedFor int64
+
+	trees  map[string]*puzzle.Tree // by root
 	signed map[string]ledger.Verified
 }
 
@@ -83,6 +86,7 @@ func (h *host) poll() {
 	h.next++
 	p := running[h.next%len(running)]
 	p.do(func() {
+		h.planNotes(p.core.View(), p.node.Now())
 		for _, command := range h.plan(p.core.View()) {
 			p.post(command, func(result ledger.Result) { h.w.recordAnswer(p.id, command.Command(), result) })
 		}
@@ -99,7 +103,7 @@ func (h *host) plan(view *ledger.View) (commands []ledger.Verified) {
 	case pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:
 		epoch := view.Summary()
 		if standing.GetScore() > 0 && !standing.GetOpened() {
-			commands = append(commands, h.opening(epoch))
+			commands = append(commands, h.opening(epoch, standing.GetRoot()))
 		}
 		if h.manner == mover && standing.GetAccount().GetClass() != h.class && !standing.GetLeaving() {
 			commands = append(commands, h.move(epoch.GetNumber()))
@@ -138,25 +142,29 @@ func (h *host) puzzle(epoch *pb.Epoch, owner []byte) (puzzle.Puzzle, puzzle.Job)
 
 func (h *host) claim(epoch *pb.Epoch, class string) ledger.Verified {
 	return h.once("claim"+string(epoch.GetChallenge()), func() *pb.Command {
-		outputs := make([]byte, h.score*puzzle.OutputSize)
-		if work, job := h.puzzle(protocol.InClass(epoch, class), h.public()); h.manner != fake {
-			for i := range h.score {
-				output := work.Unit(job, i)
-				copy(outputs[i*puzzle.OutputSize:], output[:])
-			}
-		}
-		tree := protocol.Layout(epoch).NewTree(puzzle.NewSalt(h.w.id, epoch.GetNumber(), h.public()), outputs)
-		h.trees[string(epoch.GetChallenge())] = tree
-		claim := &pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: h.score, Root: tree.Root(), Class: class}
-		return &pb.Command{Kind: &pb.Command_Claim{Claim: h.signer().Claim(claim)}}
+		return &pb.Command{Kind: &pb.Command_Claim{Claim: h.claimTo(h.score, epoch, class)}}
 	})
 }
 
-func (h *host) opening(epoch *pb.Epoch) ledger.Verified {
+// claimTo does the work for a score, and signs it.
+func (h *host) claimTo(score uint64, epoch *pb.Epoch, class string) *pb.Claim {
+	outputs := make([]byte, score*puzzle.OutputSize)
+	if work, job := h.puzzle(protocol.InClass(epoch, class), h.public()); h.manner != fake {
+		for i := range score {
+			output := work.Unit(job, i)
+			copy(outputs[i*puzzle.OutputSize:], output[:])
+		}
+	}
+	tree := protocol.Layout(epoch).NewTree(puzzle.NewSalt(h.w.id, epoch.GetNumber(), h.public()), outputs)
+	h.trees[string(tree.Root())] = tree
+	return h.signer().Claim(&pb.Claim{Epoch: epoch.GetNumber(), Challenge: epoch.GetChallenge(), Score: score, Root: tree.Root(), Class: class})
+}
+
+func (h *host) opening(epoch *pb.Epoch, root []byte) ledger.Verified {
 	return h.once("opening"+string(epoch.GetSeal().GetId()), func() *pb.Command {
-		tree := h.trees[string(epoch.GetChallenge())]
-		opening := &pb.Opening{Epoch: epoch.GetNumber(), SealId: epoch.GetSeal().GetId(), Score: h.score, Root: tree.Root()}
-		opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), h.public(), h.score))
+		tree := h.trees[string(root)]
+		opening := &pb.Opening{Epoch: epoch.GetNumber(), SealId: epoch.GetSeal().GetId(), Score: tree.Score(), Root: root}
+		opening.Outputs, opening.Proof = tree.Open(puzzle.Pick(opening.GetSealId(), h.public(), tree.Score()))
 		return &pb.Command{Kind: &pb.Command_Opening{Opening: h.signer().Opening(opening)}}
 	})
 }

@@ -103,8 +103,10 @@ type world struct {
 	parts    *history.Parts
 
 	charter
-	keepers  []*keeper // by ID, from 1
-	hosts    []*host
+	keepers []*keeper // by ID, from 1
+	hosts   []*host
+	// notes are those sent since the last freeze.
+	notes    []*sentNote
 	sealed   map[uint64]*sealedEpoch
 	net      network
 	auditor  auditor

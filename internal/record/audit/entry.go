@@ -38,6 +38,7 @@ func (r *replay) apply(entry *ledger.Reading) error {
 		if isSigned(command) {
 			r.tally.Signatures++
 		}
+		r.tally.Signatures += len(command.GetNotes().GetClaims())
 	}
 	applied, err := r.ledger.ApplyRead(entry)
 	if err != nil {

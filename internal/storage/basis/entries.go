@@ -119,12 +119,13 @@ func swap(field *[]byte, expected []byte) {
 	}
 }
 
-// swapSealed swaps the fields that a claim or an opening shares with its host's sealed claim.
+// swapSealed swaps the fields that a claim, a note or an opening shares with its host's sealed claim.
 func (b *Basis) swapSealed(command *pb.Command) {
 	if c := command.GetClaim(); c != nil {
-		sealed := b.sealedBy(c.GetHost())
-		c.Score ^= sealed.Score
-		swap(&c.Root, sealed.Root)
+		b.swapClaim(c)
+	}
+	for _, c := range command.GetNotes().GetClaims() {
+		b.swapClaim(c)
 	}
 	if o := command.GetOpening(); o != nil {
 		sealed := b.sealedBy(o.GetHost())
@@ -132,6 +133,12 @@ func (b *Basis) swapSealed(command *pb.Command) {
 		swap(&o.Root, sealed.Root)
 		swap(&o.Outputs, sealed.Outputs)
 	}
+}
+
+func (b *Basis) swapClaim(c *pb.Claim) {
+	sealed := b.sealedBy(c.GetHost())
+	c.Score ^= sealed.Score
+	swap(&c.Root, sealed.Root)
 }
 
 // sealedBy returns the zero Claim for a host that has none.

@@ -344,7 +344,7 @@ func (x *WatchResponse) GetCheckpointHash() []byte {
 type PostClaimRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Claim *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	// Set if the seal is too near to post again. A relay then passes the claim to a majority of the keepers.
+	// Set if the seal is too near to post again. A relay then also makes a note of the claim.
 	Closing       bool `protobuf:"varint,2,opt,name=closing,proto3" json:"closing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -439,6 +439,87 @@ func (x *PostClaimResponse) GetReceivedAt() int64 {
 	return 0
 }
 
+type PostNoteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must be higher than the host's claim on the record.
+	Claim         *Claim `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostNoteRequest) Reset() {
+	*x = PostNoteRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostNoteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostNoteRequest) ProtoMessage() {}
+
+func (x *PostNoteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostNoteRequest.ProtoReflect.Descriptor instead.
+func (*PostNoteRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PostNoteRequest) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+type PostNoteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostNoteResponse) Reset() {
+	*x = PostNoteResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostNoteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostNoteResponse) ProtoMessage() {}
+
+func (x *PostNoteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostNoteResponse.ProtoReflect.Descriptor instead.
+func (*PostNoteResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{6}
+}
+
 type PostOpeningRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Opening       *Opening               `protobuf:"bytes,1,opt,name=opening,proto3" json:"opening,omitempty"`
@@ -448,7 +529,7 @@ type PostOpeningRequest struct {
 
 func (x *PostOpeningRequest) Reset() {
 	*x = PostOpeningRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[5]
+	mi := &file_assay_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +541,7 @@ func (x *PostOpeningRequest) String() string {
 func (*PostOpeningRequest) ProtoMessage() {}
 
 func (x *PostOpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[5]
+	mi := &file_assay_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +554,7 @@ func (x *PostOpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOpeningRequest.ProtoReflect.Descriptor instead.
 func (*PostOpeningRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PostOpeningRequest) GetOpening() *Opening {
@@ -491,7 +572,7 @@ type PostOpeningResponse struct {
 
 func (x *PostOpeningResponse) Reset() {
 	*x = PostOpeningResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[6]
+	mi := &file_assay_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +584,7 @@ func (x *PostOpeningResponse) String() string {
 func (*PostOpeningResponse) ProtoMessage() {}
 
 func (x *PostOpeningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[6]
+	mi := &file_assay_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +597,7 @@ func (x *PostOpeningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOpeningResponse.ProtoReflect.Descriptor instead.
 func (*PostOpeningResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 type PostBallotRequest struct {
@@ -528,7 +609,7 @@ type PostBallotRequest struct {
 
 func (x *PostBallotRequest) Reset() {
 	*x = PostBallotRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[7]
+	mi := &file_assay_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +621,7 @@ func (x *PostBallotRequest) String() string {
 func (*PostBallotRequest) ProtoMessage() {}
 
 func (x *PostBallotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[7]
+	mi := &file_assay_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +634,7 @@ func (x *PostBallotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostBallotRequest.ProtoReflect.Descriptor instead.
 func (*PostBallotRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PostBallotRequest) GetBallot() *Ballot {
@@ -572,7 +653,7 @@ type PostBallotResponse struct {
 
 func (x *PostBallotResponse) Reset() {
 	*x = PostBallotResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[8]
+	mi := &file_assay_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +665,7 @@ func (x *PostBallotResponse) String() string {
 func (*PostBallotResponse) ProtoMessage() {}
 
 func (x *PostBallotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[8]
+	mi := &file_assay_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +678,7 @@ func (x *PostBallotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostBallotResponse.ProtoReflect.Descriptor instead.
 func (*PostBallotResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PostBallotResponse) GetReceipt() *Receipt {
@@ -616,7 +697,7 @@ type PostGoodbyeRequest struct {
 
 func (x *PostGoodbyeRequest) Reset() {
 	*x = PostGoodbyeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[9]
+	mi := &file_assay_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +709,7 @@ func (x *PostGoodbyeRequest) String() string {
 func (*PostGoodbyeRequest) ProtoMessage() {}
 
 func (x *PostGoodbyeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[9]
+	mi := &file_assay_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +722,7 @@ func (x *PostGoodbyeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostGoodbyeRequest.ProtoReflect.Descriptor instead.
 func (*PostGoodbyeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PostGoodbyeRequest) GetGoodbye() *Goodbye {
@@ -659,7 +740,7 @@ type PostGoodbyeResponse struct {
 
 func (x *PostGoodbyeResponse) Reset() {
 	*x = PostGoodbyeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[10]
+	mi := &file_assay_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +752,7 @@ func (x *PostGoodbyeResponse) String() string {
 func (*PostGoodbyeResponse) ProtoMessage() {}
 
 func (x *PostGoodbyeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[10]
+	mi := &file_assay_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +765,7 @@ func (x *PostGoodbyeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostGoodbyeResponse.ProtoReflect.Descriptor instead.
 func (*PostGoodbyeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 type PostInstructionRequest struct {
@@ -696,7 +777,7 @@ type PostInstructionRequest struct {
 
 func (x *PostInstructionRequest) Reset() {
 	*x = PostInstructionRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +789,7 @@ func (x *PostInstructionRequest) String() string {
 func (*PostInstructionRequest) ProtoMessage() {}
 
 func (x *PostInstructionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[11]
+	mi := &file_assay_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +802,7 @@ func (x *PostInstructionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostInstructionRequest.ProtoReflect.Descriptor instead.
 func (*PostInstructionRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PostInstructionRequest) GetInstruction() *Instruction {
@@ -739,7 +820,7 @@ type PostInstructionResponse struct {
 
 func (x *PostInstructionResponse) Reset() {
 	*x = PostInstructionResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +832,7 @@ func (x *PostInstructionResponse) String() string {
 func (*PostInstructionResponse) ProtoMessage() {}
 
 func (x *PostInstructionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[12]
+	mi := &file_assay_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +845,7 @@ func (x *PostInstructionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostInstructionResponse.ProtoReflect.Descriptor instead.
 func (*PostInstructionResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 type PostEnrolmentRequest struct {
@@ -776,7 +857,7 @@ type PostEnrolmentRequest struct {
 
 func (x *PostEnrolmentRequest) Reset() {
 	*x = PostEnrolmentRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +869,7 @@ func (x *PostEnrolmentRequest) String() string {
 func (*PostEnrolmentRequest) ProtoMessage() {}
 
 func (x *PostEnrolmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[13]
+	mi := &file_assay_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +882,7 @@ func (x *PostEnrolmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostEnrolmentRequest.ProtoReflect.Descriptor instead.
 func (*PostEnrolmentRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PostEnrolmentRequest) GetEnrolment() *Enrolment {
@@ -819,7 +900,7 @@ type PostEnrolmentResponse struct {
 
 func (x *PostEnrolmentResponse) Reset() {
 	*x = PostEnrolmentResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +912,7 @@ func (x *PostEnrolmentResponse) String() string {
 func (*PostEnrolmentResponse) ProtoMessage() {}
 
 func (x *PostEnrolmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[14]
+	mi := &file_assay_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +925,7 @@ func (x *PostEnrolmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostEnrolmentResponse.ProtoReflect.Descriptor instead.
 func (*PostEnrolmentResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 // It holds one of the two.
@@ -858,7 +939,7 @@ type PostOrderRequest struct {
 
 func (x *PostOrderRequest) Reset() {
 	*x = PostOrderRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +951,7 @@ func (x *PostOrderRequest) String() string {
 func (*PostOrderRequest) ProtoMessage() {}
 
 func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[15]
+	mi := &file_assay_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +964,7 @@ func (x *PostOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderRequest.ProtoReflect.Descriptor instead.
 func (*PostOrderRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PostOrderRequest) GetOrder() *Order {
@@ -912,7 +993,7 @@ type PostOrderResponse struct {
 
 func (x *PostOrderResponse) Reset() {
 	*x = PostOrderResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1005,7 @@ func (x *PostOrderResponse) String() string {
 func (*PostOrderResponse) ProtoMessage() {}
 
 func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[16]
+	mi := &file_assay_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1018,7 @@ func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderResponse.ProtoReflect.Descriptor instead.
 func (*PostOrderResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PostOrderResponse) GetRepeated() bool {
@@ -969,7 +1050,7 @@ type GetBriefsRequest struct {
 
 func (x *GetBriefsRequest) Reset() {
 	*x = GetBriefsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1062,7 @@ func (x *GetBriefsRequest) String() string {
 func (*GetBriefsRequest) ProtoMessage() {}
 
 func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[17]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1075,7 @@ func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsRequest.ProtoReflect.Descriptor instead.
 func (*GetBriefsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetBriefsRequest) GetEpoch() uint64 {
@@ -1048,7 +1129,7 @@ type GetBriefsResponse struct {
 
 func (x *GetBriefsResponse) Reset() {
 	*x = GetBriefsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1141,7 @@ func (x *GetBriefsResponse) String() string {
 func (*GetBriefsResponse) ProtoMessage() {}
 
 func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1154,7 @@ func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsResponse.ProtoReflect.Descriptor instead.
 func (*GetBriefsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBriefsResponse) GetBriefs() []byte {
@@ -1113,7 +1194,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1206,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1219,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetProgressRequest) GetEpoch() uint64 {
@@ -1163,7 +1244,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1256,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1269,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetProgressResponse) GetDecided() []byte {
@@ -1220,7 +1301,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1313,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1326,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 type GetStatusResponse struct {
@@ -1310,7 +1391,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1403,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1416,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusResponse) GetKeeper() uint64 {
@@ -1580,7 +1661,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1673,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1686,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NetworkStatus) GetName() string {
@@ -1664,7 +1745,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1757,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1770,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1721,7 +1802,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1814,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1827,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 type GetEpochRequest struct {
@@ -1759,7 +1840,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1852,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1865,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1811,7 +1892,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1904,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1917,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1863,7 +1944,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1956,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1969,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -1915,7 +1996,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2008,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2021,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1968,7 +2049,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2061,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2074,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAccountsRequest) GetHosts() []string {
@@ -2021,7 +2102,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2114,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2127,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAccountsResponse) GetAccounts() []*Account {
@@ -2074,7 +2155,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2167,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2180,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -2136,7 +2217,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2229,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2242,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -2205,7 +2286,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2298,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2311,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -2274,7 +2355,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2367,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2380,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -2334,7 +2415,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2427,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2440,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -2394,7 +2475,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2487,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2500,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -2453,7 +2534,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2546,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2559,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -2509,7 +2590,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2602,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2615,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -2583,7 +2664,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2676,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2689,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -2644,7 +2725,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2737,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2750,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2711,7 +2792,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2804,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2817,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2773,7 +2854,7 @@ type GetModuleRequest struct {
 
 func (x *GetModuleRequest) Reset() {
 	*x = GetModuleRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2866,7 @@ func (x *GetModuleRequest) String() string {
 func (*GetModuleRequest) ProtoMessage() {}
 
 func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2879,7 @@ func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
 func (*GetModuleRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetModuleRequest) GetPuzzle() string {
@@ -2834,7 +2915,7 @@ type GetModuleResponse struct {
 
 func (x *GetModuleResponse) Reset() {
 	*x = GetModuleResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2927,7 @@ func (x *GetModuleResponse) String() string {
 func (*GetModuleResponse) ProtoMessage() {}
 
 func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2940,7 @@ func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
 func (*GetModuleResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetModuleResponse) GetModule() []byte {
@@ -2896,7 +2977,7 @@ type ListStatementRequest struct {
 
 func (x *ListStatementRequest) Reset() {
 	*x = ListStatementRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2989,7 @@ func (x *ListStatementRequest) String() string {
 func (*ListStatementRequest) ProtoMessage() {}
 
 func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3002,7 @@ func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListStatementRequest) GetHost() string {
@@ -2994,7 +3075,7 @@ type ListStatementResponse struct {
 
 func (x *ListStatementResponse) Reset() {
 	*x = ListStatementResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3087,7 @@ func (x *ListStatementResponse) String() string {
 func (*ListStatementResponse) ProtoMessage() {}
 
 func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3100,7 @@ func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListStatementResponse) GetLines() []*Line {
@@ -3061,7 +3142,7 @@ type ListFiguresRequest struct {
 
 func (x *ListFiguresRequest) Reset() {
 	*x = ListFiguresRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3154,7 @@ func (x *ListFiguresRequest) String() string {
 func (*ListFiguresRequest) ProtoMessage() {}
 
 func (x *ListFiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3167,7 @@ func (x *ListFiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiguresRequest.ProtoReflect.Descriptor instead.
 func (*ListFiguresRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListFiguresRequest) GetEpochs() []uint64 {
@@ -3114,7 +3195,7 @@ type ListFiguresResponse struct {
 
 func (x *ListFiguresResponse) Reset() {
 	*x = ListFiguresResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3207,7 @@ func (x *ListFiguresResponse) String() string {
 func (*ListFiguresResponse) ProtoMessage() {}
 
 func (x *ListFiguresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3220,7 @@ func (x *ListFiguresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiguresResponse.ProtoReflect.Descriptor instead.
 func (*ListFiguresResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListFiguresResponse) GetFigures() []*Figures {
@@ -3171,7 +3252,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3264,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3277,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListOrdersRequest) GetFirstEpoch() uint64 {
@@ -3246,7 +3327,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3339,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3352,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*OrderSummary {
@@ -3307,7 +3388,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3400,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3413,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -3358,7 +3439,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3451,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3464,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -3413,7 +3494,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3506,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3519,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -3496,7 +3577,7 @@ type ExportPiece struct {
 
 func (x *ExportPiece) Reset() {
 	*x = ExportPiece{}
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3589,7 @@ func (x *ExportPiece) String() string {
 func (*ExportPiece) ProtoMessage() {}
 
 func (x *ExportPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3602,7 @@ func (x *ExportPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPiece.ProtoReflect.Descriptor instead.
 func (*ExportPiece) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportPiece) GetData() []byte {
@@ -3551,7 +3632,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3644,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3657,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -3629,7 +3710,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3722,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3735,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -3820,7 +3901,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3913,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3926,7 @@ func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
 func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23, 0}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *NetworkStatus_Report) GetKeeper() uint64 {
@@ -3915,7 +3996,10 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\aclosing\x18\x02 \x01(\bR\aclosing\"4\n" +
 	"\x11PostClaimResponse\x12\x1f\n" +
 	"\vreceived_at\x18\x01 \x01(\x03R\n" +
-	"receivedAt\"A\n" +
+	"receivedAt\"8\n" +
+	"\x0fPostNoteRequest\x12%\n" +
+	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x12\n" +
+	"\x10PostNoteResponse\"A\n" +
 	"\x12PostOpeningRequest\x12+\n" +
 	"\aopening\x18\x01 \x01(\v2\x11.assay.v1.OpeningR\aopening\"\x15\n" +
 	"\x13PostOpeningResponse\"=\n" +
@@ -4161,10 +4245,11 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05after\x18\a \x01(\v2\x14.assay.v1.CheckpointH\x00R\x05after\x12.\n" +
 	"\x04part\x18\b \x01(\v2\x18.assay.v1.CheckpointPartH\x00R\x04part\x12/\n" +
 	"\x05piece\x18\xc4\xd5\x03 \x01(\v2\x15.assay.v1.ExportPieceH\x00R\x05pieceB\x06\n" +
-	"\x04item2\xf0\x05\n" +
+	"\x04item2\xb3\x06\n" +
 	"\vNodeService\x128\n" +
 	"\x05Watch\x12\x16.assay.v1.WatchRequest\x1a\x17.assay.v1.WatchResponse\x12D\n" +
-	"\tPostClaim\x12\x1a.assay.v1.PostClaimRequest\x1a\x1b.assay.v1.PostClaimResponse\x12J\n" +
+	"\tPostClaim\x12\x1a.assay.v1.PostClaimRequest\x1a\x1b.assay.v1.PostClaimResponse\x12A\n" +
+	"\bPostNote\x12\x19.assay.v1.PostNoteRequest\x1a\x1a.assay.v1.PostNoteResponse\x12J\n" +
 	"\vPostOpening\x12\x1c.assay.v1.PostOpeningRequest\x1a\x1d.assay.v1.PostOpeningResponse\x12G\n" +
 	"\n" +
 	"PostBallot\x12\x1b.assay.v1.PostBallotRequest\x1a\x1c.assay.v1.PostBallotResponse\x12J\n" +
@@ -4208,229 +4293,234 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
 	(*Standing)(nil),                // 1: assay.v1.Standing
 	(*WatchResponse)(nil),           // 2: assay.v1.WatchResponse
 	(*PostClaimRequest)(nil),        // 3: assay.v1.PostClaimRequest
 	(*PostClaimResponse)(nil),       // 4: assay.v1.PostClaimResponse
-	(*PostOpeningRequest)(nil),      // 5: assay.v1.PostOpeningRequest
-	(*PostOpeningResponse)(nil),     // 6: assay.v1.PostOpeningResponse
-	(*PostBallotRequest)(nil),       // 7: assay.v1.PostBallotRequest
-	(*PostBallotResponse)(nil),      // 8: assay.v1.PostBallotResponse
-	(*PostGoodbyeRequest)(nil),      // 9: assay.v1.PostGoodbyeRequest
-	(*PostGoodbyeResponse)(nil),     // 10: assay.v1.PostGoodbyeResponse
-	(*PostInstructionRequest)(nil),  // 11: assay.v1.PostInstructionRequest
-	(*PostInstructionResponse)(nil), // 12: assay.v1.PostInstructionResponse
-	(*PostEnrolmentRequest)(nil),    // 13: assay.v1.PostEnrolmentRequest
-	(*PostEnrolmentResponse)(nil),   // 14: assay.v1.PostEnrolmentResponse
-	(*PostOrderRequest)(nil),        // 15: assay.v1.PostOrderRequest
-	(*PostOrderResponse)(nil),       // 16: assay.v1.PostOrderResponse
-	(*GetBriefsRequest)(nil),        // 17: assay.v1.GetBriefsRequest
-	(*GetBriefsResponse)(nil),       // 18: assay.v1.GetBriefsResponse
-	(*GetProgressRequest)(nil),      // 19: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),     // 20: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),        // 21: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 22: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),           // 23: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),            // 24: assay.v1.VouchRequest
-	(*VouchResponse)(nil),           // 25: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),         // 26: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),        // 27: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),       // 28: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 29: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 30: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 31: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),       // 32: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),      // 33: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),     // 34: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                    // 35: assay.v1.Slot
-	(*GetCommitteeResponse)(nil),    // 36: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),          // 37: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 38: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),        // 39: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 40: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),      // 41: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 42: assay.v1.ListHistoryResponse
-	(*GetModuleRequest)(nil),        // 43: assay.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),       // 44: assay.v1.GetModuleResponse
-	(*ListStatementRequest)(nil),    // 45: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil),   // 46: assay.v1.ListStatementResponse
-	(*ListFiguresRequest)(nil),      // 47: assay.v1.ListFiguresRequest
-	(*ListFiguresResponse)(nil),     // 48: assay.v1.ListFiguresResponse
-	(*ListOrdersRequest)(nil),       // 49: assay.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 50: assay.v1.ListOrdersResponse
-	(*StreamFactsRequest)(nil),      // 51: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),     // 52: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),           // 53: assay.v1.ExportRequest
-	(*ExportPiece)(nil),             // 54: assay.v1.ExportPiece
-	(*CheckpointPart)(nil),          // 55: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),          // 56: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),    // 57: assay.v1.NetworkStatus.Report
-	(*Account)(nil),                 // 58: assay.v1.Account
-	(*Seat)(nil),                    // 59: assay.v1.Seat
-	(*Epoch)(nil),                   // 60: assay.v1.Epoch
-	(*Roster)(nil),                  // 61: assay.v1.Roster
-	(*RelayList)(nil),               // 62: assay.v1.RelayList
-	(*Claim)(nil),                   // 63: assay.v1.Claim
-	(*Opening)(nil),                 // 64: assay.v1.Opening
-	(*Ballot)(nil),                  // 65: assay.v1.Ballot
-	(*Receipt)(nil),                 // 66: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 67: assay.v1.Goodbye
-	(*Instruction)(nil),             // 68: assay.v1.Instruction
-	(*Enrolment)(nil),               // 69: assay.v1.Enrolment
-	(*Order)(nil),                   // 70: assay.v1.Order
-	(*OwnerOrder)(nil),              // 71: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 72: assay.v1.Finding
-	(*Keeper)(nil),                  // 73: assay.v1.Keeper
-	(*Backup)(nil),                  // 74: assay.v1.Backup
-	(*Succession)(nil),              // 75: assay.v1.Succession
-	(*AsOf)(nil),                    // 76: assay.v1.AsOf
-	(*Fact)(nil),                    // 77: assay.v1.Fact
-	(*HostRecord)(nil),              // 78: assay.v1.HostRecord
-	(*Line)(nil),                    // 79: assay.v1.Line
-	(*Figures)(nil),                 // 80: assay.v1.Figures
-	(*OrderSummary)(nil),            // 81: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 82: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 83: assay.v1.Cutoff
-	(*Class)(nil),                   // 84: assay.v1.Class
-	(*Network)(nil),                 // 85: assay.v1.Network
-	(*Checkpoint)(nil),              // 86: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 87: assay.v1.Entry
+	(*PostNoteRequest)(nil),         // 5: assay.v1.PostNoteRequest
+	(*PostNoteResponse)(nil),        // 6: assay.v1.PostNoteResponse
+	(*PostOpeningRequest)(nil),      // 7: assay.v1.PostOpeningRequest
+	(*PostOpeningResponse)(nil),     // 8: assay.v1.PostOpeningResponse
+	(*PostBallotRequest)(nil),       // 9: assay.v1.PostBallotRequest
+	(*PostBallotResponse)(nil),      // 10: assay.v1.PostBallotResponse
+	(*PostGoodbyeRequest)(nil),      // 11: assay.v1.PostGoodbyeRequest
+	(*PostGoodbyeResponse)(nil),     // 12: assay.v1.PostGoodbyeResponse
+	(*PostInstructionRequest)(nil),  // 13: assay.v1.PostInstructionRequest
+	(*PostInstructionResponse)(nil), // 14: assay.v1.PostInstructionResponse
+	(*PostEnrolmentRequest)(nil),    // 15: assay.v1.PostEnrolmentRequest
+	(*PostEnrolmentResponse)(nil),   // 16: assay.v1.PostEnrolmentResponse
+	(*PostOrderRequest)(nil),        // 17: assay.v1.PostOrderRequest
+	(*PostOrderResponse)(nil),       // 18: assay.v1.PostOrderResponse
+	(*GetBriefsRequest)(nil),        // 19: assay.v1.GetBriefsRequest
+	(*GetBriefsResponse)(nil),       // 20: assay.v1.GetBriefsResponse
+	(*GetProgressRequest)(nil),      // 21: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),     // 22: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),        // 23: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 24: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),           // 25: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),            // 26: assay.v1.VouchRequest
+	(*VouchResponse)(nil),           // 27: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),         // 28: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),        // 29: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),       // 30: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 31: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 32: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 33: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),       // 34: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),      // 35: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),     // 36: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                    // 37: assay.v1.Slot
+	(*GetCommitteeResponse)(nil),    // 38: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),          // 39: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 40: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),        // 41: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 42: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),      // 43: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 44: assay.v1.ListHistoryResponse
+	(*GetModuleRequest)(nil),        // 45: assay.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),       // 46: assay.v1.GetModuleResponse
+	(*ListStatementRequest)(nil),    // 47: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil),   // 48: assay.v1.ListStatementResponse
+	(*ListFiguresRequest)(nil),      // 49: assay.v1.ListFiguresRequest
+	(*ListFiguresResponse)(nil),     // 50: assay.v1.ListFiguresResponse
+	(*ListOrdersRequest)(nil),       // 51: assay.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 52: assay.v1.ListOrdersResponse
+	(*StreamFactsRequest)(nil),      // 53: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),     // 54: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),           // 55: assay.v1.ExportRequest
+	(*ExportPiece)(nil),             // 56: assay.v1.ExportPiece
+	(*CheckpointPart)(nil),          // 57: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 58: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 59: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 60: assay.v1.Account
+	(*Seat)(nil),                    // 61: assay.v1.Seat
+	(*Epoch)(nil),                   // 62: assay.v1.Epoch
+	(*Roster)(nil),                  // 63: assay.v1.Roster
+	(*RelayList)(nil),               // 64: assay.v1.RelayList
+	(*Claim)(nil),                   // 65: assay.v1.Claim
+	(*Opening)(nil),                 // 66: assay.v1.Opening
+	(*Ballot)(nil),                  // 67: assay.v1.Ballot
+	(*Receipt)(nil),                 // 68: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 69: assay.v1.Goodbye
+	(*Instruction)(nil),             // 70: assay.v1.Instruction
+	(*Enrolment)(nil),               // 71: assay.v1.Enrolment
+	(*Order)(nil),                   // 72: assay.v1.Order
+	(*OwnerOrder)(nil),              // 73: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 74: assay.v1.Finding
+	(*Keeper)(nil),                  // 75: assay.v1.Keeper
+	(*Backup)(nil),                  // 76: assay.v1.Backup
+	(*Succession)(nil),              // 77: assay.v1.Succession
+	(*AsOf)(nil),                    // 78: assay.v1.AsOf
+	(*Fact)(nil),                    // 79: assay.v1.Fact
+	(*HostRecord)(nil),              // 80: assay.v1.HostRecord
+	(*Line)(nil),                    // 81: assay.v1.Line
+	(*Figures)(nil),                 // 82: assay.v1.Figures
+	(*OrderSummary)(nil),            // 83: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 84: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 85: assay.v1.Cutoff
+	(*Class)(nil),                   // 86: assay.v1.Class
+	(*Network)(nil),                 // 87: assay.v1.Network
+	(*Checkpoint)(nil),              // 88: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 89: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	58,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	59,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	60,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	60,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	61,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	62,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,   // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	61,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	62,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	63,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	64,  // 7: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	65,  // 8: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	66,  // 9: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	67,  // 10: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	68,  // 11: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	69,  // 12: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	70,  // 13: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	71,  // 14: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	72,  // 15: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	60,  // 16: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	61,  // 17: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	73,  // 18: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	74,  // 19: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	60,  // 20: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	57,  // 21: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	57,  // 22: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	75,  // 23: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	76,  // 24: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 25: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	76,  // 26: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 27: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	58,  // 28: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	76,  // 29: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 30: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	58,  // 31: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	76,  // 32: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 33: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	77,  // 34: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	77,  // 35: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	77,  // 36: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	76,  // 37: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 38: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	35,  // 39: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	76,  // 40: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 41: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	78,  // 42: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	76,  // 43: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 44: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	78,  // 45: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	76,  // 46: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 47: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	78,  // 48: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	76,  // 49: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 50: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	79,  // 51: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	76,  // 52: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 53: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 54: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	76,  // 55: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	76,  // 56: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 57: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	76,  // 58: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	77,  // 59: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	58,  // 60: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	82,  // 61: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	83,  // 62: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	84,  // 63: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	85,  // 64: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	86,  // 65: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	87,  // 66: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	60,  // 67: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	77,  // 68: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	78,  // 69: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	86,  // 70: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	55,  // 71: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	54,  // 72: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	22,  // 73: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 74: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 75: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 76: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	7,   // 77: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	9,   // 78: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	15,  // 79: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	11,  // 80: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	13,  // 81: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	17,  // 82: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	19,  // 83: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	21,  // 84: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	26,  // 85: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	28,  // 86: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	30,  // 87: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	32,  // 88: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	34,  // 89: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	37,  // 90: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	39,  // 91: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	41,  // 92: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	43,  // 93: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	45,  // 94: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	47,  // 95: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	49,  // 96: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	51,  // 97: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	53,  // 98: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	24,  // 99: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 100: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 101: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 102: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	8,   // 103: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	10,  // 104: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	16,  // 105: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	12,  // 106: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	14,  // 107: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	18,  // 108: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	20,  // 109: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	22,  // 110: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	27,  // 111: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	29,  // 112: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	31,  // 113: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	33,  // 114: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	36,  // 115: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	38,  // 116: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	40,  // 117: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	42,  // 118: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	44,  // 119: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	46,  // 120: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	48,  // 121: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	50,  // 122: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	52,  // 123: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	56,  // 124: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	25,  // 125: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	100, // [100:126] is the sub-list for method output_type
-	74,  // [74:100] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	63,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	64,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	65,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	65,  // 7: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	66,  // 8: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	67,  // 9: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	68,  // 10: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	69,  // 11: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	70,  // 12: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	71,  // 13: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	72,  // 14: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	73,  // 15: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	74,  // 16: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	62,  // 17: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	63,  // 18: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	75,  // 19: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	76,  // 20: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	62,  // 21: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	59,  // 22: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	59,  // 23: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	77,  // 24: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	78,  // 25: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	62,  // 26: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	78,  // 27: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 28: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 29: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	78,  // 30: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 31: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 32: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	78,  // 33: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 34: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	79,  // 35: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	79,  // 36: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	79,  // 37: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	78,  // 38: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 39: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	37,  // 40: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	78,  // 41: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 42: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 43: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	78,  // 44: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 45: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 46: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	78,  // 47: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 48: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 49: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	78,  // 50: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 51: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 52: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	78,  // 53: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 54: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 55: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	78,  // 56: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	78,  // 57: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 58: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	78,  // 59: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 60: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	60,  // 61: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	84,  // 62: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	85,  // 63: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	86,  // 64: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	87,  // 65: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	88,  // 66: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	89,  // 67: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	62,  // 68: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	79,  // 69: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	80,  // 70: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	88,  // 71: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	57,  // 72: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	56,  // 73: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	24,  // 74: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 75: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 76: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 77: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 78: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 79: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 80: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 81: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 82: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 83: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	19,  // 84: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	21,  // 85: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	23,  // 86: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	28,  // 87: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	30,  // 88: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	32,  // 89: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	34,  // 90: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	36,  // 91: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	39,  // 92: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	41,  // 93: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	43,  // 94: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	45,  // 95: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	47,  // 96: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	49,  // 97: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	51,  // 98: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	53,  // 99: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	55,  // 100: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	26,  // 101: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 102: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 103: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 104: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 105: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 106: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 107: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	18,  // 108: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 109: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 110: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	20,  // 111: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	22,  // 112: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	24,  // 113: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	29,  // 114: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	31,  // 115: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	33,  // 116: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	35,  // 117: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	38,  // 118: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	40,  // 119: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	42,  // 120: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	44,  // 121: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	46,  // 122: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	48,  // 123: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	50,  // 124: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	52,  // 125: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	54,  // 126: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	58,  // 127: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	27,  // 128: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	102, // [102:129] is the sub-list for method output_type
+	75,  // [75:102] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4441,7 +4531,7 @@ func file_assay_v1_api_proto_init() {
 	file_assay_v1_books_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[56].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[58].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -4458,7 +4548,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

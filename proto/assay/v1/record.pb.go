@@ -3463,6 +3463,85 @@ func (x *Heartbeat) GetHadChallengeAt() int64 {
 	return 0
 }
 
+// A keeper's word that it held some hosts' closing notes when the seal was due. One that two keepers have logged raises its claim.
+type Notes struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keeper    uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Challenge []byte                 `protobuf:"bytes,3,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Epoch.seal_at as it then stood.
+	SealAt int64 `protobuf:"varint,4,opt,name=seal_at,json=sealAt,proto3" json:"seal_at,omitempty"`
+	// 1 to 1,024 of them. Each is signed with the epoch and challenge above, and leaves those two out.
+	Claims        []*Claim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notes) Reset() {
+	*x = Notes{}
+	mi := &file_assay_v1_record_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notes) ProtoMessage() {}
+
+func (x *Notes) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notes.ProtoReflect.Descriptor instead.
+func (*Notes) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Notes) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Notes) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Notes) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *Notes) GetSealAt() int64 {
+	if x != nil {
+		return x.SealAt
+	}
+	return 0
+}
+
+func (x *Notes) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 // A keeper's word that it has done its part in closing out an epoch of earlier rules.
 type Closing struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3478,7 +3557,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3569,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3582,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3552,7 +3631,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3643,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3656,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3607,7 +3686,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +3698,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3711,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -3673,7 +3752,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3764,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3777,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3766,7 +3845,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3857,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3870,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3905,7 +3984,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +3996,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4009,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Order) GetId() string {
@@ -4191,7 +4270,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4282,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4295,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4246,7 +4325,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4337,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4350,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4317,7 +4396,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4408,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4421,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4408,7 +4487,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4499,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4512,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -4470,7 +4549,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4561,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4574,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -4535,7 +4614,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +4626,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +4639,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4615,7 +4694,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4706,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4719,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4696,7 +4775,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4708,7 +4787,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4721,7 +4800,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4771,7 +4850,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4862,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4796,7 +4875,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -4824,7 +4903,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4915,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4928,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -4883,7 +4962,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4974,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4908,7 +4987,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -4991,7 +5070,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5003,7 +5082,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5016,7 +5095,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5143,7 +5222,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5155,7 +5234,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5168,7 +5247,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5208,7 +5287,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5220,7 +5299,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5233,7 +5312,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5286,7 +5365,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5298,7 +5377,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5311,7 +5390,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5395,7 +5474,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5407,7 +5486,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5499,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5497,7 +5576,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5509,7 +5588,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5522,7 +5601,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5562,7 +5641,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5574,7 +5653,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5587,7 +5666,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5668,6 +5747,7 @@ type Command struct {
 	//	*Command_Instruction
 	//	*Command_Enrolment
 	//	*Command_Readiness
+	//	*Command_Notes
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5675,7 +5755,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5687,7 +5767,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5700,7 +5780,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -5863,6 +5943,15 @@ func (x *Command) GetReadiness() *Readiness {
 	return nil
 }
 
+func (x *Command) GetNotes() *Notes {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Notes); ok {
+			return x.Notes
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -5935,6 +6024,10 @@ type Command_Readiness struct {
 	Readiness *Readiness `protobuf:"bytes,200,opt,name=readiness,proto3,oneof"`
 }
 
+type Command_Notes struct {
+	Notes *Notes `protobuf:"bytes,70400,opt,name=notes,proto3,oneof"`
+}
+
 func (*Command_Claim) isCommand_Kind() {}
 
 func (*Command_Opening) isCommand_Kind() {}
@@ -5969,6 +6062,8 @@ func (*Command_Enrolment) isCommand_Kind() {}
 
 func (*Command_Readiness) isCommand_Kind() {}
 
+func (*Command_Notes) isCommand_Kind() {}
+
 // A second keeper's word that it holds the proofs of some openings, and has checked each opening whole.
 type Witness struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -5982,7 +6077,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5994,7 +6089,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6007,7 +6102,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6050,7 +6145,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6062,7 +6157,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6075,7 +6170,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6132,7 +6227,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6144,7 +6239,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6157,7 +6252,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6198,7 +6293,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6210,7 +6305,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6223,7 +6318,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6296,7 +6391,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6308,7 +6403,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6321,7 +6416,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -6454,7 +6549,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6466,7 +6561,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6479,7 +6574,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6605,7 +6700,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6617,7 +6712,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6630,7 +6725,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -6806,7 +6901,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6818,7 +6913,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6831,7 +6926,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -6979,7 +7074,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6991,7 +7086,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7004,7 +7099,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7051,7 +7146,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7063,7 +7158,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7076,7 +7171,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7175,7 +7270,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7187,7 +7282,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7200,7 +7295,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7342,7 +7437,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7354,7 +7449,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7367,7 +7462,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -7523,7 +7618,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7535,7 +7630,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7548,7 +7643,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -7857,7 +7952,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7869,7 +7964,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7882,7 +7977,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8175,7 +8270,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x12\n" +
 	"\x04told\x18\x03 \x01(\x03R\x04told\x12(\n" +
-	"\x10had_challenge_at\x18\x04 \x01(\x03R\x0ehadChallengeAt\"\x8b\x01\n" +
+	"\x10had_challenge_at\x18\x04 \x01(\x03R\x0ehadChallengeAt\"\x95\x01\n" +
+	"\x05Notes\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\tchallenge\x18\x03 \x01(\fR\tchallenge\x12\x17\n" +
+	"\aseal_at\x18\x04 \x01(\x03R\x06sealAt\x12'\n" +
+	"\x06claims\x18\x05 \x03(\v2\x0f.assay.v1.ClaimR\x06claims\"\x8b\x01\n" +
 	"\aClosing\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x12\n" +
@@ -8387,7 +8488,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tsignature\x18\xe8\a \x01(\fR\tsignatureB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
-	"\v_withdrawal\"\xae\x06\n" +
+	"\v_withdrawal\"\xd9\x06\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -8406,7 +8507,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backup\x12:\n" +
 	"\vinstruction\x18\xb4\x01 \x01(\v2\x15.assay.v1.InstructionH\x00R\vinstruction\x124\n" +
 	"\tenrolment\x18\xb5\x01 \x01(\v2\x13.assay.v1.EnrolmentH\x00R\tenrolment\x124\n" +
-	"\treadiness\x18\xc8\x01 \x01(\v2\x13.assay.v1.ReadinessH\x00R\treadinessB\x06\n" +
+	"\treadiness\x18\xc8\x01 \x01(\v2\x13.assay.v1.ReadinessH\x00R\treadiness\x12)\n" +
+	"\x05notes\x18\x80\xa6\x04 \x01(\v2\x0f.assay.v1.NotesH\x00R\x05notesB\x06\n" +
 	"\x04kind\"[\n" +
 	"\aWitness\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1a\n" +
@@ -8739,7 +8841,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -8778,45 +8880,46 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Call)(nil),             // 34: assay.v1.Call
 	(*Join)(nil),             // 35: assay.v1.Join
 	(*Heartbeat)(nil),        // 36: assay.v1.Heartbeat
-	(*Closing)(nil),          // 37: assay.v1.Closing
-	(*Backlog)(nil),          // 38: assay.v1.Backlog
-	(*Finding)(nil),          // 39: assay.v1.Finding
-	(*Share)(nil),            // 40: assay.v1.Share
-	(*Transfer)(nil),         // 41: assay.v1.Transfer
-	(*Order)(nil),            // 42: assay.v1.Order
-	(*Upgrade)(nil),          // 43: assay.v1.Upgrade
-	(*Readiness)(nil),        // 44: assay.v1.Readiness
-	(*Grant)(nil),            // 45: assay.v1.Grant
-	(*Spending)(nil),         // 46: assay.v1.Spending
-	(*Usage)(nil),            // 47: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 48: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 49: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 50: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 51: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 52: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 53: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 54: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 55: assay.v1.MachineChange
-	(*Token)(nil),            // 56: assay.v1.Token
-	(*Enrolment)(nil),        // 57: assay.v1.Enrolment
-	(*Payee)(nil),            // 58: assay.v1.Payee
-	(*Held)(nil),             // 59: assay.v1.Held
-	(*Instruction)(nil),      // 60: assay.v1.Instruction
-	(*Command)(nil),          // 61: assay.v1.Command
-	(*Witness)(nil),          // 62: assay.v1.Witness
-	(*Batch)(nil),            // 63: assay.v1.Batch
-	(*Entry)(nil),            // 64: assay.v1.Entry
-	(*SealedClass)(nil),      // 65: assay.v1.SealedClass
-	(*Seal)(nil),             // 66: assay.v1.Seal
-	(*Fact)(nil),             // 67: assay.v1.Fact
-	(*Payout)(nil),           // 68: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 69: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 70: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 71: assay.v1.HostRecord
-	(*Counts)(nil),           // 72: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 73: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 74: assay.v1.Epoch
-	(*Refusal)(nil),          // 75: assay.v1.Refusal
+	(*Notes)(nil),            // 37: assay.v1.Notes
+	(*Closing)(nil),          // 38: assay.v1.Closing
+	(*Backlog)(nil),          // 39: assay.v1.Backlog
+	(*Finding)(nil),          // 40: assay.v1.Finding
+	(*Share)(nil),            // 41: assay.v1.Share
+	(*Transfer)(nil),         // 42: assay.v1.Transfer
+	(*Order)(nil),            // 43: assay.v1.Order
+	(*Upgrade)(nil),          // 44: assay.v1.Upgrade
+	(*Readiness)(nil),        // 45: assay.v1.Readiness
+	(*Grant)(nil),            // 46: assay.v1.Grant
+	(*Spending)(nil),         // 47: assay.v1.Spending
+	(*Usage)(nil),            // 48: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 49: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 50: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 51: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 52: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 53: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 54: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 55: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 56: assay.v1.MachineChange
+	(*Token)(nil),            // 57: assay.v1.Token
+	(*Enrolment)(nil),        // 58: assay.v1.Enrolment
+	(*Payee)(nil),            // 59: assay.v1.Payee
+	(*Held)(nil),             // 60: assay.v1.Held
+	(*Instruction)(nil),      // 61: assay.v1.Instruction
+	(*Command)(nil),          // 62: assay.v1.Command
+	(*Witness)(nil),          // 63: assay.v1.Witness
+	(*Batch)(nil),            // 64: assay.v1.Batch
+	(*Entry)(nil),            // 65: assay.v1.Entry
+	(*SealedClass)(nil),      // 66: assay.v1.SealedClass
+	(*Seal)(nil),             // 67: assay.v1.Seal
+	(*Fact)(nil),             // 68: assay.v1.Fact
+	(*Payout)(nil),           // 69: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 70: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 71: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 72: assay.v1.HostRecord
+	(*Counts)(nil),           // 73: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 74: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 75: assay.v1.Epoch
+	(*Refusal)(nil),          // 76: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -8827,9 +8930,9 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	18, // 7: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	49, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	58, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	56, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	50, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	59, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	57, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	16, // 11: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
 	16, // 12: assay.v1.Class.params:type_name -> assay.v1.Params
 	23, // 13: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
@@ -8842,84 +8945,86 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	22, // 20: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
 	15, // 21: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
 	26, // 22: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	45, // 23: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	49, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	46, // 23: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	50, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
 	24, // 25: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	47, // 26: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	45, // 27: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	48, // 26: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	46, // 27: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
 	29, // 28: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
 	0,  // 29: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
 	1,  // 30: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	51, // 31: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 32: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	41, // 33: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	19, // 34: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	16, // 35: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 36: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	51, // 37: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	43, // 38: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	45, // 39: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	50, // 40: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 41: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	46, // 42: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	48, // 43: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	48, // 44: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	48, // 45: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	52, // 46: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	21, // 47: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	53, // 48: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	50, // 49: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	56, // 50: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	55, // 51: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	59, // 52: assay.v1.Payee.held:type_name -> assay.v1.Held
-	27, // 53: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	28, // 54: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	30, // 55: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	33, // 56: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	40, // 57: assay.v1.Command.share:type_name -> assay.v1.Share
-	42, // 58: assay.v1.Command.order:type_name -> assay.v1.Order
-	31, // 59: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	34, // 60: assay.v1.Command.call:type_name -> assay.v1.Call
-	36, // 61: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	54, // 62: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	35, // 63: assay.v1.Command.join:type_name -> assay.v1.Join
-	38, // 64: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	37, // 65: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	26, // 66: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	60, // 67: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	57, // 68: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	44, // 69: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	61, // 70: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	62, // 71: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	63, // 72: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	65, // 73: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,  // 74: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 75: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 76: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	33, // 77: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	67, // 78: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	67, // 79: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	67, // 80: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	39, // 81: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 82: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	29, // 83: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	69, // 84: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	68, // 85: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	70, // 86: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	16, // 87: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,  // 88: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,  // 89: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 90: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	66, // 91: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	72, // 92: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 93: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	73, // 94: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,  // 95: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	27, // 31: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	52, // 32: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,  // 33: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	42, // 34: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	19, // 35: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	16, // 36: assay.v1.Order.params:type_name -> assay.v1.Params
+	15, // 37: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	52, // 38: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	44, // 39: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	46, // 40: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	51, // 41: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,  // 42: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	47, // 43: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	49, // 44: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	49, // 45: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	49, // 46: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	53, // 47: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	21, // 48: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	54, // 49: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	51, // 50: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	57, // 51: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	56, // 52: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	60, // 53: assay.v1.Payee.held:type_name -> assay.v1.Held
+	27, // 54: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	28, // 55: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	30, // 56: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	33, // 57: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	41, // 58: assay.v1.Command.share:type_name -> assay.v1.Share
+	43, // 59: assay.v1.Command.order:type_name -> assay.v1.Order
+	31, // 60: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	34, // 61: assay.v1.Command.call:type_name -> assay.v1.Call
+	36, // 62: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	55, // 63: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	35, // 64: assay.v1.Command.join:type_name -> assay.v1.Join
+	39, // 65: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	38, // 66: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	26, // 67: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	61, // 68: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	58, // 69: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	45, // 70: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	37, // 71: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	62, // 72: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	63, // 73: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	64, // 74: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	66, // 75: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,  // 76: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,  // 77: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,  // 78: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	33, // 79: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	68, // 80: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	68, // 81: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	68, // 82: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	40, // 83: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,  // 84: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	29, // 85: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	70, // 86: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	69, // 87: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	71, // 88: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	16, // 89: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,  // 90: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,  // 91: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	16, // 92: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	67, // 93: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	73, // 94: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,  // 95: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	74, // 96: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,  // 97: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	98, // [98:98] is the sub-list for method output_type
+	98, // [98:98] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -8927,11 +9032,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[32].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[44].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[45].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[50].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[46].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[52].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -8949,6 +9054,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Instruction)(nil),
 		(*Command_Enrolment)(nil),
 		(*Command_Readiness)(nil),
+		(*Command_Notes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -8956,7 +9062,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -383,11 +383,8 @@ type ForwardRequest struct {
 	// The secret behind the relay's token_hash.
 	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// The Epoch.revision that the relay has seen. The keeper waits briefly to reach it.
-	Revision  uint64      `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Questions []*Question `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
-	// Set if the questions are claims that another keeper was asked to log. They get no answer.
-	// If the seal is near, this keeper holds them until it is due, and logs those that the record then lacks.
-	Spare         bool `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
+	Revision      uint64      `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Questions     []*Question `protobuf:"bytes,3,rep,name=questions,proto3" json:"questions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,13 +440,6 @@ func (x *ForwardRequest) GetQuestions() []*Question {
 	return nil
 }
 
-func (x *ForwardRequest) GetSpare() bool {
-	if x != nil {
-		return x.Spare
-	}
-	return false
-}
-
 // The leaves of one tree, in order.
 type ForwardResponse struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
@@ -503,6 +493,96 @@ func (x *ForwardResponse) GetAttestation() *Attestation {
 	return nil
 }
 
+type PassNotesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ForwardRequest. It is absent between keepers.
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// At most 1,024.
+	Claims        []*Claim `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassNotesRequest) Reset() {
+	*x = PassNotesRequest{}
+	mi := &file_assay_v1_relay_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassNotesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassNotesRequest) ProtoMessage() {}
+
+func (x *PassNotesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_relay_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassNotesRequest.ProtoReflect.Descriptor instead.
+func (*PassNotesRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PassNotesRequest) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *PassNotesRequest) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+type PassNotesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PassNotesResponse) Reset() {
+	*x = PassNotesResponse{}
+	mi := &file_assay_v1_relay_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PassNotesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PassNotesResponse) ProtoMessage() {}
+
+func (x *PassNotesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_relay_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PassNotesResponse.ProtoReflect.Descriptor instead.
+func (*PassNotesResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{8}
+}
+
 type FollowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Token []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -520,7 +600,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_assay_v1_relay_proto_msgTypes[7]
+	mi := &file_assay_v1_relay_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +612,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[7]
+	mi := &file_assay_v1_relay_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +625,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FollowRequest) GetToken() []byte {
@@ -615,7 +695,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_assay_v1_relay_proto_msgTypes[8]
+	mi := &file_assay_v1_relay_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +707,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[8]
+	mi := &file_assay_v1_relay_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +720,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowResponse) GetEpoch() *Epoch {
@@ -725,7 +805,7 @@ type MarkChanges struct {
 
 func (x *MarkChanges) Reset() {
 	*x = MarkChanges{}
-	mi := &file_assay_v1_relay_proto_msgTypes[9]
+	mi := &file_assay_v1_relay_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +817,7 @@ func (x *MarkChanges) String() string {
 func (*MarkChanges) ProtoMessage() {}
 
 func (x *MarkChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[9]
+	mi := &file_assay_v1_relay_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +830,7 @@ func (x *MarkChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkChanges.ProtoReflect.Descriptor instead.
 func (*MarkChanges) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkChanges) GetGaps() []uint32 {
@@ -781,7 +861,7 @@ type OfferRelaysRequest struct {
 
 func (x *OfferRelaysRequest) Reset() {
 	*x = OfferRelaysRequest{}
-	mi := &file_assay_v1_relay_proto_msgTypes[10]
+	mi := &file_assay_v1_relay_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +873,7 @@ func (x *OfferRelaysRequest) String() string {
 func (*OfferRelaysRequest) ProtoMessage() {}
 
 func (x *OfferRelaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[10]
+	mi := &file_assay_v1_relay_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +886,7 @@ func (x *OfferRelaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelaysRequest.ProtoReflect.Descriptor instead.
 func (*OfferRelaysRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OfferRelaysRequest) GetRelays() *RelayList {
@@ -843,7 +923,7 @@ type OfferRelaysResponse struct {
 
 func (x *OfferRelaysResponse) Reset() {
 	*x = OfferRelaysResponse{}
-	mi := &file_assay_v1_relay_proto_msgTypes[11]
+	mi := &file_assay_v1_relay_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +935,7 @@ func (x *OfferRelaysResponse) String() string {
 func (*OfferRelaysResponse) ProtoMessage() {}
 
 func (x *OfferRelaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[11]
+	mi := &file_assay_v1_relay_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +948,7 @@ func (x *OfferRelaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRelaysResponse.ProtoReflect.Descriptor instead.
 func (*OfferRelaysResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OfferRelaysResponse) GetRelays() *RelayList {
@@ -905,7 +985,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	mi := &file_assay_v1_relay_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +997,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[12]
+	mi := &file_assay_v1_relay_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1010,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_assay_v1_relay_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_relay_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Followed) GetRoster() *Roster {
@@ -967,7 +1047,7 @@ type ForwardResponse_Item struct {
 
 func (x *ForwardResponse_Item) Reset() {
 	*x = ForwardResponse_Item{}
-	mi := &file_assay_v1_relay_proto_msgTypes[13]
+	mi := &file_assay_v1_relay_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1059,7 @@ func (x *ForwardResponse_Item) String() string {
 func (*ForwardResponse_Item) ProtoMessage() {}
 
 func (x *ForwardResponse_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_relay_proto_msgTypes[13]
+	mi := &file_assay_v1_relay_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,19 +1127,22 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\vkeeper_gone\x18\x05 \x01(\bR\n" +
 	"keeperGone\x12(\n" +
 	"\x06roster\x18\x06 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\a \x01(\v2\x13.assay.v1.RelayListR\x06relays\"\x8a\x01\n" +
+	"\x06relays\x18\a \x01(\v2\x13.assay.v1.RelayListR\x06relays\"\x81\x01\n" +
 	"\x0eForwardRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x120\n" +
-	"\tquestions\x18\x03 \x03(\v2\x12.assay.v1.QuestionR\tquestions\x12\x14\n" +
-	"\x05spare\x18\x04 \x01(\bR\x05spare\"\xeb\x01\n" +
+	"\tquestions\x18\x03 \x03(\v2\x12.assay.v1.QuestionR\tquestionsJ\x04\b\x04\x10\x05R\x05spare\"\xeb\x01\n" +
 	"\x0fForwardResponse\x124\n" +
 	"\x05items\x18\x01 \x03(\v2\x1e.assay.v1.ForwardResponse.ItemR\x05items\x127\n" +
 	"\vattestation\x18\x02 \x01(\v2\x15.assay.v1.AttestationR\vattestation\x1ai\n" +
 	"\x04Item\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\rR\bquestion\x12(\n" +
 	"\x06answer\x18\x02 \x01(\v2\x10.assay.v1.AnswerR\x06answer\x12\x1b\n" +
-	"\tknown_key\x18\x03 \x01(\fR\bknownKey\"\xb2\x01\n" +
+	"\tknown_key\x18\x03 \x01(\fR\bknownKey\"Q\n" +
+	"\x10PassNotesRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12'\n" +
+	"\x06claims\x18\x02 \x03(\v2\x0f.assay.v1.ClaimR\x06claims\"\x13\n" +
+	"\x11PassNotesResponse\"\xb2\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x17\n" +
@@ -1097,9 +1180,10 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\x06relays\x18\x02 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12#\n" +
 	"\rformer_relays\x18\x03 \x03(\tR\fformerRelays2B\n" +
 	"\fRelayService\x122\n" +
-	"\x03Ask\x12\x14.assay.v1.AskRequest\x1a\x15.assay.v1.AskResponse2\xdc\x01\n" +
+	"\x03Ask\x12\x14.assay.v1.AskRequest\x1a\x15.assay.v1.AskResponse2\xa2\x02\n" +
 	"\rUplinkService\x12@\n" +
-	"\aForward\x12\x18.assay.v1.ForwardRequest\x1a\x19.assay.v1.ForwardResponse0\x01\x12=\n" +
+	"\aForward\x12\x18.assay.v1.ForwardRequest\x1a\x19.assay.v1.ForwardResponse0\x01\x12D\n" +
+	"\tPassNotes\x12\x1a.assay.v1.PassNotesRequest\x1a\x1b.assay.v1.PassNotesResponse\x12=\n" +
 	"\x06Follow\x12\x17.assay.v1.FollowRequest\x1a\x18.assay.v1.FollowResponse0\x01\x12J\n" +
 	"\vOfferRelays\x12\x1c.assay.v1.OfferRelaysRequest\x1a\x1d.assay.v1.OfferRelaysResponseB2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
@@ -1115,7 +1199,7 @@ func file_assay_v1_relay_proto_rawDescGZIP() []byte {
 	return file_assay_v1_relay_proto_rawDescData
 }
 
-var file_assay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_assay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_assay_v1_relay_proto_goTypes = []any{
 	(*Question)(nil),             // 0: assay.v1.Question
 	(*Answer)(nil),               // 1: assay.v1.Answer
@@ -1124,49 +1208,55 @@ var file_assay_v1_relay_proto_goTypes = []any{
 	(*AskResponse)(nil),          // 4: assay.v1.AskResponse
 	(*ForwardRequest)(nil),       // 5: assay.v1.ForwardRequest
 	(*ForwardResponse)(nil),      // 6: assay.v1.ForwardResponse
-	(*FollowRequest)(nil),        // 7: assay.v1.FollowRequest
-	(*FollowResponse)(nil),       // 8: assay.v1.FollowResponse
-	(*MarkChanges)(nil),          // 9: assay.v1.MarkChanges
-	(*OfferRelaysRequest)(nil),   // 10: assay.v1.OfferRelaysRequest
-	(*OfferRelaysResponse)(nil),  // 11: assay.v1.OfferRelaysResponse
-	(*Followed)(nil),             // 12: assay.v1.Followed
-	(*ForwardResponse_Item)(nil), // 13: assay.v1.ForwardResponse.Item
-	(*Roster)(nil),               // 14: assay.v1.Roster
-	(*RelayList)(nil),            // 15: assay.v1.RelayList
-	(*Epoch)(nil),                // 16: assay.v1.Epoch
+	(*PassNotesRequest)(nil),     // 7: assay.v1.PassNotesRequest
+	(*PassNotesResponse)(nil),    // 8: assay.v1.PassNotesResponse
+	(*FollowRequest)(nil),        // 9: assay.v1.FollowRequest
+	(*FollowResponse)(nil),       // 10: assay.v1.FollowResponse
+	(*MarkChanges)(nil),          // 11: assay.v1.MarkChanges
+	(*OfferRelaysRequest)(nil),   // 12: assay.v1.OfferRelaysRequest
+	(*OfferRelaysResponse)(nil),  // 13: assay.v1.OfferRelaysResponse
+	(*Followed)(nil),             // 14: assay.v1.Followed
+	(*ForwardResponse_Item)(nil), // 15: assay.v1.ForwardResponse.Item
+	(*Roster)(nil),               // 16: assay.v1.Roster
+	(*RelayList)(nil),            // 17: assay.v1.RelayList
+	(*Claim)(nil),                // 18: assay.v1.Claim
+	(*Epoch)(nil),                // 19: assay.v1.Epoch
 }
 var file_assay_v1_relay_proto_depIdxs = []int32{
 	0,  // 0: assay.v1.AskRequest.question:type_name -> assay.v1.Question
 	1,  // 1: assay.v1.AskResponse.answer:type_name -> assay.v1.Answer
 	2,  // 2: assay.v1.AskResponse.attestation:type_name -> assay.v1.Attestation
-	14, // 3: assay.v1.AskResponse.roster:type_name -> assay.v1.Roster
-	15, // 4: assay.v1.AskResponse.relays:type_name -> assay.v1.RelayList
+	16, // 3: assay.v1.AskResponse.roster:type_name -> assay.v1.Roster
+	17, // 4: assay.v1.AskResponse.relays:type_name -> assay.v1.RelayList
 	0,  // 5: assay.v1.ForwardRequest.questions:type_name -> assay.v1.Question
-	13, // 6: assay.v1.ForwardResponse.items:type_name -> assay.v1.ForwardResponse.Item
+	15, // 6: assay.v1.ForwardResponse.items:type_name -> assay.v1.ForwardResponse.Item
 	2,  // 7: assay.v1.ForwardResponse.attestation:type_name -> assay.v1.Attestation
-	15, // 8: assay.v1.FollowRequest.relays:type_name -> assay.v1.RelayList
-	16, // 9: assay.v1.FollowResponse.epoch:type_name -> assay.v1.Epoch
-	14, // 10: assay.v1.FollowResponse.roster:type_name -> assay.v1.Roster
-	15, // 11: assay.v1.FollowResponse.relays:type_name -> assay.v1.RelayList
-	9,  // 12: assay.v1.FollowResponse.marks:type_name -> assay.v1.MarkChanges
-	15, // 13: assay.v1.OfferRelaysRequest.relays:type_name -> assay.v1.RelayList
-	15, // 14: assay.v1.OfferRelaysResponse.relays:type_name -> assay.v1.RelayList
-	14, // 15: assay.v1.Followed.roster:type_name -> assay.v1.Roster
-	15, // 16: assay.v1.Followed.relays:type_name -> assay.v1.RelayList
-	1,  // 17: assay.v1.ForwardResponse.Item.answer:type_name -> assay.v1.Answer
-	3,  // 18: assay.v1.RelayService.Ask:input_type -> assay.v1.AskRequest
-	5,  // 19: assay.v1.UplinkService.Forward:input_type -> assay.v1.ForwardRequest
-	7,  // 20: assay.v1.UplinkService.Follow:input_type -> assay.v1.FollowRequest
-	10, // 21: assay.v1.UplinkService.OfferRelays:input_type -> assay.v1.OfferRelaysRequest
-	4,  // 22: assay.v1.RelayService.Ask:output_type -> assay.v1.AskResponse
-	6,  // 23: assay.v1.UplinkService.Forward:output_type -> assay.v1.ForwardResponse
-	8,  // 24: assay.v1.UplinkService.Follow:output_type -> assay.v1.FollowResponse
-	11, // 25: assay.v1.UplinkService.OfferRelays:output_type -> assay.v1.OfferRelaysResponse
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 8: assay.v1.PassNotesRequest.claims:type_name -> assay.v1.Claim
+	17, // 9: assay.v1.FollowRequest.relays:type_name -> assay.v1.RelayList
+	19, // 10: assay.v1.FollowResponse.epoch:type_name -> assay.v1.Epoch
+	16, // 11: assay.v1.FollowResponse.roster:type_name -> assay.v1.Roster
+	17, // 12: assay.v1.FollowResponse.relays:type_name -> assay.v1.RelayList
+	11, // 13: assay.v1.FollowResponse.marks:type_name -> assay.v1.MarkChanges
+	17, // 14: assay.v1.OfferRelaysRequest.relays:type_name -> assay.v1.RelayList
+	17, // 15: assay.v1.OfferRelaysResponse.relays:type_name -> assay.v1.RelayList
+	16, // 16: assay.v1.Followed.roster:type_name -> assay.v1.Roster
+	17, // 17: assay.v1.Followed.relays:type_name -> assay.v1.RelayList
+	1,  // 18: assay.v1.ForwardResponse.Item.answer:type_name -> assay.v1.Answer
+	3,  // 19: assay.v1.RelayService.Ask:input_type -> assay.v1.AskRequest
+	5,  // 20: assay.v1.UplinkService.Forward:input_type -> assay.v1.ForwardRequest
+	7,  // 21: assay.v1.UplinkService.PassNotes:input_type -> assay.v1.PassNotesRequest
+	9,  // 22: assay.v1.UplinkService.Follow:input_type -> assay.v1.FollowRequest
+	12, // 23: assay.v1.UplinkService.OfferRelays:input_type -> assay.v1.OfferRelaysRequest
+	4,  // 24: assay.v1.RelayService.Ask:output_type -> assay.v1.AskResponse
+	6,  // 25: assay.v1.UplinkService.Forward:output_type -> assay.v1.ForwardResponse
+	8,  // 26: assay.v1.UplinkService.PassNotes:output_type -> assay.v1.PassNotesResponse
+	10, // 27: assay.v1.UplinkService.Follow:output_type -> assay.v1.FollowResponse
+	13, // 28: assay.v1.UplinkService.OfferRelays:output_type -> assay.v1.OfferRelaysResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_relay_proto_init() }
@@ -1181,7 +1271,7 @@ func file_assay_v1_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_relay_proto_rawDesc), len(file_assay_v1_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

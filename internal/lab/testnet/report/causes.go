@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -51,7 +52,7 @@ func (s settled) causes(role *history.Role, record *pb.HostRecord, posts []*hist
 	afterChallenge := uint64(max(int64(calmPace)-s.unitsBeforeHearing(role, sealed, posts), 0))
 	c.Challenge = reward(calmPace) - reward(afterChallenge)
 	atTheEnd := reward(afterChallenge) - reward(payout.GetPace())
-	if slices.ContainsFunc(posts, func(e *history.Event) bool { return e.GetClaimed().GetScore() > sealed }) {
+	if slices.ContainsFunc(posts, func(e *history.Event) bool { return scoreOf(e) > sealed }) {
 		c.LostRaise = atTheEnd
 	} else {
 		c.Margin = atTheEnd
@@ -66,7 +67,7 @@ func (s settled) causes(role *history.Role, record *pb.HostRecord, posts []*hist
 
 // unitsBeforeHearing returns how many more units a steady host would have done, had it heard the challenge as on a calm day.
 func (s settled) unitsBeforeHearing(role *history.Role, sealed uint64, posts []*history.Event) int64 {
-	first := slices.IndexFunc(posts, func(e *history.Event) bool { return e.GetClaimed().GetScore() == sealed })
+	first := slices.IndexFunc(posts, func(e *history.Event) bool { return scoreOf(e) == sealed })
 	if role.GetSteady() == nil || first < 0 {
 		return 0
 	}
@@ -75,3 +76,6 @@ func (s settled) unitsBeforeHearing(role *history.Role, sealed uint64, posts []*
 	perMs := float64(role.ScoreIn(s.events.Number)) / float64(s.summary.GetParams().GetWorkMs())
 	return int64(math.Floor(perMs*float64(calmWork.Milliseconds()))) - int64(sealed)
 }
+
+// scoreOf returns the score of a claim's post or note.
+func scoreOf(e *history.Event) uint64 { return cmp.Or(e.GetClaimed(), e.GetNoted()).GetScore() }

@@ -60,7 +60,7 @@ func (s settled) pay() Pay {
 		records[string(h.GetKey())] = h
 	}
 	posts := map[uint32][]*history.Event{}
-	for _, e := range s.events.Claims {
+	for _, e := range slices.Concat(s.events.Claims, s.events.Notes) {
 		posts[e.GetHost()] = append(posts[e.GetHost()], e)
 	}
 	var total Pay
@@ -160,7 +160,7 @@ const calmHandling = 50 * time.Millisecond
 func quickestOf(posts []*history.Event) (quickest time.Duration) {
 	for _, e := range posts {
 		took := time.Duration(e.GetTookUs()) * time.Microsecond
-		if e.OK() && (quickest == 0 || took < quickest) {
+		if e.OK() && e.GetNoted() == nil && (quickest == 0 || took < quickest) {
 			quickest = took
 		}
 	}

@@ -92,6 +92,12 @@ func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) 
 	return recordPost(ctx, c, e, c.API.PostClaim, r)
 }
 
+func (c *recordedClient) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	e := c.event(r.GetClaim().GetEpoch())
+	e.Kind = &history.Event_Noted{Noted: history.NewClaimed(r.GetClaim())}
+	return recordPost(ctx, c, e, c.API.PostNote, r)
+}
+
 func (c *recordedClient) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	opening := r.GetOpening()
 	if c.opened.Load() != opening.GetEpoch() {

@@ -44,6 +44,8 @@ const (
 	NodeServiceWatchProcedure = "/assay.v1.NodeService/Watch"
 	// NodeServicePostClaimProcedure is the fully-qualified name of the NodeService's PostClaim RPC.
 	NodeServicePostClaimProcedure = "/assay.v1.NodeService/PostClaim"
+	// NodeServicePostNoteProcedure is the fully-qualified name of the NodeService's PostNote RPC.
+	NodeServicePostNoteProcedure = "/assay.v1.NodeService/PostNote"
 	// NodeServicePostOpeningProcedure is the fully-qualified name of the NodeService's PostOpening RPC.
 	NodeServicePostOpeningProcedure = "/assay.v1.NodeService/PostOpening"
 	// NodeServicePostBallotProcedure is the fully-qualified name of the NodeService's PostBallot RPC.
@@ -110,6 +112,9 @@ type NodeServiceClient interface {
 	// Waits for the open epoch to change.
 	Watch(context.Context, *v1.WatchRequest) (*v1.WatchResponse, error)
 	PostClaim(context.Context, *v1.PostClaimRequest) (*v1.PostClaimResponse, error)
+	// Raises a claim at the last moment. Unlike a post it returns at once, and promises nothing: the server passes
+	// the note to every keeper, and it counts if two of them hold it at seal_at. Send it to two servers.
+	PostNote(context.Context, *v1.PostNoteRequest) (*v1.PostNoteResponse, error)
 	PostOpening(context.Context, *v1.PostOpeningRequest) (*v1.PostOpeningResponse, error)
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
 	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
@@ -147,6 +152,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServicePostClaimProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("PostClaim")),
+			connect.WithClientOptions(opts...),
+		),
+		postNote: connect.NewClient[v1.PostNoteRequest, v1.PostNoteResponse](
+			httpClient,
+			baseURL+NodeServicePostNoteProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PostNote")),
 			connect.WithClientOptions(opts...),
 		),
 		postOpening: connect.NewClient[v1.PostOpeningRequest, v1.PostOpeningResponse](
@@ -204,6 +215,7 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type nodeServiceClient struct {
 	watch           *connect.Client[v1.WatchRequest, v1.WatchResponse]
 	postClaim       *connect.Client[v1.PostClaimRequest, v1.PostClaimResponse]
+	postNote        *connect.Client[v1.PostNoteRequest, v1.PostNoteResponse]
 	postOpening     *connect.Client[v1.PostOpeningRequest, v1.PostOpeningResponse]
 	postBallot      *connect.Client[v1.PostBallotRequest, v1.PostBallotResponse]
 	postGoodbye     *connect.Client[v1.PostGoodbyeRequest, v1.PostGoodbyeResponse]
@@ -226,6 +238,15 @@ func (c *nodeServiceClient) Watch(ctx context.Context, req *v1.WatchRequest) (*v
 // PostClaim calls assay.v1.NodeService.PostClaim.
 func (c *nodeServiceClient) PostClaim(ctx context.Context, req *v1.PostClaimRequest) (*v1.PostClaimResponse, error) {
 	response, err := c.postClaim.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostNote calls assay.v1.NodeService.PostNote.
+func (c *nodeServiceClient) PostNote(ctx context.Context, req *v1.PostNoteRequest) (*v1.PostNoteResponse, error) {
+	response, err := c.postNote.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -309,6 +330,9 @@ type NodeServiceHandler interface {
 	// Waits for the open epoch to change.
 	Watch(context.Context, *v1.WatchRequest) (*v1.WatchResponse, error)
 	PostClaim(context.Context, *v1.PostClaimRequest) (*v1.PostClaimResponse, error)
+	// Raises a claim at the last moment. Unlike a post it returns at once, and promises nothing: the server passes
+	// the note to every keeper, and it counts if two of them hold it at seal_at. Send it to two servers.
+	PostNote(context.Context, *v1.PostNoteRequest) (*v1.PostNoteResponse, error)
 	PostOpening(context.Context, *v1.PostOpeningRequest) (*v1.PostOpeningResponse, error)
 	PostBallot(context.Context, *v1.PostBallotRequest) (*v1.PostBallotResponse, error)
 	// Takes a key out of the weight table, and frees its bonds, when the open epoch settles.
@@ -342,6 +366,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServicePostClaimProcedure,
 		svc.PostClaim,
 		connect.WithSchema(nodeServiceMethods.ByName("PostClaim")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePostNoteHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePostNoteProcedure,
+		svc.PostNote,
+		connect.WithSchema(nodeServiceMethods.ByName("PostNote")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServicePostOpeningHandler := connect.NewUnaryHandlerSimple(
@@ -398,6 +428,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceWatchHandler.ServeHTTP(w, r)
 		case NodeServicePostClaimProcedure:
 			nodeServicePostClaimHandler.ServeHTTP(w, r)
+		case NodeServicePostNoteProcedure:
+			nodeServicePostNoteHandler.ServeHTTP(w, r)
 		case NodeServicePostOpeningProcedure:
 			nodeServicePostOpeningHandler.ServeHTTP(w, r)
 		case NodeServicePostBallotProcedure:
@@ -429,6 +461,10 @@ func (UnimplementedNodeServiceHandler) Watch(context.Context, *v1.WatchRequest) 
 
 func (UnimplementedNodeServiceHandler) PostClaim(context.Context, *v1.PostClaimRequest) (*v1.PostClaimResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostClaim is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PostNote(context.Context, *v1.PostNoteRequest) (*v1.PostNoteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.NodeService.PostNote is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) PostOpening(context.Context, *v1.PostOpeningRequest) (*v1.PostOpeningResponse, error) {

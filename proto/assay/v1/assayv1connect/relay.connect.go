@@ -41,6 +41,8 @@ const (
 	RelayServiceAskProcedure = "/assay.v1.RelayService/Ask"
 	// UplinkServiceForwardProcedure is the fully-qualified name of the UplinkService's Forward RPC.
 	UplinkServiceForwardProcedure = "/assay.v1.UplinkService/Forward"
+	// UplinkServicePassNotesProcedure is the fully-qualified name of the UplinkService's PassNotes RPC.
+	UplinkServicePassNotesProcedure = "/assay.v1.UplinkService/PassNotes"
 	// UplinkServiceFollowProcedure is the fully-qualified name of the UplinkService's Follow RPC.
 	UplinkServiceFollowProcedure = "/assay.v1.UplinkService/Follow"
 	// UplinkServiceOfferRelaysProcedure is the fully-qualified name of the UplinkService's OfferRelays
@@ -128,6 +130,8 @@ func (UnimplementedRelayServiceHandler) Ask(context.Context, *v1.AskRequest) (*v
 type UplinkServiceClient interface {
 	// Answers a batch of questions, in parts as they are ready. If it fails, those that are left may be asked again.
 	Forward(context.Context, *v1.ForwardRequest) (*connect.ServerStreamForClient[v1.ForwardResponse], error)
+	// Takes closing notes, which a relay passes to every keeper.
+	PassNotes(context.Context, *v1.PassNotesRequest) (*v1.PassNotesResponse, error)
 	// Keeps a relay's copy of the open epoch fresh. It is never silent for long.
 	Follow(context.Context, *v1.FollowRequest) (*connect.ServerStreamForClient[v1.FollowResponse], error)
 	// Reserves generations, stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
@@ -151,6 +155,12 @@ func NewUplinkServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(uplinkServiceMethods.ByName("Forward")),
 			connect.WithClientOptions(opts...),
 		),
+		passNotes: connect.NewClient[v1.PassNotesRequest, v1.PassNotesResponse](
+			httpClient,
+			baseURL+UplinkServicePassNotesProcedure,
+			connect.WithSchema(uplinkServiceMethods.ByName("PassNotes")),
+			connect.WithClientOptions(opts...),
+		),
 		follow: connect.NewClient[v1.FollowRequest, v1.FollowResponse](
 			httpClient,
 			baseURL+UplinkServiceFollowProcedure,
@@ -169,6 +179,7 @@ func NewUplinkServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // uplinkServiceClient implements UplinkServiceClient.
 type uplinkServiceClient struct {
 	forward     *connect.Client[v1.ForwardRequest, v1.ForwardResponse]
+	passNotes   *connect.Client[v1.PassNotesRequest, v1.PassNotesResponse]
 	follow      *connect.Client[v1.FollowRequest, v1.FollowResponse]
 	offerRelays *connect.Client[v1.OfferRelaysRequest, v1.OfferRelaysResponse]
 }
@@ -176,6 +187,15 @@ type uplinkServiceClient struct {
 // Forward calls assay.v1.UplinkService.Forward.
 func (c *uplinkServiceClient) Forward(ctx context.Context, req *v1.ForwardRequest) (*connect.ServerStreamForClient[v1.ForwardResponse], error) {
 	return c.forward.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// PassNotes calls assay.v1.UplinkService.PassNotes.
+func (c *uplinkServiceClient) PassNotes(ctx context.Context, req *v1.PassNotesRequest) (*v1.PassNotesResponse, error) {
+	response, err := c.passNotes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Follow calls assay.v1.UplinkService.Follow.
@@ -196,6 +216,8 @@ func (c *uplinkServiceClient) OfferRelays(ctx context.Context, req *v1.OfferRela
 type UplinkServiceHandler interface {
 	// Answers a batch of questions, in parts as they are ready. If it fails, those that are left may be asked again.
 	Forward(context.Context, *v1.ForwardRequest, *connect.ServerStream[v1.ForwardResponse]) error
+	// Takes closing notes, which a relay passes to every keeper.
+	PassNotes(context.Context, *v1.PassNotesRequest) (*v1.PassNotesResponse, error)
 	// Keeps a relay's copy of the open epoch fresh. It is never silent for long.
 	Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error
 	// Reserves generations, stores a list of relays if it is later than the keeper's, and returns the one that the keeper now has.
@@ -215,6 +237,12 @@ func NewUplinkServiceHandler(svc UplinkServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(uplinkServiceMethods.ByName("Forward")),
 		connect.WithHandlerOptions(opts...),
 	)
+	uplinkServicePassNotesHandler := connect.NewUnaryHandlerSimple(
+		UplinkServicePassNotesProcedure,
+		svc.PassNotes,
+		connect.WithSchema(uplinkServiceMethods.ByName("PassNotes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	uplinkServiceFollowHandler := connect.NewServerStreamHandlerSimple(
 		UplinkServiceFollowProcedure,
 		svc.Follow,
@@ -231,6 +259,8 @@ func NewUplinkServiceHandler(svc UplinkServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case UplinkServiceForwardProcedure:
 			uplinkServiceForwardHandler.ServeHTTP(w, r)
+		case UplinkServicePassNotesProcedure:
+			uplinkServicePassNotesHandler.ServeHTTP(w, r)
 		case UplinkServiceFollowProcedure:
 			uplinkServiceFollowHandler.ServeHTTP(w, r)
 		case UplinkServiceOfferRelaysProcedure:
@@ -246,6 +276,10 @@ type UnimplementedUplinkServiceHandler struct{}
 
 func (UnimplementedUplinkServiceHandler) Forward(context.Context, *v1.ForwardRequest, *connect.ServerStream[v1.ForwardResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.UplinkService.Forward is not implemented"))
+}
+
+func (UnimplementedUplinkServiceHandler) PassNotes(context.Context, *v1.PassNotesRequest) (*v1.PassNotesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.UplinkService.PassNotes is not implemented"))
 }
 
 func (UnimplementedUplinkServiceHandler) Follow(context.Context, *v1.FollowRequest, *connect.ServerStream[v1.FollowResponse]) error {

@@ -1,0 +1,185 @@
+// Package notes holds hosts' closing notes from their arrival until a keeper logs them. Nearly all come in the last
+// second of a work phase, so they are held unchecked. Only when a host's places are full are signatures checked at once:
+// a forgery then costs a check, and never pushes a real note out. journal/closing-notes.md has the reasons.
+package notes
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// mostValid is how many of one host's valid notes are taken for one seal_at. That is room for several machines with one key.
+const mostValid = 16
+
+// Holder has one keeper's notes for the newest challenge. It is safe for concurrent use.
+type Holder struct {
+	// Keeper is the ID of that keeper.
+	Keeper uint64
+
+	mu        sync.Mutex
+	challenge []byte
+	// revision is that of the first View with the challenge.
+	revision uint64
+	hosts    map[protocol.Key]*held
+	// arriving counts the calls of Add that are checking signatures.
+	arriving int
+}
+
+// held is one host's notes. Each list has at most protocol.NotesAKeeper.
+type held struct {
+	unchecked []*pb.Claim
+	// valid has the highest first.
+	valid []*pb.Claim
+	// validCount is how many have proved valid since seal_at became countedFor.
+	validCount int
+	countedFor int64
+}
+
+// Add takes notes that arrived at a record time, and returns how many signatures it has checked. It drops
+// those that are late, or raise no claim. The messages must not be changed afterwards.
+func (h *Holder) Add(view *ledger.View, now int64, claims []*pb.Claim) (checked int) {
+	if view.Phase() != pb.Phase_PHASE_WORK || now > view.Summary().GetSealAt() { // guard: note-in-time
+		return 0
+	}
+	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, c) })
+	contested := h.place(view.Summary(), wanted)
+	if len(contested) == 0 {
+		return 0
+	}
+	h.check(view, contested)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.arriving--
+	return len(contested)
+}
+
+// place holds the notes that find room. It returns the rest, with the unchecked ones that were in their way.
+func (h *Holder) place(e *pb.Epoch, claims []*pb.Claim) (contested []*pb.Claim) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.isFor(e) && e.GetRevision() > h.revision {
+		h.challenge, h.revision, h.hosts = e.GetChallenge(), e.GetRevision(), map[protocol.Key]*held{}
+	}
+	if !h.isFor(e) {
+		return nil
+	}
+	for _, claim := range claims {
+		key := protocol.Key(claim.GetHost())
+		if h.hosts[key] == nil {
+			h.hosts[key] = new(held)
+		}
+		contested = append(contested, h.hosts[key].place(claim, e.GetSealAt())...)
+	}
+	if len(contested) > 0 {
+		h.arriving++
+	}
+	return contested
+}
+
+func (h *Holder) isFor(e *pb.Epoch) bool {
+	return h.hosts != nil && bytes.Equal(h.challenge, e.GetChallenge())
+}
+
+func (own *held) place(claim *pb.Claim, sealAt int64) (contested []*pb.Claim) {
+	if sealAt > own.countedFor {
+		own.validCount, own.countedFor = 0, sealAt
+	}
+	isCopy := func(other *pb.Claim) bool { return proto.Equal(claim, other) }
+	switch {
+	case own.validCount >= mostValid, slices.ContainsFunc(own.unchecked, isCopy), slices.ContainsFunc(own.valid, isCopy):
+	case len(own.unchecked) < protocol.NotesAKeeper:
+		own.unchecked = append(own.unchecked, claim)
+	default:
+		contested, own.unchecked = append(own.unchecked, claim), nil
+	}
+	return contested
+}
+
+// check verifies notes that have been taken from their places, and keeps each host's highest.
+func (h *Holder) check(view *ledger.View, claims []*pb.Claim) {
+	errs := view.Verifier().VerifyNotes(claims)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for i, claim := range claims {
+		if errs[i] == nil && h.isFor(view.Summary()) {
+			h.hosts[protocol.Key(claim.GetHost())].keep(claim)
+		}
+	}
+}
+
+// keep takes a valid note. Ties go to the lowest root, so that all keepers keep the same ones.
+func (own *held) keep(claim *pb.Claim) {
+	at, found := slices.BinarySearchFunc(own.valid, claim, func(a, b *pb.Claim) int {
+		return cmp.Or(cmp.Compare(b.GetScore(), a.GetScore()), bytes.Compare(a.GetRoot(), b.GetRoot()))
+	})
+	// Anyone can replay a note, so only one that is new among the highest counts against its host.
+	if found || at == protocol.NotesAKeeper {
+		return
+	}
+	own.validCount++
+	own.valid = slices.Insert(own.valid, at, claim)
+	own.valid = own.valid[:min(len(own.valid), protocol.NotesAKeeper)]
+}
+
+// Count returns how many hosts have notes here for an epoch's challenge, and whether that is all that has arrived so far.
+func (h *Holder) Count(e *pb.Epoch) (hosts int, complete bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.isFor(e) {
+		return 0, true
+	}
+	return len(h.hosts), h.arriving == 0
+}
+
+// Hosts returns the hosts that have notes here, in order of key.
+func (h *Holder) Hosts() []protocol.Key {
+	h.mu.Lock()
+	keys := slices.Collect(maps.Keys(h.hosts))
+	h.mu.Unlock()
+	slices.SortFunc(keys, func(a, b protocol.Key) int { return bytes.Compare(a[:], b[:]) })
+	return keys
+}
+
+// Best returns, for each of some hosts that has one, the highest valid note that the record still wants from this keeper.
+func (h *Holder) Best(view *ledger.View, hosts []protocol.Key) (best []*pb.Claim) {
+	isWanted := func(c *pb.Claim) bool { return view.WantsNote(h.Keeper, c) }
+	var unchecked []*pb.Claim
+	h.each(view, hosts, func(own *held) {
+		unchecked, own.unchecked = append(unchecked, own.unchecked...), nil
+	})
+	h.check(view, slices.DeleteFunc(unchecked, func(c *pb.Claim) bool { return !isWanted(c) }))
+	h.each(view, hosts, func(own *held) {
+		if at := slices.IndexFunc(own.valid, isWanted); at >= 0 {
+			best = append(best, own.valid[at])
+		}
+	})
+	return best
+}
+
+func (h *Holder) each(view *ledger.View, hosts []protocol.Key, visit func(*held)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, key := range hosts {
+		if own := h.hosts[key]; own != nil && h.isFor(view.Summary()) {
+			visit(own)
+		}
+	}
+}
+
+// Drop frees the notes of an epoch whose snapshot is frozen.
+func (h *Holder) Drop(e *pb.Epoch) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.isFor(e) {
+		h.hosts = nil
+	}
+}

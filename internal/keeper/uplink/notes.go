@@ -1,0 +1,154 @@
+package uplink
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/support/bounded"
+	"kestrelgrid.example/assay/internal/support/listen"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// NotesPath is where a keeper takes the notes that hosts have sent to another. The body is PassNotesRequests, each after its length.
+const NotesPath = "/notes/1"
+
+const (
+	// notesWindow is how long before seal_at a keeper takes notes from hosts. One request to each other keeper
+	// carries them all, so that only the first can wait for a handshake.
+	notesWindow = 10 * time.Second
+	// waitingBatches is how many batches wait for a keeper that does not read them. Later ones are dropped.
+	waitingBatches = 64
+	// checkedBatches is how many of other keepers' batches are taken at once, so that a faulty one's forgeries cannot hold the seal up.
+	checkedBatches = 4
+)
+
+// PassNotes takes the notes that hosts have sent to a relay.
+func (s *Service) PassNotes(ctx context.Context, r *pb.PassNotesRequest) (*pb.PassNotesResponse, error) {
+	// Notes are signed, so it does no harm if this keeper has missed the relay's removal.
+	if err := s.checkListed(ctx, r.GetToken()); err != nil {
+		return nil, err
+	}
+	checked, err := s.hold(r.GetClaims())
+	serve.Charge(ctx, time.Duration(checked)*serve.SignatureWork)
+	return new(pb.PassNotesResponse), err
+}
+
+func (s *Service) hold(claims []*pb.Claim) (checked int, _ error) {
+	if len(claims) > protocol.MaxNotes {
+		return 0, pb.Refuse(pb.Reason_REASON_LIMIT, "a batch may have %d notes, not %d", protocol.MaxNotes, len(claims))
+	}
+	return s.HoldNotes(s.Now(), claims), nil
+}
+
+// ServeNotes takes the notes that hosts have sent to another keeper.
+func (s *Service) ServeNotes(w http.ResponseWriter, r *http.Request) {
+	var err error
+	for body := bufio.NewReader(r.Body); err == nil; {
+		err = s.takeBatch(r.Context(), body)
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	peer.Answer(w, new(pb.PassNotesResponse), err)
+}
+
+func (s *Service) takeBatch(ctx context.Context, body *bufio.Reader) error {
+	size, err := binary.ReadUvarint(body)
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(io.LimitReader(body, int64(min(size, serve.MaxNotesBytes))))
+	if err != nil {
+		return err
+	}
+	batch := new(pb.PassNotesRequest)
+	if err := bounded.Small.UnmarshalKnown(data, batch); err != nil {
+		return err
+	}
+	if err := s.takingNotes.Enter(ctx, listen.SourceOf(ctx)); err != nil {
+		return err
+	}
+	defer s.takingNotes.Leave()
+	_, err = s.hold(batch.GetClaims())
+	return err
+}
+
+// SpreadNotes holds notes that hosts have sent here, and passes them to every other keeper, as a relay would.
+func (s *Service) SpreadNotes(claims []*pb.Claim) {
+	now, last := s.Now(), s.Latest.State()
+	untilSeal := time.Duration(last.Epoch.GetSealAt()-now) * time.Millisecond
+	if last.Epoch.GetPhase() != pb.Phase_PHASE_WORK || untilSeal < 0 || untilSeal > notesWindow {
+		return
+	}
+	var batch bytes.Buffer
+	if _, err := protodelim.MarshalTo(&batch, &pb.PassNotesRequest{Claims: claims}); err != nil {
+		return // it was decoded, so it can be encoded
+	}
+	for _, upload := range s.uploadsFor(last.Epoch.GetSealAt(), untilSeal, last.Roster) {
+		select {
+		case upload.batches <- batch.Bytes():
+		default:
+		}
+	}
+	s.HoldNotes(now, claims)
+}
+
+// noteUploads are the requests that carry notes to the other keepers until one seal_at.
+type noteUploads struct {
+	mu     sync.Mutex
+	sealAt int64
+	// endsAt is by this machine's clock, which may run ahead of record time.
+	endsAt time.Time
+	all    []*noteUpload
+}
+
+// noteUpload is the body of one such request.
+type noteUpload struct {
+	batches chan []byte
+	sealed  <-chan time.Time
+	unread  []byte
+}
+
+func (s *Service) uploadsFor(sealAt int64, untilSeal time.Duration, roster *pb.Roster) []*noteUpload {
+	s.uploads.mu.Lock()
+	defer s.uploads.mu.Unlock()
+	if s.uploads.sealAt == sealAt && time.Now().Before(s.uploads.endsAt) {
+		return s.uploads.all
+	}
+	s.uploads.sealAt, s.uploads.endsAt, s.uploads.all = sealAt, time.Now().Add(untilSeal), nil
+	for _, k := range protocol.KeepersNotIn(roster.GetKeepers(), []*pb.Keeper{{Id: s.ID}}) {
+		upload := &noteUpload{batches: make(chan []byte, waitingBatches), sealed: time.After(untilSeal)}
+		s.uploads.all = append(s.uploads.all, upload)
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), untilSeal+time.Second)
+			defer cancel()
+			_ = peer.Upload(ctx, s.Peers, k.GetId(), NotesPath, upload, new(pb.PassNotesResponse)) // any two keepers are enough
+		}()
+	}
+	return s.uploads.all
+}
+
+func (u *noteUpload) Read(p []byte) (int, error) {
+	if len(u.unread) == 0 {
+		select {
+		case u.unread = <-u.batches:
+		case <-u.sealed:
+			return 0, io.EOF
+		}
+	}
+	n := copy(p, u.unread)
+	u.unread = u.unread[n:]
+	return n, nil
+}
