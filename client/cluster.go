@@ -2,9 +2,8 @@ package client
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,8 +22,6 @@ type cluster struct {
 	networkID []byte
 	dial      dialFunc
 	noProxy   bool
-	// lookUp is nil if the caller dials, since names may then mean anything.
-	lookUp func(ctx context.Context, network, name string) ([]netip.Addr, error)
 	// direct is set if the keepers are called even where there are relays.
 	direct  bool
 	seeker  seeker
@@ -63,12 +60,15 @@ type members struct {
 	formerRelays []string
 	// direct are the keepers' endpoints. Calls are routed among endpoints: the relays', or else the same.
 	direct, endpoints []*endpoint
+	// sites are the last that the client has seen, since anyone can strip them from a list. placed follows from them.
+	sites  *pb.Sites
+	placed placement
 }
 
 func newCluster(network *pb.Network, options Options) *cluster {
 	c := &cluster{network: network, networkID: protocol.NetworkID(network), dial: options.Dial, noProxy: options.NoProxy, direct: options.Direct}
 	if c.dial == nil {
-		c.dial, c.lookUp = new(net.Dialer).DialContext, net.DefaultResolver.LookupNetIP
+		c.dial = new(net.Dialer).DialContext
 	}
 	c.redials.turn = make(chan struct{}, 1)
 	c.watchedAt.Store(new(time.Now()))
@@ -129,6 +129,7 @@ func (m *members) closeAllBut(next *members) {
 // membersOf keeps the endpoints that stay.
 func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *members) *members {
 	next, existing := &members{roster: roster, relays: relays, signedRoster: old.signedRoster}, old.all()
+	next.sites = cmp.Or(relays.GetSites(), old.sites)
 	keepOrMake := func(t target) *endpoint {
 		same := func(e *endpoint) bool {
 			return e.id == t.id && e.relay == t.relay && e.address == t.address && bytes.Equal(e.key, t.key)
@@ -147,13 +148,15 @@ func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *member
 			next.formerRelays = append(next.formerRelays, relay.GetAddress())
 		}
 	}
-	if c.direct || len(relays.GetRelays()) == 0 {
-		next.endpoints = next.direct
-		return next
-	}
 	for _, relay := range relays.GetRelays() {
-		next.endpoints = append(next.endpoints, keepOrMake(relayTarget(relay)))
+		if !c.direct {
+			next.endpoints = append(next.endpoints, keepOrMake(relayTarget(relay)))
+		}
 	}
+	if len(next.endpoints) == 0 {
+		next.endpoints = next.direct
+	}
+	next.place()
 	return next
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,9 +70,6 @@ type endpoint struct {
 	link
 	// kept makes the endpoint a user of its own link once Client.At has asked for it. The link then closes only when idle for long.
 	kept sync.Once
-	// block is where its name leads, if that is known. located is set once it has been asked for.
-	block   atomic.Pointer[netip.Prefix]
-	located atomic.Bool
 	// beatenAt is when another endpoint last answered while this one did not.
 	beatenAt atomic.Pointer[time.Time]
 	// strangerAskedAt is when another server at its address was last asked for the list of relays.

@@ -1,104 +1,99 @@
 package client
 
 import (
-	"context"
 	"fmt"
-	"net/netip"
+	"slices"
 	"testing"
-	"testing/synctest"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// choosePaths lets a sample of clients choose among relays, of which each site has some. It returns
-// the part of them that have all their paths in one site, and the largest part that one relay gets.
-func choosePaths(form string, hosts int, relays ...int) (inOneSite, atOneRelay float64) {
-	return choosePathsIn(new(cluster), form, hosts, relays...)
-}
-
-func choosePathsIn(c *cluster, form string, hosts int, relays ...int) (inOneSite, atOneRelay float64) {
-	const sample = 400
-	listed, sites := new(members), map[*endpoint]int{}
-	for site, count := range relays {
-		for i := range count {
-			e := c.newEndpoint(target{id: uint64(len(sites) + 1), relay: true, address: fmt.Sprintf(form, site+1, i+1)})
-			listed.endpoints, sites[e] = append(listed.endpoints, e), site
+// sitedRelays returns a list with so many relays in each site. Neither their IDs nor their names go by site.
+func sitedRelays(relays ...int) *pb.RelayList {
+	list := &pb.RelayList{Generation: 1, Sites: new(pb.Sites)}
+	for site := range relays {
+		list.Sites.Sites = append(list.Sites.Sites, &pb.Site{Name: fmt.Sprint("site ", site)})
+	}
+	for turn := range slices.Max(relays) {
+		for site, count := range relays {
+			if id := uint64(len(list.Relays) + 1); turn < count {
+				list.Relays = append(list.Relays, &pb.Relay{Id: id, Address: fmt.Sprintf("relay-%d-%d.invalid:7400", turn, site)})
+				list.Sites.Sites[site].Relays = append(list.Sites.Sites[site].Relays, id)
+			}
 		}
 	}
-	c.members.Store(listed)
+	return list
+}
+
+func clusterOf(list *pb.RelayList) *cluster { return newCluster(&pb.Network{Relays: list}, Options{}) }
+
+// choosePaths returns the share of hosts whose paths all end in one of some sites, and the largest share that has one to a server.
+func choosePaths(c *cluster, sites *pb.Sites, hosts int) (inOneSite, atOneServer float64) {
+	const sample = 400
 	load := map[*endpoint]float64{}
 	for i := range sample {
-		r, used := &route{cluster: c, spread: fmt.Append(nil, i)}, map[int]bool{}
+		r, used := &route{cluster: c, spread: fmt.Append(nil, i)}, map[string]bool{}
 		r.paths.renew(r, hosts)
-		if c.lookUp != nil {
-			synctest.Wait()
-			r.paths.renew(r, hosts)
-		}
 		for _, e := range append(r.paths.standbys(r), r.home) {
-			used[sites[e]] = true
+			used[protocol.SiteOfRelay(sites, e.id)+protocol.SiteOfKeeper(sites, e.id)] = true
 			load[e] += 1.0 / sample
-			atOneRelay = max(atOneRelay, load[e])
+			atOneServer = max(atOneServer, load[e])
 		}
 		if len(used) == 1 {
 			inOneSite += 1.0 / sample
 		}
 	}
-	return inOneSite, atOneRelay
+	return inOneSite, atOneServer
 }
 
-func TestAHostsPathsEndInSeveralSites(t *testing.T) {
-	for _, form := range []string{"10.0.%d.%d:7400", "[2001:db8:%d::%d]:7400", "relay-%[2]d.site-%[1]d.invalid:7400"} {
-		for hosts, each := range map[int]int{25: 3, 12_000: 2, 100_000: 30} {
-			if inOneSite, _ := choosePaths(form, hosts, each, each, each); inOneSite > float64(hosts)/1e7 {
-				t.Errorf("with %d hosts and relays at %s, %.3f have all their paths in one site", hosts, form, inOneSite)
-			}
+func TestAHostsPathsEndInSeveralSitesWhateverTheNames(t *testing.T) {
+	for _, c := range []struct {
+		hosts  int
+		relays []int
+		// most is the largest share of hosts that one relay may get.
+		most float64
+	}{
+		{25, []int{3, 3, 3}, 0.45},
+		{12_000, []int{2, 2, 2}, 0.45},
+		{12_000, []int{4, 4}, 0.45},
+		{100_000, []int{30, 30, 30}, 0.08},
+		{100_000, []int{10, 10, 10}, 0.11},
+		{100_000, []int{15, 15}, 0.11},
+	} {
+		list := sitedRelays(c.relays...)
+		if inOneSite, atOneRelay := choosePaths(clusterOf(list), list.GetSites(), c.hosts); inOneSite > 0 || atOneRelay > c.most {
+			t.Errorf("with %+v, %.3f have all their paths in one site, and one relay has %.3f", c, inOneSite, atOneRelay)
 		}
+	}
+}
+
+func TestPathsToKeepersEndInSeveralSites(t *testing.T) {
+	network := &pb.Network{Relays: &pb.RelayList{Generation: 1, Sites: new(pb.Sites)}}
+	for id := uint64(1); id <= 3; id++ {
+		network.Relays.Sites.Sites = append(network.Relays.Sites.Sites, &pb.Site{Name: fmt.Sprint(id), Keepers: []uint64{id, id + 3}})
+		network.Keepers = append(network.Keepers, &pb.Keeper{Id: id}, &pb.Keeper{Id: id + 3})
+	}
+	if inOneSite, _ := choosePaths(newCluster(network, Options{}), network.GetRelays().GetSites(), 12_000); inOneSite > 0 {
+		t.Errorf("%.3f have all their paths in one site", inOneSite)
 	}
 }
 
 func TestTheLoneRelayOfASiteIsNotOverrun(t *testing.T) {
 	const hosts = 50_000
-	if _, atOneRelay := choosePaths("10.0.%d.%d:7400", hosts, 29, 1); atOneRelay*hosts > 10_000 {
+	list := sitedRelays(29, 1)
+	if _, atOneRelay := choosePaths(clusterOf(list), list.GetSites(), hosts); atOneRelay*hosts > 10_000 {
 		t.Errorf("one relay gets %.0f connections", atOneRelay*hosts)
 	}
 }
 
-func TestPathsLeaveTheSiteThoughRelaysShareADomainOrAreNearlyFull(t *testing.T) {
-	unnamed, _ := choosePaths("relay-%d-%d.invalid:7400", 12_000, 2, 2, 2)
-	full, _ := choosePaths("10.0.%d.%d:7400", 100_000, 10, 10, 10)
-	fullInTwo, _ := choosePaths("10.0.%d.%d:7400", 100_000, 15, 15)
-	if unnamed+full+fullInTwo > 0 {
-		t.Errorf("%.2f of the hosts have one site if relays share a domain, and %.2f or %.2f if they are nearly full", unnamed, full, fullInTwo)
+func TestAListThatIsStrippedOfItsSitesLeavesTheLastOnes(t *testing.T) {
+	list := sitedRelays(2, 2, 2)
+	c := clusterOf(list)
+	c.follow(func(old *members) *members {
+		return c.membersOf(old.roster, &pb.RelayList{Generation: 2, Relays: list.GetRelays()}, old)
+	})
+	if inOneSite, _ := choosePaths(c, list.GetSites(), 12_000); inOneSite > 0 {
+		t.Errorf("%.3f have all their paths in one site", inOneSite)
 	}
-}
-
-func TestPathsLeaveTheSiteThatNamesOrTheirAddressesShow(t *testing.T) {
-	const inTurn, bySite = "relay-%[2]d-%[1]d.invalid:7400", "relay-%d-%d.invalid:7400"
-	for name, test := range map[string]struct {
-		form   string
-		block  func(first, second byte) byte
-		relays []int
-	}{
-		"a block a site":    {inTurn, func(_, site byte) byte { return site }, []int{2, 2, 2}},
-		"two sites":         {inTurn, func(_, site byte) byte { return site }, []int{4, 4}},
-		"a block a relay":   {bySite, func(site, i byte) byte { return 10*i + site }, []int{2, 2, 2}},
-		"one block for all": {bySite, func(_, _ byte) byte { return 0 }, []int{2, 2, 2}},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			c := &cluster{lookUp: func(_ context.Context, _, name string) ([]netip.Addr, error) {
-				var first, second byte
-				_, err := fmt.Sscanf(name, "relay-%d-%d.", &first, &second)
-				return []netip.Addr{netip.AddrFrom4([4]byte{10, 0, test.block(first, second), 1})}, err
-			}}
-			if inOneSite, atOneRelay := choosePathsIn(c, test.form, 12_000, test.relays...); inOneSite > 0 || atOneRelay > 0.45 {
-				t.Errorf("with %s, %.2f of the hosts have all their paths in one site, and one relay has %.2f", name, inOneSite, atOneRelay)
-			}
-		})
-	}
-}
-
-// Nor do their addresses show the sites, as behind a proxy.
-func TestKnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite(t *testing.T) {
-	inOneSite, _ := choosePaths("relay-%[2]d-%[1]d.invalid:7400", 12_000, 2, 2, 2)
-	knownbug.Want(t, inOneSite == 0, "%.2f of the hosts have all their paths in one site", inOneSite)
 }

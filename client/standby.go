@@ -33,11 +33,8 @@ type paths struct {
 func (p *paths) renew(r *route, hosts int) {
 	home := r.current()
 	others := r.others(home)
-	home.locate()
-	for _, e := range others {
-		e.locate()
-	}
-	wanted, distantFirst := hedge.Paths(hosts, 1+len(others)), distantFrom(home, others)
+	placed := r.cluster.members.Load().placed
+	wanted, distantFirst := hedge.Paths(hosts, 1+len(others)), placed.distantFrom(home, others)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sound := slices.DeleteFunc(slices.Clone(p.servers), func(e *endpoint) bool { return e.avoided() || !slices.Contains(others, e) })
@@ -45,7 +42,7 @@ func (p *paths) renew(r *route, hosts int) {
 	choices := slices.SortedStableFunc(slices.Values(others), distantFirst)[:hedge.Choices(hosts, 1+len(others))-1]
 	choices = slices.Concat(sound, slices.DeleteFunc(choices, (*endpoint).avoided))
 	slices.SortStableFunc(choices, distantFirst)
-	apart := oneOfEachSite(slices.Concat([]*endpoint{home}, choices))
+	apart := placed.oneOfEachSite(slices.Concat([]*endpoint{home}, choices))
 	for _, e := range slices.Concat(apart, choices[:min(len(choices), 1)], sound, others) {
 		if wanted > 1 && len(chosen) < wanted && !slices.Contains(chosen, e) {
 			e.use()

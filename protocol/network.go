@@ -39,7 +39,7 @@ func ParseNetwork(text []byte) (*pb.Network, error) {
 	}
 	if n.GetRelays() != nil {
 		if err := CheckRelays(n, n.GetRelays()); err != nil {
-			return nil, fmt.Errorf("the network file's relays, which only `assay relays` may change: %w", err)
+			return nil, fmt.Errorf("the network file's relays, which only `assay relays` and `assay sites` may change: %w", err)
 		}
 	}
 	return n, CheckKeepers(n.GetKeepers())

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -56,6 +57,9 @@ func checkRelayGeneration(generation uint64, chain []*pb.Succession) error {
 func (s Signer) Relays(list *pb.RelayList) *pb.RelayList {
 	list.Successions = s.Successions
 	list.Signature = s.Sign(RelaysHash(s.Network, list))
+	if list.GetSites() != nil {
+		list.Sites.Signature = s.Sign(SitesHash(s.Network, list))
+	}
 	return list
 }
 
@@ -77,7 +81,7 @@ func CheckRelays(network *pb.Network, list *pb.RelayList) error {
 		}
 		last = relay.GetId()
 	}
-	return CheckOperator(network, list.GetSuccessions(), RelaysHash(NetworkID(network), list), list.GetSignature())
+	return cmp.Or(CheckOperator(network, list.GetSuccessions(), RelaysHash(NetworkID(network), list), list.GetSignature()), checkSites(network, list))
 }
 
 // FindRelay returns the relay with the given ID, or nil.

@@ -18,7 +18,10 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-type relaysFlags struct{ *operating }
+type relaysFlags struct {
+	*operating
+	site string
+}
 
 func init() { root.AddCommand(relaysCommand()) }
 
@@ -39,6 +42,7 @@ within half a minute, with no restart.`,
 		RunE:  f.runAsOperator(f.add),
 	}
 	f.authorityFlag(add)
+	add.Flags().StringVar(&f.site, "site", "", "the `name` of their site, as in assay sites; needed once the network states any")
 	cmd.AddCommand(add,
 		&cobra.Command{Use: "remove ID...", Short: "Remove relays, which need not be running", Args: cobra.MinimumNArgs(1), RunE: f.runAsOperator(f.remove)},
 		&cobra.Command{Use: "list", Short: "Show each relay, and whether it serves", Args: cobra.NoArgs, RunE: f.list})
@@ -51,7 +55,11 @@ func (f *relaysFlags) add(cmd *cobra.Command, o operator.Operator, addresses []s
 	if err != nil {
 		return err
 	}
-	list, err := f.changeRelays(cmd.Context(), o, operator.RelayChange{Add: addresses, Authority: authority, Layout: layout})
+	change := operator.RelayChange{Add: addresses, Authority: authority, Layout: layout}
+	if f.site != "" {
+		change.Site = &pb.Site{Name: f.site}
+	}
+	list, err := f.changeRelays(cmd.Context(), o, change)
 	if err != nil {
 		return err
 	}

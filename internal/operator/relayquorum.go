@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -24,6 +25,8 @@ const (
 type relayQuorum struct {
 	Operator
 	roster *pb.Roster
+	// rules is the version in force.
+	rules uint32
 }
 
 // relayAnswer is what one keeper has of the relays.
@@ -43,7 +46,7 @@ func (o Operator) withRelayQuorum(ctx context.Context, try func(relayQuorum) err
 		if err != nil {
 			return err
 		}
-		err = try(relayQuorum{Operator: o, roster: settings.GetRoster()})
+		err = try(relayQuorum{Operator: o, roster: settings.GetRoster(), rules: protocol.RulesOf(settings.GetEpoch())})
 		if !client.Retryable(err) || time.Now().After(giveUpAt) {
 			return err
 		}
@@ -74,7 +77,7 @@ func countAnswers(answers []relayAnswer, holds func(relayAnswer) bool) (count in
 }
 
 // latestOf returns the latest genuine list of the keepers' and the client's, also if a replaced key signed it.
-// Of different lists with one generation, which a thief can make, it is the one that most keepers have.
+// Of different lists with one generation, which a thief can make, it is the one that most keepers have. Anyone can strip a list of its sites, so one with them comes first.
 func (q relayQuorum) latestOf(answers []relayAnswer) *pb.RelayList {
 	holders := func(list *pb.RelayList) int {
 		return countAnswers(answers, func(a relayAnswer) bool { return proto.Equal(a.GetRelays(), list) })
@@ -82,7 +85,8 @@ func (q relayQuorum) latestOf(answers []relayAnswer) *pb.RelayList {
 	latest := q.Client.Relays()
 	for _, a := range answers {
 		list := a.GetRelays()
-		later := list.GetGeneration() > latest.GetGeneration() || list.GetGeneration() == latest.GetGeneration() && holders(list) > holders(latest)
+		later := cmp.Or(cmp.Compare(list.GetGeneration(), latest.GetGeneration()),
+			len(list.GetSites().GetSignature())-len(latest.GetSites().GetSignature()), holders(list)-holders(latest)) > 0
 		if later && protocol.Extends(q.Client.Successions(), list.GetSuccessions()) && protocol.CheckRelays(q.Client.Network(), list) == nil {
 			latest = list
 		}

@@ -22,6 +22,8 @@ type RelayChange struct {
 	Authority *pki.Authority
 	Layout    setup.Layout
 	Remove    []uint64
+	// Site, if set, takes in the servers that it lists, and the relays at the addresses in Add.
+	Site *pb.Site
 }
 
 // LatestRelays returns a list that is at least as late as any for which a change has succeeded.
@@ -93,6 +95,9 @@ func (c *relayChanger) try(ctx context.Context) (*pb.RelayList, error) {
 			return nil, fmt.Errorf("no relay %d is listed", id)
 		}
 	}
+	if err := c.checkSite(latest); err != nil {
+		return nil, err
+	}
 	if c.doneIn(latest) && c.settled(answers, latest, latest.GetGeneration()) {
 		return latest, nil
 	}
@@ -111,10 +116,12 @@ func (c *relayChanger) try(ctx context.Context) (*pb.RelayList, error) {
 	if !c.majority(answers, func(a relayAnswer) bool { return a.used() < first }) {
 		return nil, errOvertaken
 	}
-	next, err := c.next(c.latestOf(answers), first, last)
+	latest = c.latestOf(answers)
+	next, err := c.next(latest, first, last)
 	if err != nil {
 		return nil, err
 	}
+	next.Sites = c.sitesAfter(latest.GetSites(), next)
 	if err := c.Sign(ctx, nil, &pb.Paper{Kind: &pb.Paper_Relays{Relays: next}}); err != nil {
 		return nil, err
 	}
@@ -129,7 +136,7 @@ func (c *relayChanger) try(ctx context.Context) (*pb.RelayList, error) {
 func (c *relayChanger) doneIn(list *pb.RelayList) bool {
 	listed := func(id uint64) bool { return protocol.FindRelay(list, id) != nil }
 	return len(setup.UnlistedAddresses(list, c.Add)) == 0 && !slices.ContainsFunc(c.Remove, listed) &&
-		len(list.GetSuccessions()) == len(c.Signer.Successions)
+		len(list.GetSuccessions()) == len(c.Signer.Successions) && c.hasSites(list)
 }
 
 // freeGenerations returns one for each new relay, or else one. A majority would reserve them, and no key folder has their numbers.

@@ -25,6 +25,9 @@ func blanksOf(d *pb.Draft) (blanks []blank) {
 			own.hash = protocol.ProposalHash(network, kind.Proposal)
 		case *pb.Paper_Relays:
 			own.hash, own.place = protocol.RelaysHash(network, kind.Relays), &kind.Relays.Signature
+			if sites := kind.Relays.GetSites(); sites != nil {
+				blanks = append(blanks, blank{p.GetKey(), protocol.SitesHash(network, kind.Relays), &sites.Signature})
+			}
 		case *pb.Paper_Reservation:
 			own.hash = protocol.ReservationHash(network, kind.Reservation)
 		case *pb.Paper_Vouch:

@@ -29,6 +29,9 @@ func Describe(d *pb.Draft) string {
 			for _, r := range kind.Relays.GetRelays() {
 				w.say("  relay %d at %q, with the TLS key %x", r.GetId(), r.GetAddress(), r.GetTlsKeyHash())
 			}
+			for _, site := range kind.Relays.GetSites().GetSites() {
+				w.say("The site %q has keepers %v and relays %v.", site.GetName(), site.GetKeepers(), site.GetRelays())
+			}
 		case *pb.Paper_Reservation:
 			w.say("The numbers up to %d are reserved for the next list of relays. That changes no relay.", kind.Reservation)
 		case *pb.Paper_Vouch:

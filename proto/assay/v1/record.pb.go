@@ -931,7 +931,9 @@ type RelayList struct {
 	// The operator's.
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// They lead to the key that signed.
-	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	Successions []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	// Absent until the operator has stated a site. `signature` does not cover it.
+	Sites         *Sites `protobuf:"bytes,70400,opt,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,129 @@ func (x *RelayList) GetSuccessions() []*Succession {
 	return nil
 }
 
+func (x *RelayList) GetSites() *Sites {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// The operator's word on which servers can be lost together.
+type Sites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In order of name. A server that none has is taken to stand alone.
+	Sites []*Site `protobuf:"bytes,1,rep,name=sites,proto3" json:"sites,omitempty"`
+	// By the key that signed the list of relays, over that list and these.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sites) Reset() {
+	*x = Sites{}
+	mi := &file_assay_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sites) ProtoMessage() {}
+
+func (x *Sites) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sites.ProtoReflect.Descriptor instead.
+func (*Sites) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sites) GetSites() []*Site {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Sites) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// The IDs of one site's servers, in ascending order.
+type Site struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Keepers       []uint64               `protobuf:"varint,2,rep,packed,name=keepers,proto3" json:"keepers,omitempty"`
+	Relays        []uint64               `protobuf:"varint,3,rep,packed,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Site) Reset() {
+	*x = Site{}
+	mi := &file_assay_v1_record_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Site) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Site) ProtoMessage() {}
+
+func (x *Site) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Site.ProtoReflect.Descriptor instead.
+func (*Site) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Site) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Site) GetKeepers() []uint64 {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Site) GetRelays() []uint64 {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
 // One relay.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1011,7 +1136,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1148,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[3]
+	mi := &file_assay_v1_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1161,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Relay) GetId() uint64 {
@@ -1085,7 +1210,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1222,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[4]
+	mi := &file_assay_v1_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1235,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Keeper) GetId() uint64 {
@@ -1167,7 +1292,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1304,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[5]
+	mi := &file_assay_v1_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1317,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Roster) GetGeneration() uint64 {
@@ -1266,7 +1391,7 @@ type Params struct {
 
 func (x *Params) Reset() {
 	*x = Params{}
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1403,7 @@ func (x *Params) String() string {
 func (*Params) ProtoMessage() {}
 
 func (x *Params) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[6]
+	mi := &file_assay_v1_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1416,7 @@ func (x *Params) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Params.ProtoReflect.Descriptor instead.
 func (*Params) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Params) GetPuzzle() string {
@@ -1462,7 +1587,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1599,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[7]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1612,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Account) GetKey() []byte {
@@ -1641,7 +1766,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1778,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1791,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Absence) GetLeasedUntil() uint64 {
@@ -1716,7 +1841,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1853,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1866,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lease) GetHost() []byte {
@@ -1778,7 +1903,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1915,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1928,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -1894,7 +2019,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +2031,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +2044,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PastOrder) GetId() string {
@@ -1976,7 +2101,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2113,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2126,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cutoff) GetSubject() string {
@@ -2041,7 +2166,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2178,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2191,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -2105,7 +2230,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2242,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2255,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Class) GetName() string {
@@ -2221,7 +2346,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2358,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2371,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2469,7 +2594,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2606,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2619,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2553,7 +2678,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2690,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2703,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2666,7 +2791,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2803,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2816,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2775,7 +2900,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2912,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2925,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2844,7 +2969,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2981,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2994,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -2978,7 +3103,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3115,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3128,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -3079,7 +3204,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3216,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3229,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -3179,7 +3304,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3316,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3329,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -3289,7 +3414,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3426,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3439,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3349,7 +3474,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3486,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3499,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3407,7 +3532,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3544,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3557,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3479,7 +3604,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3616,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3629,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -3557,7 +3682,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3694,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3707,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3631,7 +3756,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3768,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3656,7 +3781,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3686,7 +3811,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3823,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3836,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -3752,7 +3877,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3889,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3902,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3845,7 +3970,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3982,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3995,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -3984,7 +4109,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4121,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4134,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Order) GetId() string {
@@ -4270,7 +4395,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4407,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4420,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4325,7 +4450,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4462,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4475,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4396,7 +4521,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4533,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4546,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4487,7 +4612,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4624,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4637,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -4549,7 +4674,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4686,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4699,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -4614,7 +4739,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4626,7 +4751,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4639,7 +4764,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4694,7 +4819,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4831,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4844,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4775,7 +4900,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4912,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4925,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4850,7 +4975,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +4987,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +5000,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -4903,7 +5028,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5040,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5053,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -4962,7 +5087,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5099,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5112,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5070,7 +5195,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5082,7 +5207,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5095,7 +5220,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5222,7 +5347,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5359,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5372,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5287,7 +5412,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5299,7 +5424,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5437,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5365,7 +5490,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5377,7 +5502,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5390,7 +5515,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5474,7 +5599,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5611,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5624,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5576,7 +5701,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +5713,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +5726,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5641,7 +5766,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5653,7 +5778,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5666,7 +5791,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5755,7 +5880,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5892,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5905,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6077,7 +6202,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6089,7 +6214,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6102,7 +6227,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6145,7 +6270,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6282,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6295,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6227,7 +6352,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6239,7 +6364,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6252,7 +6377,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6293,7 +6418,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6305,7 +6430,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6318,7 +6443,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6391,7 +6516,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6403,7 +6528,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6416,7 +6541,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -6549,7 +6674,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6561,7 +6686,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6574,7 +6699,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6700,7 +6825,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6712,7 +6837,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6725,7 +6850,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -6901,7 +7026,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6913,7 +7038,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6926,7 +7051,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7074,7 +7199,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7086,7 +7211,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7099,7 +7224,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7146,7 +7271,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7158,7 +7283,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7171,7 +7296,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7270,7 +7395,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7282,7 +7407,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7295,7 +7420,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7437,7 +7562,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7449,7 +7574,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7462,7 +7587,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -7618,7 +7743,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7630,7 +7755,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7643,7 +7768,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -7952,7 +8077,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7964,7 +8089,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7977,7 +8102,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8027,14 +8152,22 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"acceptance\x18\x03 \x01(\fR\n" +
 	"acceptance\x12\x1d\n" +
 	"\tappointer\x18\xa4\b \x01(\fR\tappointer\x12\"\n" +
-	"\fkeepers_word\x18\xa5\b \x01(\fR\vkeepersWord\"\xaa\x01\n" +
+	"\fkeepers_word\x18\xa5\b \x01(\fR\vkeepersWord\"\xd3\x01\n" +
 	"\tRelayList\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.assay.v1.RelayR\x06relays\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"r\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\x12'\n" +
+	"\x05sites\x18\x80\xa6\x04 \x01(\v2\x0f.assay.v1.SitesR\x05sites\"K\n" +
+	"\x05Sites\x12$\n" +
+	"\x05sites\x18\x01 \x03(\v2\x0e.assay.v1.SiteR\x05sites\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"L\n" +
+	"\x04Site\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\akeepers\x18\x02 \x03(\x04R\akeepers\x12\x16\n" +
+	"\x06relays\x18\x03 \x03(\x04R\x06relays\"r\n" +
 	"\x05Relay\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -8841,7 +8974,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -8856,175 +8989,179 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Network)(nil),          // 10: assay.v1.Network
 	(*Succession)(nil),       // 11: assay.v1.Succession
 	(*RelayList)(nil),        // 12: assay.v1.RelayList
-	(*Relay)(nil),            // 13: assay.v1.Relay
-	(*Keeper)(nil),           // 14: assay.v1.Keeper
-	(*Roster)(nil),           // 15: assay.v1.Roster
-	(*Params)(nil),           // 16: assay.v1.Params
-	(*Account)(nil),          // 17: assay.v1.Account
-	(*Absence)(nil),          // 18: assay.v1.Absence
-	(*Lease)(nil),            // 19: assay.v1.Lease
-	(*Totals)(nil),           // 20: assay.v1.Totals
-	(*PastOrder)(nil),        // 21: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 22: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 23: assay.v1.TableOrigin
-	(*Class)(nil),            // 24: assay.v1.Class
-	(*Checkpoint)(nil),       // 25: assay.v1.Checkpoint
-	(*Backup)(nil),           // 26: assay.v1.Backup
-	(*Claim)(nil),            // 27: assay.v1.Claim
-	(*Opening)(nil),          // 28: assay.v1.Opening
-	(*Seat)(nil),             // 29: assay.v1.Seat
-	(*Ballot)(nil),           // 30: assay.v1.Ballot
-	(*Goodbye)(nil),          // 31: assay.v1.Goodbye
-	(*Receipt)(nil),          // 32: assay.v1.Receipt
-	(*Ruling)(nil),           // 33: assay.v1.Ruling
-	(*Call)(nil),             // 34: assay.v1.Call
-	(*Join)(nil),             // 35: assay.v1.Join
-	(*Heartbeat)(nil),        // 36: assay.v1.Heartbeat
-	(*Notes)(nil),            // 37: assay.v1.Notes
-	(*Closing)(nil),          // 38: assay.v1.Closing
-	(*Backlog)(nil),          // 39: assay.v1.Backlog
-	(*Finding)(nil),          // 40: assay.v1.Finding
-	(*Share)(nil),            // 41: assay.v1.Share
-	(*Transfer)(nil),         // 42: assay.v1.Transfer
-	(*Order)(nil),            // 43: assay.v1.Order
-	(*Upgrade)(nil),          // 44: assay.v1.Upgrade
-	(*Readiness)(nil),        // 45: assay.v1.Readiness
-	(*Grant)(nil),            // 46: assay.v1.Grant
-	(*Spending)(nil),         // 47: assay.v1.Spending
-	(*Usage)(nil),            // 48: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 49: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 50: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 51: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 52: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 53: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 54: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 55: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 56: assay.v1.MachineChange
-	(*Token)(nil),            // 57: assay.v1.Token
-	(*Enrolment)(nil),        // 58: assay.v1.Enrolment
-	(*Payee)(nil),            // 59: assay.v1.Payee
-	(*Held)(nil),             // 60: assay.v1.Held
-	(*Instruction)(nil),      // 61: assay.v1.Instruction
-	(*Command)(nil),          // 62: assay.v1.Command
-	(*Witness)(nil),          // 63: assay.v1.Witness
-	(*Batch)(nil),            // 64: assay.v1.Batch
-	(*Entry)(nil),            // 65: assay.v1.Entry
-	(*SealedClass)(nil),      // 66: assay.v1.SealedClass
-	(*Seal)(nil),             // 67: assay.v1.Seal
-	(*Fact)(nil),             // 68: assay.v1.Fact
-	(*Payout)(nil),           // 69: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 70: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 71: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 72: assay.v1.HostRecord
-	(*Counts)(nil),           // 73: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 74: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 75: assay.v1.Epoch
-	(*Refusal)(nil),          // 76: assay.v1.Refusal
+	(*Sites)(nil),            // 13: assay.v1.Sites
+	(*Site)(nil),             // 14: assay.v1.Site
+	(*Relay)(nil),            // 15: assay.v1.Relay
+	(*Keeper)(nil),           // 16: assay.v1.Keeper
+	(*Roster)(nil),           // 17: assay.v1.Roster
+	(*Params)(nil),           // 18: assay.v1.Params
+	(*Account)(nil),          // 19: assay.v1.Account
+	(*Absence)(nil),          // 20: assay.v1.Absence
+	(*Lease)(nil),            // 21: assay.v1.Lease
+	(*Totals)(nil),           // 22: assay.v1.Totals
+	(*PastOrder)(nil),        // 23: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 24: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 25: assay.v1.TableOrigin
+	(*Class)(nil),            // 26: assay.v1.Class
+	(*Checkpoint)(nil),       // 27: assay.v1.Checkpoint
+	(*Backup)(nil),           // 28: assay.v1.Backup
+	(*Claim)(nil),            // 29: assay.v1.Claim
+	(*Opening)(nil),          // 30: assay.v1.Opening
+	(*Seat)(nil),             // 31: assay.v1.Seat
+	(*Ballot)(nil),           // 32: assay.v1.Ballot
+	(*Goodbye)(nil),          // 33: assay.v1.Goodbye
+	(*Receipt)(nil),          // 34: assay.v1.Receipt
+	(*Ruling)(nil),           // 35: assay.v1.Ruling
+	(*Call)(nil),             // 36: assay.v1.Call
+	(*Join)(nil),             // 37: assay.v1.Join
+	(*Heartbeat)(nil),        // 38: assay.v1.Heartbeat
+	(*Notes)(nil),            // 39: assay.v1.Notes
+	(*Closing)(nil),          // 40: assay.v1.Closing
+	(*Backlog)(nil),          // 41: assay.v1.Backlog
+	(*Finding)(nil),          // 42: assay.v1.Finding
+	(*Share)(nil),            // 43: assay.v1.Share
+	(*Transfer)(nil),         // 44: assay.v1.Transfer
+	(*Order)(nil),            // 45: assay.v1.Order
+	(*Upgrade)(nil),          // 46: assay.v1.Upgrade
+	(*Readiness)(nil),        // 47: assay.v1.Readiness
+	(*Grant)(nil),            // 48: assay.v1.Grant
+	(*Spending)(nil),         // 49: assay.v1.Spending
+	(*Usage)(nil),            // 50: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 51: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 52: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 53: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 54: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 55: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 56: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 57: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 58: assay.v1.MachineChange
+	(*Token)(nil),            // 59: assay.v1.Token
+	(*Enrolment)(nil),        // 60: assay.v1.Enrolment
+	(*Payee)(nil),            // 61: assay.v1.Payee
+	(*Held)(nil),             // 62: assay.v1.Held
+	(*Instruction)(nil),      // 63: assay.v1.Instruction
+	(*Command)(nil),          // 64: assay.v1.Command
+	(*Witness)(nil),          // 65: assay.v1.Witness
+	(*Batch)(nil),            // 66: assay.v1.Batch
+	(*Entry)(nil),            // 67: assay.v1.Entry
+	(*SealedClass)(nil),      // 68: assay.v1.SealedClass
+	(*Seal)(nil),             // 69: assay.v1.Seal
+	(*Fact)(nil),             // 70: assay.v1.Fact
+	(*Payout)(nil),           // 71: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 72: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 73: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 74: assay.v1.HostRecord
+	(*Counts)(nil),           // 75: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 76: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 77: assay.v1.Epoch
+	(*Refusal)(nil),          // 78: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
-	14, // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
-	12, // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
-	11, // 2: assay.v1.Network.successions:type_name -> assay.v1.Succession
-	13, // 3: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
-	11, // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
-	14, // 5: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
-	11, // 6: assay.v1.Roster.successions:type_name -> assay.v1.Succession
-	18, // 7: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	50, // 8: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	59, // 9: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	57, // 10: assay.v1.Account.tokens:type_name -> assay.v1.Token
-	16, // 11: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	16, // 12: assay.v1.Class.params:type_name -> assay.v1.Params
-	23, // 13: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
-	16, // 14: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	15, // 15: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	17, // 16: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	20, // 17: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	21, // 18: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	23, // 19: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	22, // 20: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	15, // 21: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	26, // 22: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	46, // 23: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	50, // 24: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	24, // 25: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	48, // 26: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	46, // 27: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	29, // 28: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,  // 29: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,  // 30: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	27, // 31: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	52, // 32: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,  // 33: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	42, // 34: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	19, // 35: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	16, // 36: assay.v1.Order.params:type_name -> assay.v1.Params
-	15, // 37: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	52, // 38: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	44, // 39: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	46, // 40: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	51, // 41: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,  // 42: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	47, // 43: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	49, // 44: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	49, // 45: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	49, // 46: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	53, // 47: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	21, // 48: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	54, // 49: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	51, // 50: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	57, // 51: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	56, // 52: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	60, // 53: assay.v1.Payee.held:type_name -> assay.v1.Held
-	27, // 54: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	28, // 55: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	30, // 56: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	33, // 57: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	41, // 58: assay.v1.Command.share:type_name -> assay.v1.Share
-	43, // 59: assay.v1.Command.order:type_name -> assay.v1.Order
-	31, // 60: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	34, // 61: assay.v1.Command.call:type_name -> assay.v1.Call
-	36, // 62: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	55, // 63: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	35, // 64: assay.v1.Command.join:type_name -> assay.v1.Join
-	39, // 65: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	38, // 66: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	26, // 67: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	61, // 68: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	58, // 69: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	45, // 70: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	37, // 71: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	62, // 72: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	63, // 73: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	64, // 74: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	66, // 75: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,  // 76: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,  // 77: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,  // 78: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	33, // 79: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	68, // 80: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	68, // 81: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	68, // 82: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	40, // 83: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,  // 84: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	29, // 85: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	70, // 86: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	69, // 87: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	71, // 88: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	16, // 89: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,  // 90: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,  // 91: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	16, // 92: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	67, // 93: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	73, // 94: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,  // 95: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	74, // 96: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,  // 97: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	98, // [98:98] is the sub-list for method output_type
-	98, // [98:98] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
+	12,  // 1: assay.v1.Network.relays:type_name -> assay.v1.RelayList
+	11,  // 2: assay.v1.Network.successions:type_name -> assay.v1.Succession
+	15,  // 3: assay.v1.RelayList.relays:type_name -> assay.v1.Relay
+	11,  // 4: assay.v1.RelayList.successions:type_name -> assay.v1.Succession
+	13,  // 5: assay.v1.RelayList.sites:type_name -> assay.v1.Sites
+	14,  // 6: assay.v1.Sites.sites:type_name -> assay.v1.Site
+	16,  // 7: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
+	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
+	20,  // 9: assay.v1.Account.absence:type_name -> assay.v1.Absence
+	52,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	61,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	59,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	18,  // 13: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	18,  // 14: assay.v1.Class.params:type_name -> assay.v1.Params
+	25,  // 15: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	18,  // 16: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	17,  // 17: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	19,  // 18: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	22,  // 19: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	23,  // 20: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	25,  // 21: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	24,  // 22: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	17,  // 23: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	28,  // 24: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	48,  // 25: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	52,  // 26: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	26,  // 27: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	50,  // 28: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	48,  // 29: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	31,  // 30: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 31: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 32: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	29,  // 33: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	54,  // 34: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 35: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	44,  // 36: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	21,  // 37: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	18,  // 38: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 39: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	54,  // 40: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	46,  // 41: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	48,  // 42: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	53,  // 43: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	3,   // 44: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	49,  // 45: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	51,  // 46: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	51,  // 47: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	51,  // 48: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	55,  // 49: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	23,  // 50: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	56,  // 51: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	53,  // 52: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	59,  // 53: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	58,  // 54: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	62,  // 55: assay.v1.Payee.held:type_name -> assay.v1.Held
+	29,  // 56: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	30,  // 57: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	32,  // 58: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	35,  // 59: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	43,  // 60: assay.v1.Command.share:type_name -> assay.v1.Share
+	45,  // 61: assay.v1.Command.order:type_name -> assay.v1.Order
+	33,  // 62: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	36,  // 63: assay.v1.Command.call:type_name -> assay.v1.Call
+	38,  // 64: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	57,  // 65: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	37,  // 66: assay.v1.Command.join:type_name -> assay.v1.Join
+	41,  // 67: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	40,  // 68: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	28,  // 69: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	63,  // 70: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	60,  // 71: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	47,  // 72: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	39,  // 73: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	64,  // 74: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	65,  // 75: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	66,  // 76: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	68,  // 77: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 78: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 79: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 80: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	35,  // 81: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	70,  // 82: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	70,  // 83: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	70,  // 84: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	42,  // 85: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 86: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	31,  // 87: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	72,  // 88: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	71,  // 89: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	73,  // 90: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	18,  // 91: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 92: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 93: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	18,  // 94: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	69,  // 95: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	75,  // 96: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 97: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	76,  // 98: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 99: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9032,11 +9169,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[33].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[45].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[46].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[52].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[35].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[53].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9062,7 +9199,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   67,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
