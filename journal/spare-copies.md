@@ -1,5 +1,7 @@
 # A closing post that outlives a site
 
+> **Later:** [Closing notes](closing-notes.md) have replaced the spares.
+
 **Decision.** A relay gives each closing post to a majority of the keepers, and all but one hold it as a *spare*. In a network of up to 10,000 hosts, a host sends it by three paths. After an outage, the challenge waits for hosts. No rule changed.
 
 ## The problem
