@@ -18,8 +18,9 @@ const (
 	noteGap = 5 * time.Millisecond
 	// A connection's notes are passed on unchecked while they are as few as one host's. A forger then pays here for what it would cost every keeper.
 	uncheckedNotes, uncheckedNoteEvery = 4, time.Second
-	// maxNoteBytes is more than any sound claim takes, and MaxNotesBytes is room for a batch of those.
-	maxNoteBytes  = 512
+	// maxNoteBytes is more than any sound claim takes.
+	maxNoteBytes = 512
+	// MaxNotesBytes is room for a batch of those.
 	MaxNotesBytes = protocol.MaxNotes*(maxNoteBytes+8) + kib
 	// SignatureWork is the most that one signature takes, if a forgery has spoilt the check of its batch.
 	SignatureWork = 60 * time.Microsecond

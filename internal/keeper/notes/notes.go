@@ -99,7 +99,7 @@ func (own *held) place(claim *pb.Claim, sealAt int64) (contested []*pb.Claim) {
 	case len(own.unchecked) < protocol.NotesAKeeper:
 		own.unchecked = append(own.unchecked, claim)
 	default:
-		contested, own.unchecked = append(own.unchecked, claim), nil
+		contested, own.unchecked = slices.Concat(own.unchecked, []*pb.Claim{claim}), nil
 	}
 	return contested
 }

@@ -84,7 +84,7 @@ func (w *world) checkNote(note *sentNote, frozen *ledger.View) {
 	sealAt, heard := frozen.Summary().GetSealAt(), 0
 	for p, heldFor := range note.holders {
 		isVoter := protocol.FindKeeper(frozen.Roster().GetKeepers(), p.id) != nil
-		if p.keeper.process == p && isVoter && heldFor == sealAt && frozen.Heard(p.id) >= sealAt {
+		if p.process == p && isVoter && heldFor == sealAt && frozen.Heard(p.id) >= sealAt {
 			heard++
 		}
 	}
