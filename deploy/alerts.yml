@@ -279,7 +279,7 @@ groups:
         expr: max(assay_keeper_backups and assay_keeper_ready == 1) == 0
         for: 6h
         labels: {severity: ticket}
-        annotations: {summary: "The network has no backup that payments wait for. Give the keepers --backup."}
+        annotations: {summary: "The record lists no backup. Give the keepers --backup, and run assay backups add."}
       - alert: AssayKeeperOutdated
         expr: assay_keeper_upgrade_epoch > 0 and assay_keeper_newest_rules == assay_keeper_rules
         labels: {severity: page}

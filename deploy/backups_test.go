@@ -89,7 +89,7 @@ func (b faultyBackup) CopyEpochs(ctx context.Context, listed backups.Listed) err
 func awaitBackups(c *keepertest.Cluster, count int) (listed []*pb.Backup) {
 	c.Until("the backups are up to date", func() bool {
 		status := c.Leader()
-		listed = status.GetBackups()
+		listed = slices.DeleteFunc(status.GetBackups(), (*pb.Backup).GetUnlisted)
 		for _, b := range listed {
 			if b.GetId() == ledger.UnopenedBackup || b.GetIndex() < status.GetBookedIndex() {
 				return false
@@ -98,6 +98,12 @@ func awaitBackups(c *keepertest.Cluster, count int) (listed []*pb.Backup) {
 		return len(listed) == count
 	})
 	return listed
+}
+
+// listBackup lists the one backup that the keepers feed, waits until it is up to date, and returns its ID.
+func listBackup(t *testing.T, c *keepertest.Cluster) uint64 {
+	get(0, c.AsOperator().AddBackups(t.Context(), 0, 0))
+	return awaitBackups(c, 1)[0].GetId()
 }
 
 // impatient returns an operator that soon gives up on an order.
@@ -125,6 +131,7 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	t.Parallel()
 	d, ctx := newBackupDisk(t), t.Context()
 	n := newNetwork(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	listBackup(t, n.Cluster)
 	relay := n.addRelay()
 	relayed, acme := proto.CloneOf(n.Network), n.NewHost("acme")
 	relayed.Relays = n.relays
@@ -172,6 +179,9 @@ func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
 			d.feedFrom(config)
 		}
 	}})
+	for keeper := range disks {
+		get(0, c.AsOperator().AddBackups(t.Context(), 0, keeper))
+	}
 	c.Play()
 	listed := awaitBackups(c, 2)
 	// Keeper 3 has no backup, and learns of the others' from a checkpoint.
@@ -191,7 +201,7 @@ func TestABackupThatIsDownCountsUntilTheOperatorForgetsIt(t *testing.T) {
 		t.Error("a mistyped ID is forgotten")
 	}
 	for _, b := range listed {
-		if b.GetKeeper() == 1 {
+		if b.GetLoneFeeder() == 1 {
 			get(0, c.AsOperator().ForgetBackup(t.Context(), b.GetId()))
 		}
 	}
@@ -215,7 +225,7 @@ func TestNoBackupIsStartedInThePlaceOfAListedOne(t *testing.T) {
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
-	first, away := awaitBackups(c, 1)[0].GetId(), d.folder+"-away"
+	first, away := listBackup(t, c), d.folder+"-away"
 	c.Stop(1)
 	get(0, os.Rename(d.folder, away))
 	c.Start(1)
@@ -233,7 +243,7 @@ func TestNoBackupIsStartedInThePlaceOfAListedOne(t *testing.T) {
 	d.hangs.Unlock()
 	get(0, c.AsOperator().ForgetBackup(t.Context(), first))
 	c.Play()
-	if awaitBackups(c, 1)[0].GetId() == first {
+	if listBackup(t, c) == first {
 		t.Error("the forgotten backup is listed again")
 	}
 }
@@ -243,6 +253,7 @@ func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
+	listBackup(t, c)
 	for id, order := range map[uint64]string{1: "first", 2: "second", 3: "third"} {
 		c.Stop(id)
 		c.Play()
@@ -253,7 +264,7 @@ func TestKeepersThatShareABackupStandInForEachOther(t *testing.T) {
 	b := get(backup.Open(d.folder))
 	defer b.Close()
 	get(0, b.Verify(t.Context()))
-	if books := get(b.Books(t.Context())); books.GetEpoch() != 4 || len(books.GetOrders()) != 3 {
+	if books := get(b.Books(t.Context())); books.GetEpoch() != 4 || len(books.GetOrders()) != 4 { // one is the listing
 		t.Errorf("the backup ends in epoch %d with the orders %v", books.GetEpoch(), books.GetOrders())
 	}
 }
@@ -263,7 +274,7 @@ func TestAKeeperThatIsPausedWithABackupsLockHoldsUpNoEpochsCopy(t *testing.T) {
 	t.Parallel()
 	d := newBackupDisk(t)
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
-	awaitBackups(c, 1)
+	listBackup(t, c)
 	pausedKeepersLock := get(disk.Lock(d.folder))
 	c.Play()
 	c.Play()
@@ -278,47 +289,7 @@ func TestAKeeperThatIsPausedWithABackupsLockHoldsUpNoEpochsCopy(t *testing.T) {
 	get(0, b.Verify(t.Context()))
 }
 
-// boastingBackup, once it is given an ID, says that that backup has the whole log, and writes nothing.
-type boastingBackup struct {
-	backups.Target
-	fed *atomic.Bool
-	id  *atomic.Uint64
-}
-
-func (b boastingBackup) Append(ctx context.Context, log backups.Log, listed backups.Listed) (*pb.Backup, error) {
-	if id := b.id.Load(); id != 0 {
-		return &pb.Backup{Id: id, Index: log.End}, nil
-	}
-	word, err := b.Target.Append(ctx, log, listed)
-	b.fed.CompareAndSwap(false, err == nil)
-	return word, err
-}
-
-func TestOneFaultyKeepersWordOnABackupReleasesNoPayment(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	d := newBackupDisk(t)
-	var fed [3]atomic.Bool
-	var boastsOf [3]atomic.Uint64
-	c := keepertest.New(t, keepertest.Options{Keepers: 5, Configure: func(id uint64, config *keeper.Config) {
-		if id <= 3 {
-			d.feedFrom(config)
-			config.Backup = boastingBackup{config.Backup, &fed[id-1], &boastsOf[id-1]}
-		}
-	}})
-	for id := range uint64(3) {
-		c.Until("it has fed the backup", fed[id].Load)
-	}
-	boastsOf[0].Store(awaitBackups(c, 1)[0].GetId())
-	d.fail()
-	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "second"))
-	awaitBackups(c, 1)
-	wantWithheld(t, "its repeat, once the record has the false word,", debit(t, impatient(t, c, c.Network), "second"))
-	d.down.Store(false)
-	get(0, debit(t, c.AsOperator(), "second"))
-}
-
-// withLostMounts returns keepers that share a backup, of which only the first few have ever reached it.
+// withLostMounts returns keepers that share a backup, of which only the first few have ever reached it. It is listed if those are enough.
 func withLostMounts(t *testing.T, keepers int, mounted uint64) (*keepertest.Cluster, *backupDisk) {
 	volume, lost := newBackupDisk(t), newBackupDisk(t)
 	lost.fail()
@@ -329,7 +300,9 @@ func withLostMounts(t *testing.T, keepers int, mounted uint64) (*keepertest.Clus
 			lost.feedFrom(config)
 		}
 	}})
-	awaitBackups(c, 1)
+	if keepers == 1 || mounted > 1 {
+		listBackup(t, c)
+	}
 	return c, volume
 }
 
@@ -346,6 +319,7 @@ func TestKeepersThatNeverReachedTheirBackupTakeNoOneKeepersWord(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	c, _ := withLostMounts(t, 3, 1)
+	c.Until("the record has its word", func() bool { return len(c.Leader().GetBackups()) == 1 })
 	wantWithheld(t, "a debit", debit(t, impatient(t, c, c.Network), "payout"))
 }
 

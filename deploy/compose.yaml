@@ -1,4 +1,4 @@
-# Three keepers, a relay and a host on one machine. docs/deployment.md says how to use it.
+# Three keepers with a backup, a relay and a host on one machine. docs/deployment.md says how to use it.
 name: assay
 
 x-image: &image
@@ -16,7 +16,7 @@ x-node: &node
 
 x-keeper: &keeper
   <<: *node
-  command: [keeper, --keys, keys, --data, data]
+  command: [keeper, --keys, keys, --data, data, --backup, /mnt/backup/record]
   # The default is three quarters of the machine's memory, which these nodes share.
   environment: {ASSAY_MEMORY: 2GiB}
 
@@ -33,7 +33,7 @@ services:
       - |
         test -e founded && exit
         printf 'name,weight,balance,key\nfirst,1000,1000000000,%s\n' "$$(assay host init --dir /mnt/host)" >hosts.csv
-        assay init --deal --hosts hosts.csv --relay relay:7400 ${INIT_FLAGS:-} keeper-1:7400 keeper-2:7400 keeper-3:7400
+        assay init --deal --hosts hosts.csv --relay relay:7400 --backup /mnt/backup/record ${INIT_FLAGS:-} keeper-1:7400 keeper-2:7400 keeper-3:7400
         for keeper in keeper-1 keeper-2 keeper-3; do
           mv $$keeper/keys $$keeper/data /mnt/$$keeper
           cp network.json genesis.bin /mnt/$$keeper
@@ -51,10 +51,11 @@ services:
       - keeper-3:/mnt/keeper-3
       - relay:/mnt/relay
       - host:/mnt/host
+      - backup:/mnt/backup
 
-  keeper-1: {<<: *keeper, volumes: ["keeper-1:/data"]}
-  keeper-2: {<<: *keeper, volumes: ["keeper-2:/data"]}
-  keeper-3: {<<: *keeper, volumes: ["keeper-3:/data"]}
+  keeper-1: {<<: *keeper, volumes: ["keeper-1:/data", "backup:/mnt/backup"]}
+  keeper-2: {<<: *keeper, volumes: ["keeper-2:/data", "backup:/mnt/backup"]}
+  keeper-3: {<<: *keeper, volumes: ["keeper-3:/data", "backup:/mnt/backup"]}
 
   relay:
     <<: *node
@@ -73,6 +74,9 @@ services:
     profiles: [tools]
     cap_drop: [ALL]
     healthcheck: {disable: true}
-    volumes: ["operator:/data"]
+    # The root file system is read-only, and an export from the backup may need a temporary folder.
+    environment: {TMPDIR: /data}
+    volumes: ["operator:/data", "backup:/mnt/backup"]
 
-volumes: {operator: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, relay: {}, host: {}}
+# Payments wait for "backup". To outlive this machine, make it another machine's volume, with driver_opts.
+volumes: {operator: {}, backup: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, relay: {}, host: {}}

@@ -176,6 +176,11 @@ func TestTheComposeFilesCommandsPayItsHost(t *testing.T) {
 		get(0, json.Unmarshal([]byte(p.run("operator", "account", "first", "--json")), &account))
 		return strings.Trim(account.Earnings, "0") != ""
 	})
+	p.run("operator", "credit", "--id", "deposit", "first", "5")
+	if status := p.run("operator", "status"); !strings.Contains(status, "fed by keepers") || strings.Contains(status, "not listed") {
+		t.Errorf("no backup is listed:\n%s", status)
+	}
+	p.run("operator", "backups", "reach", "--confirmed", "deposit", "/mnt/backup/record")
 	p.wantVersion(version)
 }
 

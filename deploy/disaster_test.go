@@ -124,6 +124,7 @@ func newDoomed(t *testing.T, bin string) *doomed {
 			d.backup.feedFrom(config)
 		}
 	}}))
+	get(0, d.AsOperator().AddBackups(t.Context(), 0, 1))
 	deposit := weights.Amount{Name: ownersName, Key: d.NewHost(ownersName).Public(), Amount: 1_000_000}
 	get(d.AsOperator().Transfer(t.Context(), "deposit", []weights.Amount{deposit}, operator.Credit))
 	d.deposits = d.held()

@@ -28,7 +28,7 @@ func TestAMissingOrOldBackupAlerts(t *testing.T) {
 	d = newBackupDisk(t)
 	n.Start(1)
 	n.Play()
-	awaitBackups(n.Cluster, 1)
+	listBackup(t, n.Cluster)
 	n.awaitSettlement()
 	n.prometheus().scrape(7).wantNoneEver()
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,75 +12,108 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(backupsCommand()) }
 
 func backupsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backups", Short: "Close the record's list of backups, or take one off it"}
-	f := operatorFlags(cmd)
-	cmd.AddCommand(&cobra.Command{
-		Use: "close", Short: "Let no keeper add a backup to the list", Args: cobra.NoArgs,
-		Long: `Payments wait for every listed backup, so a faulty keeper could stop them by inventing one.
-Close the list once "assay status" shows yours as caught up, and forget any that you do not know.`,
-		RunE: f.run(setBackupsClosed(true)),
-	})
-	cmd.AddCommand(&cobra.Command{Use: "open", Short: "Let keepers list new backups again", Args: cobra.NoArgs, RunE: f.run(setBackupsClosed(false))})
-	cmd.AddCommand(&cobra.Command{
-		Use:   "forget ID",
-		Short: "Let payments go on without a backup that is gone for good",
-		Long: `Let payments go on without a backup that is gone for good. "assay status" shows its ID.
-Never found a network from it afterwards. Unless the list is closed, a keeper that feeds it lists it again.
-After the last, payments wait for a new one, as backup 0. To go on with none, forget that too.`,
-		Args: cobra.ExactArgs(1),
-		RunE: f.run(forgetBackup),
+	cmd := &cobra.Command{Use: "backups", Short: "List the backups that payments wait for, or see how far a copy reaches"}
+	cmd.AddCommand(addBackupsCommand(), forgetBackupCommand(), backupReachCommand(),
+		closeBackupsCommand("close", true, `Before rules 7, let no keeper list a backup; later, list those that "add" would`),
+		closeBackupsCommand("open", false, "Before rules 7, let keepers list backups again; later, change nothing"))
+	return cmd
+}
+
+func addBackupsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add [ID]",
+		Short: "Have every keeper's payments wait for a backup",
+		Long: `Have every keeper's payments wait for a backup. Without an ID, that is each one that two keepers
+have brought up to date with --backup. An order then succeeds once two keepers have found it there.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	loneFeeder := cmd.Flags().Uint64("lone-feeder", 0, "list the backup that this `keeper` feeds, and trust its word alone; if it lies, a confirmed order can be lost")
+	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) (err error) {
+		var id uint64
+		if len(args) > 0 {
+			if id, err = parseBackupID(args[0]); err != nil {
+				return err
+			}
+		}
+		if err := o.AddBackups(cmd.Context(), id, *loneFeeder); err != nil {
+			return err
+		}
+		return printListedBackups(cmd, o, "")
 	})
 	return cmd
 }
 
-func setBackupsClosed(closed bool) operation {
-	return func(cmd *cobra.Command, o operator.Operator, _ []string) error {
-		backups, err := o.SetBackupsClosed(cmd.Context(), closed)
+func forgetBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "forget ID",
+		Short: "Let payments go on without a backup that is gone for good",
+		Long: `Let payments go on without a backup that is gone for good. "assay status" shows its ID.
+Never found a network from it afterwards. If it is the last that is listed, any that two keepers feed takes its place.`,
+		Args: cobra.ExactArgs(1),
+	}
+	force := cmd.Flags().Bool("force", false, "forget the last backup, though none takes its place")
+	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		id, err := parseBackupID(args[0])
 		if err != nil {
 			return err
 		}
-		state, ids := "open", []uint64{}
-		if closed {
-			state = "closed"
+		o.Cautious = !*force
+		if err := o.ForgetBackup(cmd.Context(), id); err != nil {
+			return err
 		}
-		for _, b := range backups {
-			ids = append(ids, b.GetId())
-		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "The list is %s. Payments wait for the backups %v.\n", state, ids)
-		return err
-	}
+		return printListedBackups(cmd, o, fmt.Sprintf("Payments no longer wait for backup %d.\n", id))
+	})
+	return cmd
 }
 
-func forgetBackup(cmd *cobra.Command, o operator.Operator, args []string) error {
-	id, err := strconv.ParseUint(args[0], 10, 64)
+func closeBackupsCommand(name string, closed bool, help string) *cobra.Command {
+	cmd := &cobra.Command{Use: name, Short: help, Args: cobra.NoArgs}
+	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
+		if err := o.SetBackupsClosed(cmd.Context(), closed); err != nil {
+			return err
+		}
+		return printListedBackups(cmd, o, "")
+	})
+	return cmd
+}
+
+func parseBackupID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return fmt.Errorf("%q is not a backup's ID, which is a number that `assay status` shows", args[0])
+		return 0, fmt.Errorf("%q is not a backup's ID, which is a number that `assay status` shows", text)
 	}
-	if err := o.ForgetBackup(cmd.Context(), id); err != nil {
+	return id, nil
+}
+
+func printListedBackups(cmd *cobra.Command, o operator.Operator, before string) error {
+	known, err := o.Backups(cmd.Context())
+	if err != nil {
 		return err
 	}
-	left, err := o.Backups(cmd.Context())
-	if err != nil {
-		return err
+	var lines []string
+	for _, b := range known {
+		switch {
+		case b.GetId() == ledger.UnopenedBackup:
+			lines = append(lines, placeholderNote)
+		case !b.GetUnlisted():
+			lines = append(lines, fmt.Sprintf("Payments wait for backup %d, fed by %s.", b.GetId(), describeFeeders(b)))
+		}
 	}
-	text := fmt.Sprintf("Payments no longer wait for backup %d.", id)
-	if slices.ContainsFunc(left, isVacancy) {
-		text += " " + vacancyNote
+	if len(lines) == 0 {
+		lines = []string{"No backup is listed."}
 	}
-	_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), before+strings.Join(lines, "\n"))
 	return err
 }
 
-const vacancyNote = "Payments wait for a successor to the last backup. Give a keeper a new --backup while the list is open or, " +
-	"to go on with none, run `assay backups forget 0`."
-
-// isVacancy reports whether a listed backup is the place that the last one has left. No keeper has listed that.
-func isVacancy(b *pb.Backup) bool { return b.GetKeeper() == 0 }
+const placeholderNote = "Backup 0 stands for one that has not caught up yet, and payments wait for it. Give keepers a --backup " +
+	"and, from rules 7 on, run `assay backups add`. To go on with none, run `assay backups forget 0`."
 
 // furthestOf returns the status of the keeper that has applied most, or nil.
 func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
@@ -94,36 +128,63 @@ func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
 // backupNotes says how far each backup reaches, by the keeper that has applied most, and what keeps any keeper from writing its own.
 func backupNotes(status *pb.NetworkStatus) (notes []string) {
 	furthest := furthestOf(status)
-	var troubles []string
-	for _, report := range reportsOf(status) {
-		s := report.GetStatus()
-		if s.GetBackupTrouble() != "" {
-			troubles = append(troubles, fmt.Sprintf("keeper %d cannot write its backup: %s", report.GetKeeper(), s.GetBackupTrouble()))
-		}
-	}
 	if status.GetReady() && len(furthest.GetBackups()) == 0 {
-		notes = append(notes, "This network has no backup that payments wait for: give a keeper --backup.")
+		notes = append(notes, "This network has no backup that payments wait for: give the keepers --backup, and run `assay backups add`.")
 	}
 	for _, b := range furthest.GetBackups() {
 		notes = append(notes, describeBackup(b, furthest))
 	}
-	return append(notes, troubles...)
+	for _, report := range reportsOf(status) {
+		if trouble := report.GetStatus().GetBackupTrouble(); trouble != "" {
+			notes = append(notes, fmt.Sprintf("keeper %d cannot write its backup: %s", report.GetKeeper(), trouble))
+		}
+	}
+	return notes
 }
 
 func describeBackup(b *pb.Backup, s *pb.GetStatusResponse) string {
-	if isVacancy(b) {
-		return vacancyNote
-	}
 	if b.GetId() == ledger.UnopenedBackup {
-		return fmt.Sprintf("Backup %d is set up on keeper %d, and has not caught up yet. Payments wait for it.", b.GetId(), b.GetKeeper())
+		return placeholderNote
 	}
-	age := (time.Duration(max(s.GetNow()-b.GetStamp(), 0)) * time.Millisecond).Round(time.Second)
-	text := fmt.Sprintf("Backup %d, fed by keeper %d, has %d settled epochs and the log until %v ago.", b.GetId(), b.GetKeeper(), b.GetEpoch(), age)
-	if b.GetStamp() == 0 {
-		text = fmt.Sprintf("Backup %d, fed by keeper %d, has the genesis and no entry yet.", b.GetId(), b.GetKeeper())
+	text := fmt.Sprintf("Backup %d, fed by %s, ", b.GetId(), describeFeeders(b))
+	lacksFeeders := protocol.RulesOf(s.GetEpoch()) >= protocol.Version7 && !slices.Contains(b.GetFeeders(), b.GetLoneFeeder()) && !operator.HasEnoughFeeders(b, s.GetRoster())
+	switch age := time.Duration(max(s.GetNow()-b.GetStamp(), 0)) * time.Millisecond; {
+	case lacksFeeders:
+		text += "needs two keepers to feed it, or `assay backups add --lone-feeder KEEPER`."
+	case b.GetStamp() == 0:
+		text += "has the genesis and no entry yet."
+	default:
+		text += fmt.Sprintf("has %d settled epochs and the log until %v ago.", b.GetEpoch(), age.Round(time.Second))
 	}
-	if b.GetIndex() < s.GetBookedIndex() {
+	switch {
+	case b.GetUnlisted() && lacksFeeders:
+		text += " It is not listed."
+	case b.GetUnlisted():
+		text += " It is not listed: run `assay backups add`."
+	case b.GetIndex() < s.GetBookedIndex():
 		text += " Payments wait for it."
 	}
 	return text
+}
+
+func describeFeeders(b *pb.Backup) string {
+	feeders := b.GetFeeders()
+	if b.GetKeeper() != 0 { // before rules 7, only the last is known
+		feeders = []uint64{b.GetKeeper()}
+	}
+	var names []string
+	for _, keeper := range feeders {
+		name := fmt.Sprint(keeper)
+		if keeper == b.GetLoneFeeder() {
+			name += " (trusted alone)"
+		}
+		names = append(names, name)
+	}
+	switch len(names) {
+	case 0:
+		return "no keeper"
+	case 1:
+		return "keeper " + names[0]
+	}
+	return "keepers " + strings.Join(names, ", ")
 }

@@ -81,7 +81,8 @@ var steeringKinds = []orderKind{
 	{command: "upgrade cancel", before: "upgrade activate --epoch 9", network: underRules5},
 	{command: "backups close", later: "backups open"},
 	{command: "backups open", before: "backups close", later: "backups close"},
-	{command: "backups forget BACKUP", before: "backups close", later: "backups open; " + awaitListing, network: withBackup},
+	{command: "backups forget --force BACKUP", later: "backups add BACKUP", network: withBackup},
+	{command: "backups add", before: "backups forget --force BACKUP; " + awaitFeeding, later: "backups forget --force BACKUP", network: withBackup},
 	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
 	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 	{command: "keepers add INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
@@ -92,8 +93,8 @@ var steeringKinds = []orderKind{
 var otherFields = strings.Fields(`Order.signature Order.signer Order.prepared Order.list_hash Order.leave_out Order.already_paid Order.replaces_params
 	Order.recall OwnerOrder.signer Instruction.follows`)
 
-// awaitListing is a step that waits until a keeper has listed its backup.
-const awaitListing = "await listing"
+// awaitFeeding is a step that waits until a keeper has said that it feeds its backup.
+const awaitFeeding = "await feeding"
 
 func withThreeKeepers(t *testing.T) *keepertest.Cluster {
 	return keepertest.New(t, keepertest.Options{Keepers: 3})
@@ -246,8 +247,8 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 func (s *shop) do(lines string) (out string) {
 	s.t.Helper()
 	for line := range strings.FieldsFuncSeq(lines, func(r rune) bool { return r == ';' }) {
-		if strings.TrimSpace(line) == awaitListing {
-			s.c.Until("the backup is listed", func() bool {
+		if strings.TrimSpace(line) == awaitFeeding {
+			s.c.Until("the backup is fed", func() bool {
 				listed := s.c.Leader().GetBackups()
 				return len(listed) == 1 && fmt.Sprint(listed[0].GetId()) == s.words["BACKUP"]
 			})
@@ -360,7 +361,9 @@ func (s *shop) state() string {
 	roster := protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
 	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()))
 	for _, b := range now.GetBackups() {
-		text += fmt.Sprintln("backup", b.GetId())
+		if !b.GetUnlisted() {
+			text += fmt.Sprintln("backup", b.GetId())
+		}
 	}
 	for _, name := range []string{"host-0", "golf", "acme", "acme/m1", "acme/m2"} {
 		a, err := owner.Account(s.t.Context(), s.c.Client, name)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
@@ -22,10 +23,12 @@ import (
 type initFlags struct {
 	remains
 	dir, name, hosts string
-	deal, force      bool
-	relays           []string
-	params           *paramChanges
-	totals           weights.Totals
+	// newBackup is the place of the new network's own backup.
+	newBackup   string
+	deal, force bool
+	relays      []string
+	params      *paramChanges
+	totals      weights.Totals
 }
 
 func init() { root.AddCommand(initCommand()) }
@@ -46,11 +49,13 @@ The default fee follows --min-score and --reward-per-unit.
 
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
 invitation. All secrets are then made here, which suits a network on one machine.
+--backup then starts a backup, lists it, and has every keeper feed it.
 
 With --from-backup, the new network takes over the accounts, weights, settings and
 order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
-where that is longer, and the claims of the open epoch are refunded. If keepers
-streamed to a backup, it is refused as an older copy unless it reaches the time in --ended.`,
+where that is longer, and the claims of the open epoch are refunded. It says how far
+the copy reaches. That is refused if it lacks a debit in --receipts or an order in
+--confirmed or, if keepers streamed to a backup, ends over 20 s before --ended.`,
 		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -65,6 +70,8 @@ streamed to a backup, it is refused as an older copy unless it reaches the time 
 	flags.StringVar(&f.bucket, "bucket", "", "with --survivor, the `URL` of the bucket that has the old keepers' old epochs")
 	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now)")
 	flags.Uint64Var(&f.lastEntry, "last-entry", 0, "with --survivor, replay the entries that init calls doubtful up to this `index`")
+	f.addEvidenceFlags(cmd)
+	flags.StringVar(&f.newBackup, "backup", "", "with --deal, start the backup that payments wait for at an empty `place`, which is a folder or s3://...")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
@@ -85,6 +92,12 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if len(f.relays) > 0 && !f.deal {
 		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
 	}
+	if f.newBackup != "" && !f.deal {
+		return errors.New("--backup needs --deal; otherwise start the keepers with --backup, and run `assay backups add`")
+	}
+	if len(f.receipts)+len(f.confirmed) > 0 && f.backup == "" {
+		return errors.New("--receipts or --confirmed needs --from-backup")
+	}
 	if (len(f.survivors) > 0 || !f.ended.IsZero()) && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
 		return errors.New("--ended or --survivor needs --from-backup, and a control total needs --hosts")
 	}
@@ -101,6 +114,13 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if objection := operator.CheckPay(start.Params); objection != nil && !f.force {
 		return fmt.Errorf("%w; add --force if you mean it", objection)
 	}
+	var first backup.First
+	if f.newBackup != "" {
+		if first, err = backup.PlanFirst(f.newBackup); err != nil {
+			return fmt.Errorf("--backup: %w", err)
+		}
+	}
+	start.Backup = first.ID
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
 		return start.Genesis(roster, layout.Hosts())
@@ -108,11 +128,16 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	plan.Relays = f.relays
 	found := foundInvited
 	if f.deal {
-		found = foundHere
+		found = f.foundHere
 	}
 	founded, err := found(cmd.Context(), layout, plan, keepers)
 	if err != nil {
 		return err
+	}
+	if f.newBackup != "" {
+		if err := first.Begin(cmd.Context(), founded.Network, founded.Genesis); err != nil {
+			return fmt.Errorf("--backup: %w; found the network again, in another --dir", err)
+		}
 	}
 	f.print(cmd.OutOrStdout(), founded, start, report)
 	return nil
@@ -171,7 +196,7 @@ func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, kee
 	return operator.Found(ctx, layout, plan, invitations)
 }
 
-func foundHere(_ context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
+func (f *initFlags) foundHere(_ context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
 	for _, text := range keepers {
 		api, peer, _ := strings.Cut(text, ",")
 		at, err := setup.ParseAddresses(api, peer)
@@ -180,7 +205,11 @@ func foundHere(_ context.Context, layout setup.Layout, plan setup.Plan, keepers 
 		}
 		plan.Keepers = append(plan.Keepers, at)
 	}
-	plan.Configure = func(id uint64) error { return dealtHome(layout, id).WriteConfig() }
+	plan.Configure = func(id uint64) error {
+		home := dealtHome(layout, id)
+		home.Backup = f.newBackup
+		return home.WriteConfig()
+	}
 	return setup.Deal(string(layout), plan)
 }
 
@@ -209,6 +238,9 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		if note.hosts > 0 {
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
+	}
+	if f.newBackup == "" {
+		fmt.Fprintln(w, "It has no backup yet. Start the keepers with the same --backup, and run: assay backups add --network", layout.Network())
 	}
 	fmt.Fprintf(w, "Hosts join by the network's ID: %x\n", protocol.NetworkID(founded.Network))
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",

@@ -27,7 +27,7 @@ type storageFlags struct {
 
 func (f *storageFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&f.backup, "backup", "", "stream the record to this `place`, off this machine; payments then wait for it")
+	flags.StringVar(&f.backup, "backup", "", "stream the record to this `place`, off this machine; for payments to wait for it, see \"assay backups add\"")
 	// A bucket stops the disk from growing. It is off since it needs a store and its credentials.
 	// Turn it on before the archive outgrows the disk. See journal/buckets.md.
 	flags.StringVar(&f.bucket, "bucket", "", "copy settled epochs to keeper-ID under this `URL`, and drop the old ones from the disk")

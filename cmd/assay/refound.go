@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/operator"
@@ -25,39 +27,75 @@ type remains struct {
 	ended time.Time
 	// lastEntry, if it is not 0, is the last of the survivors' doubtful entries that counts.
 	lastEntry uint64
+	// receipts has paths to debits' receipts, and confirmed the IDs of other orders that succeeded.
+	receipts, confirmed []string
 }
 
-// succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
-// The report says in sentences how far that state reaches.
-func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
+func (r *remains) addEvidenceFlags(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&r.receipts, "receipts", nil, "refuse a backup that lacks a debit whose receipt is at this `path`, which may be a folder; may be repeated")
+	cmd.Flags().StringArrayVar(&r.confirmed, "confirmed", nil, "refuse a backup that lacks the order with this `ID`, such as the last deposit; may be repeated")
+}
+
+func backupReachCommand() *cobra.Command {
+	var r remains
+	cmd := &cobra.Command{
+		Use:   "reach PLACE",
+		Short: "Say how far a copy of a backup reaches, and check it against receipts",
+		Long: `Say how far a copy of a backup reaches, and check it against receipts. It is replayed as for
+"assay init --from-backup", but nothing is founded, and no keeper is asked.` + placeHelp,
+		Args: cobra.ExactArgs(1),
+	}
+	r.addEvidenceFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		r.backup = args[0]
+		_, books, err := r.replay(cmd.Context())
+		if err != nil {
+			return badIfDamaged(err)
+		}
+		checked, err := r.checkEvidence(books.Checkpoint)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprint(cmd.OutOrStdout(), describeReach(books.Checkpoint), "\n", checked)
+		return err
+	}
+	return cmd
+}
+
+// replay returns the old network's name and its books.
+func (r remains) replay(ctx context.Context) (name string, books backup.Books, _ error) {
 	b, err := backup.Open(r.backup)
 	if err != nil {
-		return nil, "", err
+		return "", books, err
 	}
 	defer b.Close()
 	if b.KeepersBucket, err = openBucket(ctx, "bucket", r.bucket); err != nil {
-		return nil, "", err
+		return "", books, err
 	}
 	for _, data := range r.survivors {
 		if err := b.Salvage(ctx, data, keeper.DefaultKeepOpenings); err != nil {
-			return nil, "", fmt.Errorf("--survivor %s: %w", data, err)
+			return "", books, fmt.Errorf("--survivor %s: %w", data, err)
 		}
 	}
 	if r.lastEntry > 0 {
 		b.EndTailAt(r.lastEntry)
 	}
-	books, err := b.Books(ctx)
+	books, err = b.Books(ctx)
+	return b.Network.GetName(), books, err
+}
+
+// succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
+// The report says in sentences how far that state reaches.
+func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
+	name, books, err := r.replay(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	if err := cmp.Or(checkCertain(books.Doubtful), r.checkReach(books)); err != nil {
+	checked, err := r.checkEvidence(books.Checkpoint)
+	if err := cmp.Or(checkCertain(books.Doubtful), err, r.checkReach(books)); err != nil {
 		return nil, "", err
 	}
-	report = fmt.Sprintf("This is a new network. It takes over from %q at entry %d, in epoch %d", b.Network.GetName(), books.GetIndex(), books.GetEpoch())
-	if books.GetStamp() > 0 {
-		report += ", of " + utcText(books.GetStamp())
-	}
-	report += ". That epoch's claims are refunded.\n"
+	report = fmt.Sprintf("This is a new network, which takes over from %q. %s\nThat epoch's claims are refunded.\n%s", name, describeReach(books.Checkpoint), checked)
 
 	if ended := endTokens(books.Checkpoint); ended > 0 {
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
@@ -68,7 +106,7 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 		report += "Payments waited for this backup until then. It has every order that was confirmed by that time, and no later one. " +
 			"If it is a copy, look in your own logs for later ones.\n"
 	case books.Streamed:
-		report += "Nothing shows that payments waited for this backup. Any later order is lost.\n"
+		report += "Payments may not all have waited for this backup, since nothing shows that it was listed. Any later order is lost.\n"
 	default:
 		report += "Payments did NOT wait for this backup, so any later order is lost.\n"
 	}
@@ -111,9 +149,9 @@ func (r remains) checkReach(books backup.Books) error {
 		return fmt.Errorf("the backup has no log, so it may be an older copy or have lost its entries/; use a whole one or add a --survivor, "+
 			"or take just its genesis with --ended %s", time.Unix(0, 0).UTC().Format(time.RFC3339))
 	}
-	return fmt.Errorf("the backup's log ends at %s, which is %v before %s, so it may be an older copy that lacks confirmed orders; "+
-		"use the backup itself or add a --survivor, and give --ended the time at which the old network or its backup failed",
-		utcText(books.GetStamp()), gap.Round(time.Second), utcText(ended.UnixMilli()))
+	return fmt.Errorf("%s\nThat is %v before %s, so it may be an older copy that lacks confirmed orders. Use the backup itself, or add a --survivor. "+
+		"If your own logs show that no later order succeeded, give --ended the time at which the old network or its backup failed",
+		describeReach(books.Checkpoint), gap.Round(time.Second), utcText(ended.UnixMilli()))
 }
 
 // endTokens drops all owners' tokens, and counts them. Look-ups show a token as revoked before the backup has that.

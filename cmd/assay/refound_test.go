@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,9 +19,9 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -87,7 +88,7 @@ func TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor(t *testing
 		for _, file := range files {
 			noError(t, os.Remove(file))
 		}
-		if _, _, err := (remains{backup: snapshot, ended: taken.Add(time.Minute)}).succeed(t.Context()); err == nil || !strings.Contains(err.Error(), "older copy") {
+		if _, _, err := (remains{backup: snapshot, ended: taken.Add(time.Minute)}).succeed(t.Context()); err == nil || !regexp.MustCompile("older copy|its log is gone").MatchString(err.Error()) {
 			t.Errorf("without %s, it says %v", deleted, err)
 		}
 	}
@@ -133,15 +134,17 @@ func TestEveryKindOfOrderThatSucceededIsInANewNetworkOrIsNamed(t *testing.T) {
 }
 
 // snapshotBeforeADebit returns a copy of a listed backup that lacks the network's last order, and the record's time when it was taken.
+// The folder payouts beside it has the receipts of both debits.
 func snapshotBeforeADebit(t *testing.T) (snapshot string, taken time.Time) {
 	t.Helper()
 	c, folder := withListedBackup(t)
-	expectOn(t, c, debitCommand(), 0, "debited now", "--id", "first-debit", "--deposit", "host-0", "7")
-	taken, snapshot = time.UnixMilli(c.Leader().GetNow()), t.TempDir()
+	dir := t.TempDir()
+	expectOn(t, c, debitCommand(), 0, "debited now", "--id", "first-debit", "--deposit", "host-0", "7", "--receipt", filepath.Join(dir, "payouts", "first.paid"))
+	taken, snapshot = time.UnixMilli(c.Leader().GetNow()), filepath.Join(dir, "snapshot")
 	c.Stop(1)
 	noError(t, os.CopyFS(snapshot, os.DirFS(folder)))
 	c.Start(1)
-	expectOn(t, c, debitCommand(), 0, "debited now", "--id", "last-debit", "--deposit", "host-0", "9")
+	expectOn(t, c, debitCommand(), 0, "debited now", "--id", "last-debit", "--deposit", "host-0", "9", "--receipt", filepath.Join(dir, "payouts", "last.paid"))
 	return snapshot, taken
 }
 
@@ -163,11 +166,57 @@ func TestAnOlderCopyOfTheBackupFoundsNoNetwork(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACopyOfTheLastSecondsFoundsANetwork(t *testing.T) {
+func TestACopyOfTheLastSecondsFoundsNoNetworkBesideItsReceipts(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	snapshot, taken := snapshotBeforeADebit(t)
-	_, report, err := remains{backup: snapshot, ended: taken.Add(time.Second)}.succeed(t.Context())
-	knownbug.Want(t, err != nil, "a copy that lacks a confirmed debit is taken: %s", report)
+	receipts := filepath.Join(filepath.Dir(snapshot), "payouts")
+	found := func(flags ...string) (string, error) {
+		ended := taken.Add(time.Second).Format(time.RFC3339)
+		return outputOf(initCommand(), append(flags, "--dir", t.TempDir(), "--force", "--from-backup", snapshot, "--ended", ended, "--deal", "127.0.0.1:7410")...)
+	}
+	for _, evidence := range [][]string{{"--receipts", receipts}, {"--receipts", filepath.Join(receipts, "last.paid")}, {"--confirmed", "last-debit"}} {
+		if _, err := found(evidence...); !strings.Contains(fmt.Sprint(err), `lacks 1 of the orders that succeeded, such as ["last-debit"]`) {
+			t.Errorf("with %v, init says %v", evidence, err)
+		}
+		if _, err := outputOf(backupsCommand(), append([]string{"reach", snapshot}, evidence...)...); err == nil {
+			t.Errorf("with %v, it reaches far enough", evidence)
+		}
+	}
+	if _, err := found("--receipts", t.TempDir()); !strings.Contains(fmt.Sprint(err), "has no receipt") {
+		t.Errorf("with an empty folder, init says %v", err)
+	}
+	said, err := found("--receipts", filepath.Join(receipts, "first.paid"), "--confirmed", "first-debit")
+	for _, want := range []string{"The copy reaches entry", `"first-debit"].`, "all 1 receipts"} {
+		if err != nil || !strings.Contains(said, want) {
+			t.Errorf("init says %q (%v), and not %q", said, err, want)
+		}
+	}
+}
+
+func TestInitStartsAndListsTheBackupThatItIsGiven(t *testing.T) {
+	t.Parallel()
+	place := filepath.Join(t.TempDir(), "record")
+	found := func(layout setup.Layout) error {
+		_, err := outputOf(initCommand(), "--dir", string(layout), "--backup", place, "--deal", "127.0.0.1:7410")
+		return err
+	}
+	layout := setup.Layout(t.TempDir())
+	noError(t, found(layout))
+	_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
+	noError(t, err)
+	id, err := os.ReadFile(filepath.Join(place, "entries", "id"))
+	if listed := genesis.GetListedBackups(); err != nil || len(listed) != 1 || fmt.Sprintln(listed[0].GetId()) != string(id) {
+		t.Errorf("the genesis lists %v, and the backup has the ID %q (%v)", listed, id, err)
+	}
+	if fed, err := config.Path(dealtHome(layout, 1).ConfigFile(), "backup"); err != nil || fed != place {
+		t.Errorf("the keeper feeds %q (%v)", fed, err)
+	}
+	second := setup.Layout(t.TempDir())
+	err = found(second)
+	if _, unfounded := os.Stat(second.Network()); !strings.Contains(fmt.Sprint(err), "is not empty") || unfounded == nil {
+		t.Errorf("for a second network, init says %v", err)
+	}
 }
 
 func TestNoTokenOutlivesItsNetwork(t *testing.T) {
@@ -185,10 +234,7 @@ func withListedBackup(t *testing.T) (*keepertest.Cluster, string) {
 		stream.Data, stream.Network, stream.Genesis = config.Data.Path(""), config.Network, config.Genesis
 		config.Backup = stream
 	})
-	c.Until("the backup is listed", func() bool {
-		listed := c.Leader().GetBackups()
-		return len(listed) == 1 && listed[0].GetId() > 0
-	})
+	noError(t, c.AsOperator().AddBackups(t.Context(), 0, 0))
 	return c, folder
 }
 

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net"
-	"net/http"
 	"sync"
 	"time"
 
@@ -262,7 +261,6 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		ID: k.ID(), Target: k.config.Backup, Core: k.core, Replica: k.replica, Latest: k.latest,
 		Barrier: k.health.Barrier, Submitted: k.toPropose.Send, Logger: k.log,
 		CopyFailed: func(err error) { k.mender.Report(err) },
-		Others:     k.others, Peers: func() *http.Client { return k.peers.Client() },
 	}
 	k.openMender()
 	k.openMover()

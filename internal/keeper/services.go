@@ -62,7 +62,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.intake = posts.New(posts.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Memory: k.memory(),
 		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
-		OwnBackupLacks: k.feeder.Lacks, BucketReaders: reader.BucketReaders,
+		Backups: k.feeder, BucketReaders: reader.BucketReaders,
 	})
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}
@@ -111,7 +111,6 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 		return err
 	}
 	k.mender.Register(mux)
-	k.feeder.Register(mux)
 	k.peers = peer.New(peer.Config{
 		Identity: k.identity.Identity, Deliver: k.replica.Deliver, Arriving: k.replica.Arriving,
 		DeliverProofs: k.proofs.Deliver, ProofsArriving: k.proofs.Arriving, Handler: mux, Dial: k.config.Connect, Logger: k.log,
@@ -160,7 +159,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
-		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(),
+		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(), FedBackup: k.feeder.Fed(),
 		SignedTwoHistories: moment.Faulty, SignedUnsoundBatch: k.forgers(moment.Members), Deposed: moment.Deposed,
 		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(), NewestRules: protocol.Version,
 	}, nil

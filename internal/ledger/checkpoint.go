@@ -61,9 +61,10 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin func(class string) *p
 		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
-		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Backups: l.backups,
+		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster,
+		Backups: l.backups.selfListed, BackupsClosed: l.backups.closed, ListedBackups: l.backups.listed, BackupWords: l.backups.words,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next), Usage: l.usage, FormerGrants: l.lastingFormerGrants(),
-		Grants: l.grants, Recovery: l.recovery, BackupsClosed: l.backupsClosed, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
+		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, Classes: withOrigins(l.nextClasses, origin),
 	}
 }
 

@@ -94,7 +94,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.GetRecovery() != nil {
 		subjects = append(subjects, protocol.RecoverySubject)
 	}
-	if o.CloseBackups != nil || o.ForgetBackup != nil && s.hasRules6() {
+	if o.CloseBackups != nil || len(o.GetListBackups()) > 0 || o.ForgetBackup != nil && s.hasRules6() {
 		subjects = append(subjects, backupsSubject)
 	}
 	if !s.hasRules6() {

@@ -86,6 +86,7 @@ func (l *Ledger) putInForce(r *pb.Roster) {
 	l.noteKeepers(r)
 	l.roster, l.nextRoster = r, nil
 	l.readiness.keepers = listedIn(r, l.readiness.keepers)
+	l.backups.keepWordsOf(r)
 	// Shares of two generations do not combine, so any signing starts again.
 	l.signing = signing{}
 	if l.court != nil {

@@ -20,6 +20,7 @@ func TestNoFreezeThawOrForgottenBackupUndoesALaterOrder(t *testing.T) {
 		{&pb.Order{Thaw: one}, &pb.Order{Freeze: one}},
 		{&pb.Order{ForgetBackup: new(uint64(7))}, &pb.Order{ForgetBackup: new(uint64(7))}},
 		{&pb.Order{ForgetBackup: new(uint64(7))}, &pb.Order{CloseBackups: new(true)}},
+		{&pb.Order{ForgetBackup: new(uint64(7))}, &pb.Order{ListBackups: []*pb.ListedBackup{{Id: 7}}}},
 	} {
 		stalled, unrelated := orderBy(n, n.Operator, c.old), orderBy(n, n.Operator, &pb.Order{Freeze: other})
 		accept(t, n.Post(orderBy(n, n.Operator, c.later)))

@@ -55,12 +55,10 @@ type state struct {
 	pulseAt int64
 	// barsEndAt is when the barred subjects are free again, or 0 if there are none.
 	barsEndAt int64
-	// backups is replaced whole. orderIndex is the last entry of this epoch that decided an order.
-	backups    []*pb.Backup
+	backups   backups
+	// orderIndex is the last entry of this epoch that decided an order.
 	orderIndex uint64
-	// backupsClosed is set while no keeper can add to the list.
-	backupsClosed bool
-	readiness     readiness
+	readiness  readiness
 	// payoutDelayMs is 0 in a network that takes no addresses.
 	payoutDelayMs uint64
 	// delayedIn is the entry of this epoch that gave the network its first payout delay, or 0.
@@ -99,7 +97,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.payoutDelayMs = from.GetPayoutDelayMs()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
-	l.nextRoster, l.backups, l.backupsClosed = from.GetNextRoster(), from.GetBackups(), from.GetBackupsClosed()
+	l.nextRoster, l.backups = from.GetNextRoster(), backupsOf(from)
 	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
 	l.formerGrants = from.GetFormerGrants()
 	l.readiness.keepers = from.GetReadyKeepers()

@@ -5,39 +5,148 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// ForgetBackup takes a backup off the record's list, so that no answer waits for it.
+const (
+	// firstWordWait is how long keepers that have just started may take to say that they feed a backup.
+	firstWordWait = 15 * time.Second
+	firstWordPoll = 100 * time.Millisecond
+)
+
+// Backups returns those that are listed or fed.
+func (o Operator) Backups(ctx context.Context) ([]*pb.Backup, error) {
+	now, err := o.settings(ctx)
+	return now.GetBackups(), err
+}
+
+// AddBackups has every keeper's answers wait for the backup with an ID or, for 0, for all that two keepers feed.
+// If loneFeeder is not 0, it lists the one that this keeper feeds, and has that keeper's word alone count for it.
+func (o Operator) AddBackups(ctx context.Context, id, loneFeeder uint64) error {
+	for giveUp := time.Now().Add(firstWordWait); ; {
+		now, err := o.settings(ctx)
+		if err != nil {
+			return err
+		}
+		if rules := protocol.RulesOf(now.GetEpoch()); rules < protocol.Version7 {
+			return fmt.Errorf("under rules %d keepers list their backups themselves; once `assay status` shows yours, run `assay backups close`", rules)
+		}
+		if listings := listingsFor(now, id, loneFeeder); len(listings) > 0 {
+			_, err := o.give(ctx, now, withoutPlaceholder(now, &pb.Order{ListBackups: listings}))
+			return err
+		}
+		if time.Now().After(giveUp) || !wake.Sleep(ctx, firstWordPoll, nil) {
+			return cmp.Or(ctx.Err(), errNothingToList(id, loneFeeder))
+		}
+	}
+}
+
+// listingsFor leaves out a backup that has not caught up, since payments would stop until it has.
+func listingsFor(now *pb.GetSettingsResponse, id, loneFeeder uint64) (listings []*pb.ListedBackup) {
+	for _, b := range now.GetBackups() {
+		isFed := HasEnoughFeeders(b, now.GetRoster())
+		if loneFeeder != 0 {
+			isFed = slices.Contains(b.GetFeeders(), loneFeeder)
+		}
+		if isFed && (id == 0 || id == b.GetId()) {
+			listings = append(listings, &pb.ListedBackup{Id: b.GetId(), LoneFeeder: loneFeeder})
+		}
+	}
+	return listings
+}
+
+// HasEnoughFeeders reports whether keepers can confirm how far a backup reaches with no lone feeder.
+func HasEnoughFeeders(b *pb.Backup, roster *pb.Roster) bool {
+	return len(b.GetFeeders()) >= min(ledger.ConfirmingFeeders, len(roster.GetKeepers()))
+}
+
+// underfedBackups returns the backups of a network of rules 6 for which payments would wait in vain under rules 7.
+func underfedBackups(now *pb.GetSettingsResponse, status *pb.NetworkStatus) (ids []uint64) {
+	if protocol.RulesOf(now.GetEpoch()) != protocol.Version6 {
+		return nil
+	}
+	for _, b := range now.GetBackups() {
+		fed := new(pb.Backup)
+		for _, report := range status.GetKeepers() {
+			if report.GetStatus().GetFedBackup() == b.GetId() {
+				fed.Feeders = append(fed.Feeders, report.GetKeeper())
+			}
+		}
+		if b.GetId() != ledger.UnopenedBackup && !HasEnoughFeeders(fed, now.GetRoster()) {
+			ids = append(ids, b.GetId())
+		}
+	}
+	return ids
+}
+
+func errNothingToList(id, loneFeeder uint64) error {
+	which := "any backup"
+	if id != 0 {
+		which = fmt.Sprint("backup ", id)
+	}
+	if loneFeeder != 0 {
+		return fmt.Errorf("keeper %d has not brought %s up to date; see `assay status`", loneFeeder, which)
+	}
+	return fmt.Errorf("no two keepers have brought %s up to date; give them the same --backup, see `assay status`, or trust one alone with --lone-feeder", which)
+}
+
+// withoutPlaceholder has an order that lists a backup end the wait for one, if earlier rules have left that.
+func withoutPlaceholder(now *pb.GetSettingsResponse, order *pb.Order) *pb.Order {
+	if len(order.GetListBackups()) > 0 && findBackup(now, ledger.UnopenedBackup) != nil {
+		order.ForgetBackup = new(uint64(ledger.UnopenedBackup))
+	}
+	return order
+}
+
+func findBackup(now *pb.GetSettingsResponse, id uint64) *pb.Backup {
+	if at := slices.IndexFunc(now.GetBackups(), func(b *pb.Backup) bool { return b.GetId() == id }); at >= 0 {
+		return now.GetBackups()[at]
+	}
+	return nil
+}
+
+// ForgetBackup takes a backup off the record, so that no answer waits for it. If it is the last that is listed, the same order
+// lists those that two keepers feed. If there is none and the operator is Cautious, it fails with ErrNeedsForce.
 func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(now.GetBackups(), func(b *pb.Backup) bool { return b.GetId() == id }) {
+	forgotten, order := findBackup(now, id), &pb.Order{ForgetBackup: &id}
+	if forgotten == nil {
 		if repeat, err := o.hasOrdered(ctx, func(past *pb.Order) bool { return past.ForgetBackup != nil && past.GetForgetBackup() == id }); !repeat {
-			return cmp.Or(err, fmt.Errorf("backup %d is not listed: see `assay status`", id))
+			return cmp.Or(err, fmt.Errorf("the record has no backup %d: see `assay status`", id))
 		}
 	}
-	_, err = o.give(ctx, now, &pb.Order{ForgetBackup: &id})
+	listed := slices.DeleteFunc(slices.Clone(now.GetBackups()), (*pb.Backup).GetUnlisted)
+	isLast := len(listed) == 1 && listed[0] == forgotten && id != ledger.UnopenedBackup
+	if isLast && protocol.RulesOf(now.GetEpoch()) >= protocol.Version7 {
+		order.ListBackups = slices.DeleteFunc(listingsFor(now, 0, 0), func(b *pb.ListedBackup) bool { return b.GetId() == id })
+		if len(order.GetListBackups()) == 0 && o.Cautious {
+			return fmt.Errorf("backup %d is the last that is listed, and no two keepers feed another; %w", id, ErrNeedsForce)
+		}
+	}
+	_, err = o.give(ctx, now, order)
 	return err
 }
 
-// SetBackupsClosed closes the record's list of backups, or opens it. It returns the list afterwards.
-func (o Operator) SetBackupsClosed(ctx context.Context, closed bool) ([]*pb.Backup, error) {
+// SetBackupsClosed closes the list of backups to keepers, or opens it. From rules 7 on it is always closed, so
+// closing lists those that two keepers feed, and opening changes nothing.
+func (o Operator) SetBackupsClosed(ctx context.Context, closed bool) error {
 	now, err := o.settings(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if _, err := o.give(ctx, now, &pb.Order{CloseBackups: &closed}); err != nil {
-		return nil, err
+	order := &pb.Order{CloseBackups: &closed}
+	if closed {
+		isListed := func(b *pb.ListedBackup) bool { return !findBackup(now, b.GetId()).GetUnlisted() }
+		order.ListBackups = slices.DeleteFunc(listingsFor(now, 0, 0), isListed)
 	}
-	return o.Backups(ctx)
-}
-
-// Backups returns the record's list of backups.
-func (o Operator) Backups(ctx context.Context) ([]*pb.Backup, error) {
-	now, err := o.settings(ctx)
-	return now.GetBackups(), err
+	_, err = o.give(ctx, now, withoutPlaceholder(now, order))
+	return err
 }

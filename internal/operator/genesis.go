@@ -31,7 +31,9 @@ type Start struct {
 	// Module is the one that Params names, if any.
 	Module   []byte
 	Accounts []*pb.Account
-	orders   []*pb.PastOrder
+	// Backup, if it is not 0, is the ID of one that is listed from the start. Before rules 7 its keepers list it.
+	Backup uint64
+	orders []*pb.PastOrder
 	// formerGrants has what keys spent in the last network.
 	formerGrants []*pb.Grant
 	// payoutDelayMs is the last network's.
@@ -156,6 +158,9 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
 	genesis.PayoutDelayMs, genesis.FormerGrants = s.payoutDelayMs, s.formerGrants
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
+	if s.Backup != 0 && genesis.GetVersion() >= protocol.Version7 {
+		genesis.ListedBackups = []*pb.ListedBackup{{Id: s.Backup}}
+	}
 	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
 }
 

@@ -39,6 +39,9 @@ type Readiness struct {
 	ReadyWeight uint64 `json:"ready_weight"`
 	TotalWeight uint64 `json:"total_weight"`
 
+	// UnderfedBackups are listed under rules 6, and have too few feeders for rules 7.
+	UnderfedBackups []uint64 `json:"underfed_backups,omitempty"`
+
 	settings *pb.GetSettingsResponse
 }
 
@@ -65,7 +68,9 @@ func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duratio
 		}
 	}
 	r.askRelays(ctx, c, timeout)
-	r.countKeepers(r.settings, c.Survey(ctx, timeout))
+	status := c.Survey(ctx, timeout)
+	r.countKeepers(r.settings, status)
+	r.UnderfedBackups = underfedBackups(r.settings, status)
 	return r, ctx.Err()
 }
 
@@ -134,6 +139,9 @@ func (r Readiness) Risks() []string {
 	risks := slices.Concat(r.unready("keeper", r.Keepers), r.unready("relay", r.Relays))
 	if r.KeepersChange {
 		risks = append(risks, "a change of keepers is under way")
+	}
+	for _, id := range r.UnderfedBackups {
+		risks = append(risks, fmt.Sprintf("no two keepers feed backup %d, so payments would wait until they do, or until `assay backups add --lone-feeder KEEPER`", id))
 	}
 	if r.NeedsHosts() && r.ReadyShare() < leastReadyShare {
 		risks = append(risks, fmt.Sprintf("hosts with less than %.0f%% of the weight have said that they know rules %d", 100*leastReadyShare, r.Rules+1))

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +16,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
-	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -51,18 +51,12 @@ type Feeder struct {
 	Submitted func()
 	// CopyFailed gets each error of a copy of epochs, since the cause may be a file of the keeper's that needs a repair.
 	CopyFailed func(error)
-	// Others returns all other keepers, and those of them that are heard from. Peers returns the client that reaches their peer ports.
-	Others func() (all, live []uint64)
-	Peers  func() *http.Client
-	Logger *slog.Logger
+	Logger     *slog.Logger
 
 	streaming, copying outcome
 	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
 	seen   atomic.Pointer[pb.Backup]
 	onSeen wake.Signal
-	// parted is set while the backup is known to hold another history, in which the others' sightings lie.
-	parted    atomic.Bool
-	sightings sightings
 }
 
 // outcome is how the last tries at one job ended.
@@ -73,17 +67,16 @@ type outcome struct {
 	warnings rate.Sometimes
 }
 
+// Fed returns the ID of the backup that this keeper last brought up to date, or 0.
+func (f *Feeder) Fed() uint64 { return f.seen.Load().GetId() }
+
 // Trouble says why the backup cannot be written or does not count, or nothing if all is well.
 func (f *Feeder) Trouble() string {
 	if failure := cmp.Or(f.copying.failure.Load(), f.streaming.failure.Load()); failure != nil {
 		return (*failure).Error()
 	}
-	switch fed, view := f.seen.Load(), f.Core.View(); {
-	case fed == nil || view.Backup(fed.GetId()) != nil:
-	case view.BackupsClosed():
-		return "the list of backups is closed and lacks it, so it does not count; run `assay backups open`, or start this keeper without --backup"
-	case len(view.Backups()) == ledger.MaxBackups:
-		return "the list of backups is full, so it does not count; run `assay backups forget` for another"
+	if fed, view := f.seen.Load(), f.Core.View(); fed != nil && view.Rules() < protocol.Version7 && view.Backup(fed.GetId()) == nil && !view.Upgrading() && !view.WantsBackup(fed) {
+		return "the list of backups is closed or full, so it does not count; run `assay backups open`, or forget another"
 	}
 	return ""
 }
@@ -116,25 +109,14 @@ func (f *Feeder) Run(ctx context.Context) error {
 	ended := make(chan struct{})
 	go func() {
 		var jobs sync.WaitGroup
-		jobs.Go(func() { f.keepListed(ctx) })
 		jobs.Go(func() { f.streamLog(ctx) })
 		jobs.Go(func() { f.copyEpochs(ctx) })
-		jobs.Go(func() { f.askOthers(ctx) })
 		jobs.Wait()
 		close(ended)
 	}()
 	<-ctx.Done()
 	wake.Sleep(context.WithoutCancel(ctx), stopPatience, ended)
 	return nil
-}
-
-// keepListed keeps a backup that has never worked from counting as none. It does not touch the target, which may hang.
-func (f *Feeder) keepListed(ctx context.Context) {
-	for ctx.Err() == nil {
-		applied := f.Latest.OnEntry.Wait()
-		_ = f.report(ctx, &pb.Backup{Id: ledger.UnopenedBackup}) // it is tried again after the next entry
-		wake.Sleep(ctx, streamEvery, applied)
-	}
 }
 
 func (f *Feeder) streamLog(ctx context.Context) {
@@ -145,11 +127,9 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		log.End = f.Core.View().Index()
 		word, err := f.appendWatched(ctx, log)
 		f.note(&f.streaming, err)
-		if err == nil || epochs.IsForeign(err) {
-			f.parted.Store(err != nil)
-		}
 		if err == nil {
-			f.seen.Store(&pb.Backup{Id: word.GetId(), Index: word.GetIndex()})
+			word.Keeper = f.ID
+			f.seen.Store(word)
 			f.onSeen.Fire()
 			err = f.report(ctx, word)
 		}
@@ -175,7 +155,7 @@ func (f *Feeder) appendWatched(ctx context.Context, log Log) (*pb.Backup, error)
 			f.complain(&f.streaming, errHangs)
 		}
 	})
-	return f.Target.Append(ctx, log, f.listed)
+	return f.Target.Append(ctx, log, f.known)
 }
 
 // awaitBooking waits up to streamEvery for an order or a settlement after the given entry.
@@ -192,7 +172,6 @@ func (f *Feeder) awaitBooking(ctx context.Context, after uint64) {
 
 // report returns nil once the record has a word, or has no use for it.
 func (f *Feeder) report(ctx context.Context, word *pb.Backup) error {
-	word.Keeper = f.ID
 	if !f.Core.View().WantsBackup(word) {
 		return nil
 	}
@@ -211,7 +190,7 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 	pauses := retry.Doubling(firstPause, longestCopyPause)
 	for ctx.Err() == nil {
 		archived := f.Latest.Archived()
-		err := f.Target.CopyEpochs(ctx, f.listed)
+		err := f.Target.CopyEpochs(ctx, f.known)
 		f.note(&f.copying, err)
 		if err != nil {
 			f.CopyFailed(err)
@@ -223,11 +202,12 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 	}
 }
 
-func (f *Feeder) listed(ctx context.Context) ([]*pb.Backup, error) {
+func (f *Feeder) known(ctx context.Context) ([]*pb.Backup, error) {
 	if err := f.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	return f.Core.View().Backups(), nil
+	anothersWord := func(b *pb.Backup) bool { return !IsReal(b) && !slices.Contains(b.GetFeeders(), f.ID) }
+	return slices.DeleteFunc(slices.Clone(f.Core.View().Backups()), anothersWord), nil
 }
 
 // awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be started anew.

@@ -18,7 +18,7 @@ type Log struct {
 	Entries func(from, to uint64) iter.Seq2[replica.Entry, error]
 }
 
-// Listed returns the backups that the record lists, as a quorum has it.
+// Listed returns the backups that the record knows to exist, as a quorum has it. Another keeper's word alone adds none.
 type Listed func(ctx context.Context) ([]*pb.Backup, error)
 
 // ErrGap means that a backup lacks an old epoch which the keeper lacks too. It has all that a new network needs.
@@ -26,7 +26,7 @@ var ErrGap = errors.New("the backup goes on without an old epoch")
 
 // Target is a backup. Each method is called by one goroutine, and either may hang. Several keepers may feed one backup.
 type Target interface {
-	// Append stores the entries that the backup lacks. It returns how far the backup durably reaches, with no gap since the genesis.
+	// Append stores the entries that the backup lacks. It returns how far the backup durably holds this very log, with no gap since the genesis.
 	Append(ctx context.Context, log Log, listed Listed) (*pb.Backup, error)
 	// CopyEpochs stores the archived epochs that the backup lacks. It starts a backup if there is none, but never in the place of a listed one.
 	CopyEpochs(ctx context.Context, listed Listed) error

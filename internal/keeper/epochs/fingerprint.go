@@ -41,27 +41,41 @@ func (s *Store) FingerprintOfOwn(f archive.File) (fingerprint []byte, _ error) {
 	return fingerprint, err
 }
 
-// fingerprintRecord leaves out the whole checkpoint that only some copies start with. The ending has its hash.
-func (e stored) fingerprintRecord(table *archive.Table) ([]byte, error) {
+// CommonEnding returns what a stored epoch has changed in the checkpoint, in a form that all sound copies share. It reads no entry.
+func (s *Store) CommonEnding(number uint64) (encoded []byte, _ error) {
+	err := s.archive.Check(archive.File{Epoch: number, Part: archive.Record}, func(table *archive.Table) (err error) {
+		encoded, _, err = stored{store: s, number: number}.commonEnding(table)
+		return err
+	})
+	return encoded, err
+}
+
+// commonEnding also reports whether the record starts with a whole checkpoint, as only some copies do. The ending has its hash.
+func (e stored) commonEnding(table *archive.Table) (encoded []byte, startsWhole bool, _ error) {
 	whole, ending, err := e.checkedEnds(table)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if ending.GetLayout() < recordLayout {
 		after, err := ending.apply(whole)
 		if err != nil || whole == nil {
-			return nil, e.damaged(archive.Record, errMisfit)
+			return nil, false, e.damaged(archive.Record, errMisfit)
 		}
 		ending = newEnding(whole, after)
 	}
 	ending.ReplayRows = 0
-	encoded, err := proto.Marshal(ending)
+	encoded, err = proto.Marshal(ending)
+	return encoded, whole != nil, err
+}
+
+func (e stored) fingerprintRecord(table *archive.Table) ([]byte, error) {
+	encoded, startsWhole, err := e.commonEnding(table)
 	if err != nil {
 		return nil, err
 	}
 	sum := sha256.New()
 	hashField(sum, encoded)
-	for entry, err := range e.encodedEntries(table, whole != nil) {
+	for entry, err := range e.encodedEntries(table, startsWhole) {
 		if err != nil {
 			return nil, err
 		}

@@ -15,6 +15,12 @@ import (
 // backupWait is how long an answer waits for the backups. It is short, since a relay passes on one order at a time.
 const backupWait = 2 * time.Second
 
+// Backups is the part of backups.Feeder that says when an order may be answered.
+type Backups interface {
+	HoldsAnswers() bool
+	Lacks(index uint64) (_ bool, changed <-chan struct{})
+}
+
 // ErrNotBackedUp answers an order whose entry a backup lacks. Every keeper would say the same.
 var ErrNotBackedUp error = &pb.Refusal{
 	Reason: pb.Reason_REASON_UNAVAILABLE,
@@ -54,10 +60,9 @@ func (s *Intake) withholdUnlessBackedUp(ctx context.Context, posts []*post) {
 	}
 }
 
-// awaitBackups returns nil once every listed backup has all orders that were carried out before the call.
+// awaitBackups returns nil once the backups have all orders that were carried out before the call.
 func (s *Intake) awaitBackups(ctx context.Context) error {
-	view := s.Core.View()
-	if ownLacks, _ := s.OwnBackupLacks(view, 0); !ownLacks && len(view.Backups()) == 0 {
+	if !s.Backups.HoldsAnswers() {
 		return nil
 	}
 	// A repeat may have been answered from an entry that was still being applied.
@@ -78,16 +83,9 @@ func (s *Intake) awaitBackups(ctx context.Context) error {
 
 func (s *Intake) awaitBackedUp(ctx context.Context, index uint64, timeout <-chan time.Time) error {
 	for {
-		applied := s.Latest.OnEntry.Wait()
-		view := s.Core.View()
-		ownLacks, changed := s.OwnBackupLacks(view, index)
-		switch {
-		case view.BackupLacking(index) != nil:
-			changed = applied
-		case !ownLacks: // guard: own-backup
+		lacks, changed := s.Backups.Lacks(index)
+		if !lacks {
 			return nil
-		case len(view.Backups()) == 0:
-			changed = applied
 		}
 		woken, err := s.Health.Await(ctx, changed, timeout)
 		if err != nil {

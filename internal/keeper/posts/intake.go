@@ -72,8 +72,7 @@ type Config struct {
 	Now func() int64
 	// Submitted is called when the core has more to propose.
 	Submitted func()
-	// OwnBackupLacks is backups.Feeder.Lacks.
-	OwnBackupLacks func(view *ledger.View, index uint64) (bool, <-chan struct{})
+	Backups   Backups
 }
 
 // Intake takes clients' posts to the log. It is the one place that sets their pace.

@@ -90,6 +90,7 @@ func playInBuckets(t *testing.T, place func(keeper uint64, prefix string) string
 			Data: dataOf(*config), Network: config.Network, Genesis: config.Genesis, KeepOpenings: config.KeepOpenings,
 		}
 	}})
+	get(0, n.AsOperator().AddBackups(t.Context(), 0, 0))
 	n.Play()
 	n.want = answersOnEpoch1(t.Context(), n.Cluster, n.Leader().GetKeeper())
 	n.Play()

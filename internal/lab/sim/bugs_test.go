@@ -9,6 +9,7 @@ import (
 
 // bugs are planted in the real code, one at a time. The simulation must catch each.
 var bugs = map[string][]bt.Mutation{
+	"take one keeper's word on a backup":     {bt.Rewrite("two-feeders", "$words >= $needed", "$words > 0")},
 	"trust a restarted disk":                 {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
 	"count an empty disk in a cold quorum":   {bt.Rewrite("empty-disk", `""`, `"never"`), bt.Rewrite("whole-disk", "$a", `$a, ""`)},
 	"cold quorum of a bare majority":         {bt.Rewrite("cold-quorum", "$a + 1", "$a")},

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -95,9 +96,10 @@ func errNoBackupIn(at place) error {
 	return fmt.Errorf("%s holds no backup: if its volume is away, mount it again; to start one there, run `assay keeper backup` without --verify", at.path(""))
 }
 
-// CheckInPlace fails if a listed backup that a keeper has fed is missing from its place.
+// CheckInPlace fails if a known backup that a keeper has fed is missing from its place.
 // In a network that streams to a backup, it also fails for any place that is to be verified and holds none.
 func CheckInPlace(location, data string, listed []*pb.Backup, toVerify bool) error {
+	listed = slices.DeleteFunc(slices.Clone(listed), func(b *pb.Backup) bool { return !backups.IsReal(b) })
 	at, err := placeAt(location, data)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strconv"
@@ -110,7 +109,7 @@ func putID(ctx context.Context, s store, id uint64) error {
 // A keeper proposes an ID in round after round, and is done when it then finds no other in the round before. Nobody can
 // propose another in its round: that keeper would have seen the round empty, and so the other ID was there to be found.
 func agreeOnID(ctx context.Context, s store) (uint64, error) {
-	id := leastID + rand.Uint64N(mostID-leastID+1)
+	id := randomID()
 	for round := 0; ; round++ {
 		names, err := s.List(ctx)
 		if err := errors.Join(err, ctx.Err()); err != nil || slices.Contains(names, idFile) {

@@ -21,6 +21,8 @@ type Log struct {
 	network []byte
 	// outlines has each sound piece that reach has read.
 	outlines map[span]*outline
+	// own has the marks of the feeding keeper's log. They outlast its entries, which go once their epoch is archived.
+	own []mark
 }
 
 // link is a piece, entered at a mark.
@@ -45,19 +47,16 @@ func (l *Log) Append(ctx context.Context, start *pb.Checkpoint, log backups.Log)
 	return &pb.Backup{Index: end.index, Stamp: end.stamp, Epoch: start.GetEpoch() - 1}, err
 }
 
-// appendOrConfirm is Append for a keeper that others may be ahead of. If the log passes through that keeper's last entry, it returns that entry's index and stamp.
+// appendOrConfirm is Append for a keeper that others may be ahead of. If they are, it returns the index and stamp of that keeper's last entry.
 func (l *Log) appendOrConfirm(ctx context.Context, start *pb.Checkpoint, log backups.Log) (*pb.Backup, error) {
 	word, err := l.Append(ctx, start, log)
 	if !errors.Is(err, errBackupAhead) {
 		return word, err
 	}
-	last, err := markIn(log, log.End)
-	if err != nil {
-		return nil, err
-	}
-	if !l.hasReached(last) {
+	if log.End < start.GetIndex() {
 		return nil, errBackupAhead
 	}
+	last := l.own[l.ownThrough(log.End)-1]
 	word.Index, word.Stamp = last.index, last.stamp
 	return word, nil
 }
@@ -161,11 +160,8 @@ func (l *Log) walkThrough(ctx context.Context, spans []span, at mark, follow fun
 // extend stores the entries of a keeper's log that do not yet lead on from a mark, and returns where they end.
 // So it also covers a piece that is damaged or missing.
 func (l *Log) extend(ctx context.Context, from mark, log backups.Log) (mark, error) {
-	at, err := l.reach(ctx, from)
-	if err != nil && !isDamage(err) {
-		return at, err
-	}
-	if err := l.checkPassesThrough(log, at); err != nil {
+	at, err := l.reachAsOwn(ctx, from, log)
+	if err != nil {
 		return at, err
 	}
 	for {

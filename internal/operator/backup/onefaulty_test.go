@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
 
 func TestOneFaultyFeedersForgeryIsNamedBesideASoundKeepersCopy(t *testing.T) {
@@ -25,4 +29,41 @@ func TestOneFaultyFeedersForgeryIsNamedBesideASoundKeepersCopy(t *testing.T) {
 		get(0, forgery.Apply(get(disk.OS(filepath.Join(dir, setup.ArchiveFolder))), 1))
 		wantError(t, pathOf(dir, archive.File{Epoch: 1, Part: forgery.Part}), compare(dir))
 	}
+}
+
+// Each forged log ends with the sound keeper's own last entry, or goes on past it.
+func TestOneFaultyFeedersEntriesGetNoSoundKeepersWord(t *testing.T) {
+	const entries, forgedAt = 9, 4
+	h := newHistory(rand.New(rand.NewPCG(1, 0)), entries)
+	changed := slices.Clone(h)
+	changed[forgedAt].Data = []byte("another batch")
+	without := slices.Delete(slices.Clone(h), forgedAt, forgedAt+1)
+	for name, c := range map[string]struct{ forged, own history }{
+		"one is changed": {changed, h}, "one is left out": {without, h}, "one is added": {h, without},
+		"the keeper's last is left out": {without, h[:forgedAt+1]}, "one is changed, and the keeper is behind": {changed, h[:entries-2]},
+	} {
+		d := memdisk.New()
+		sound := logOn(d)
+		get(sound.appendOrConfirm(t.Context(), nil, c.own[:2].log()))
+		get(logOn(d).Append(t.Context(), nil, c.forged.log()))
+		for _, feeder := range []*Log{sound, logOn(d)} {
+			if word, err := feeder.appendOrConfirm(t.Context(), nil, c.own.log()); !epochs.IsForeign(err) {
+				t.Errorf("if %s, the keeper reports {%v} (%v)", name, word, err)
+			}
+		}
+	}
+}
+
+func TestOneFaultyFeedersEpochGetsNoSoundKeepersWord(t *testing.T) {
+	m, sound := newMarket(t), t.TempDir()
+	m.settle(1)
+	data := m.debit("paid")
+	get(0, m.streamTo(sound, data).CopyEpochs(t.Context(), listing()))
+	for _, forgery := range []mendtest.Forgery{mendtest.Ending, mendtest.Start} {
+		dir := copyOf(t, sound)
+		get(0, forgery.Apply(get(disk.OS(filepath.Join(dir, setup.ArchiveFolder))), 1))
+		_, err := m.streamTo(dir, data).Append(t.Context(), m.logOf(data), listing())
+		wantError(t, pathOf(dir, archive.File{Epoch: 1, Part: archive.Record}), err)
+	}
+	get(m.streamTo(sound, data).Append(t.Context(), m.logOf(data), listing()))
 }

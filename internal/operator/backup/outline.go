@@ -29,8 +29,6 @@ func outlineOf(p piece) *outline {
 	return o
 }
 
-func (o *outline) passesThrough(m mark) bool { return slices.ContainsFunc(o.marks, m.matches) }
-
 // scrubEvery is the least time between a feeder's calls of doubtNext.
 const scrubEvery = 5 * time.Second
 
@@ -46,6 +44,11 @@ func (l *Log) doubtNext() {
 
 // reach returns how far the log leads from a mark. It reads no piece whose outline it has.
 func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
+	return l.reachChecking(ctx, from, func(span, []mark) error { return nil })
+}
+
+// reachChecking is reach, but has the marks of each piece that it takes checked, from the one at which it enters.
+func (l *Log) reachChecking(ctx context.Context, from mark, check func(span, []mark) error) (mark, error) {
 	spans, err := l.spansAfter(ctx, from.index)
 	if err != nil {
 		return from, err
@@ -62,10 +65,11 @@ func (l *Log) reach(ctx context.Context, from mark) (mark, error) {
 			l.outlines[at.span] = outlineOf(p)
 		}
 		o := l.outlines[at.span]
-		if !o.passesThrough(at.from) {
+		entered := slices.IndexFunc(o.marks, at.from.matches)
+		if entered < 0 {
 			return mark{}, l.ofAnotherHistory(at.name())
 		}
-		return o.marks[len(o.marks)-1], nil
+		return o.marks[len(o.marks)-1], check(at.span, o.marks[entered:])
 	})
 }
 
@@ -102,14 +106,4 @@ func (l *Log) readAhead(ctx context.Context, spans []span, index uint64) error {
 		})
 	}
 	return reads.Wait()
-}
-
-// hasReached reports whether reach has come through a mark.
-func (l *Log) hasReached(m mark) bool {
-	for s, o := range l.outlines {
-		if s.after <= m.index && m.index <= s.last && o.passesThrough(m) {
-			return true
-		}
-	}
-	return false
 }

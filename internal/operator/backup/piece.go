@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -28,16 +29,17 @@ const (
 type mark struct {
 	index uint64
 	stamp int64
-	// sum is the checksum of the entry's batch, or 0 if that is not known.
-	sum uint32
+	// sum is the hash of the entry's batch, or all zeros if that is not known.
+	sum [sha256.Size]byte
 }
 
-func markOf(e replica.Entry) mark { return mark{e.Index, e.Stamp, disk.Checksum(e.Data)} }
+func markOf(e replica.Entry) mark { return mark{e.Index, e.Stamp, sha256.Sum256(e.Data)} }
 
 func markAt(c *pb.Checkpoint) mark { return mark{index: c.GetIndex(), stamp: c.GetStamp()} }
 
 func (m mark) matches(other mark) bool {
-	return m.index == other.index && m.stamp == other.stamp && (m.sum == other.sum || m.sum == 0 || other.sum == 0)
+	var unknown [sha256.Size]byte
+	return m.index == other.index && m.stamp == other.stamp && (m.sum == other.sum || m.sum == unknown || other.sum == unknown)
 }
 
 func (m mark) appendTo(out []byte) []byte {

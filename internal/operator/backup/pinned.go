@@ -2,9 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"io/fs"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -14,17 +17,55 @@ import (
 type inPinned struct {
 	inFolder
 	held disk.Pinned
+	// linked has the subfolders that are links, such as to a larger volume.
+	linked map[string]disk.Pinned
+}
+
+func pinFolder(folder string) (inPinned, error) {
+	held, err := disk.Pin(folder)
+	if err != nil {
+		return inPinned{}, err
+	}
+	p := inPinned{inFolder(folder), held, map[string]disk.Pinned{}}
+	for _, name := range []string{setup.ArchiveFolder, entriesFolder} {
+		target, isLink, err := held.PinLink(name)
+		if err != nil {
+			return inPinned{}, errors.Join(err, p.close())
+		}
+		if isLink {
+			p.linked[name] = target
+		}
+	}
+	return p, nil
+}
+
+func (p inPinned) close() error {
+	err := p.held.Close()
+	for _, target := range p.linked {
+		err = errors.Join(err, target.Close())
+	}
+	return err
+}
+
+// find returns the pinned folder that has a file, and the file's name in that.
+func (p inPinned) find(name string) (disk.Pinned, string) {
+	folder, within, _ := strings.Cut(name, "/")
+	if target, isLink := p.linked[folder]; isLink {
+		return target, cmp.Or(within, ".")
+	}
+	return p.held, name
 }
 
 func (p inPinned) has(name string) error {
-	file, err := p.held.Open(name)
+	folder, within := p.find(name)
+	file, err := folder.Open(within)
 	if err != nil {
 		return err
 	}
 	return file.Close()
 }
 
-func (p inPinned) read(name string) ([]byte, error) { return disk.ReadFile(p.held, name) }
+func (p inPinned) read(name string) ([]byte, error) { return disk.ReadFile(p.find(name)) }
 
 func (p inPinned) write(name string, data []byte, mode fs.FileMode) error {
 	if stored, err := p.read(name); err == nil && bytes.Equal(stored, data) {
@@ -36,7 +77,12 @@ func (p inPinned) write(name string, data []byte, mode fs.FileMode) error {
 	return p.held.Chmod(name, mode)
 }
 
-func (p inPinned) sub(name string) (disk.FS, error) { return p.held.Sub(name) }
+func (p inPinned) sub(name string) (disk.FS, error) {
+	if target, isLink := p.linked[name]; isLink {
+		return target, nil
+	}
+	return p.held.Sub(name)
+}
 
 func (p inPinned) archiveToExtend(uint64) (disk.FS, error) { return p.sub(setup.ArchiveFolder) }
 

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/recall"
 	"kestrelgrid.example/assay/internal/storage/bucket"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -63,13 +64,21 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if isFailedRead(err) {
 		return Books{}, err
 	}
-	listed := replayed.View().Backups()
-	if err == nil && findListed(id, listed) != nil {
+	if err == nil && replayed.View().Index() == 0 {
+		return Books{}, b.errLogDeleted()
+	}
+	if err == nil && findListed(id, replayed.View().ListedBackups()) != nil {
 		// Refusals waited for it too, so no tail that continues its log has a refused order.
 		return Books{Checkpoint: books, Awaited: true, Streamed: true}, nil
 	}
-	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(listed, hasWorked) || replayed.View().Index() == last.GetIndex()
+	streamed := !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(replayed.View().Backups(), hasWorked) || replayed.View().Index() == last.GetIndex()
 	return Books{Checkpoint: books, Streamed: streamed, Doubtful: doubts}, nil
+}
+
+// errLogDeleted is for a backup that keepers streamed to, and that has no entry at all. They write one within seconds.
+func (b *Backup) errLogDeleted() error {
+	const reason = "keepers streamed to it, and its log is gone; add a survivor, use another copy, or delete its file \"id\" to take just the genesis"
+	return &disk.CorruptError{Path: b.place.path(entriesFolder), Reason: reason}
 }
 
 // isFailedRead reports whether a store or volume did not say what a file holds, or that it is missing. Another try may do.

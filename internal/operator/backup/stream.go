@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/storage/bucket"
-	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -41,8 +40,8 @@ func (s *Stream) pin() (_ place, release func() error, _ error) {
 	if s.Bucket != nil {
 		return inBucket{Bucket: s.Bucket, scratch: s.Data, doubted: s.doubted.Load()}, func() error { return nil }, nil
 	}
-	held, err := disk.Pin(s.Folder)
-	return inPinned{inFolder(s.Folder), held}, held.Close, err
+	held, err := pinFolder(s.Folder)
+	return held, held.close, err
 }
 
 // pinBackup is pin for a place that holds a backup with an ID. For any other it fails with fs.ErrNotExist.
@@ -160,8 +159,8 @@ func (s *Stream) identify(ctx context.Context, at place, id uint64, listed backu
 }
 
 func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.Backup, error) {
-	if err := s.findStart(at); err != nil {
-		return nil, err
+	if err := s.findStart(at, log); err != nil {
+		return nil, explainForeign(err, s.Data, at.path(""))
 	}
 	entries, err := at.sub(entriesFolder)
 	if err != nil {
@@ -185,24 +184,26 @@ func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.B
 }
 
 // findStart reads where the backup's last epoch ends. It needs no lock, since the manifest is written after the epochs that it names.
-func (s *Stream) findStart(at place) error {
-	b := &Backup{place: at, Network: s.Network}
+func (s *Stream) findStart(at place, log backups.Log) error {
+	b := &Backup{place: at, Network: s.Network, KeepersBucket: s.KeepersBucket}
 	err := b.readManifest()
 	if err != nil || b.Epoch+1 == s.start.GetEpoch() {
 		return err
 	}
 	end := s.Genesis
 	if b.Epoch > 0 {
-		present, err := b.presentArchive()
-		if err != nil {
-			return err
+		if log.Start.GetEpoch() <= b.Epoch {
+			return errBackupAhead
 		}
-		if end, err = b.storeOf(present).End(b.Epoch); err != nil {
+		if end, err = b.endAsKeepers(s.Data); err != nil {
 			return err
 		}
 	}
 	if err := b.openLog(); err != nil {
 		return err
+	}
+	if s.log != nil {
+		b.log.own = s.log.own
 	}
 	s.log, s.start = b.log, end
 	return nil

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 )
 
 // Home says where a keeper has its files, and where it listens.
@@ -21,6 +22,8 @@ type Home struct {
 	Data   string
 	// Listen and PeerListen are empty unless they differ from the roster's addresses.
 	Listen, PeerListen string
+	// Backup is the folder or the bucket's URL that it feeds, if any.
+	Backup string
 }
 
 // Keys returns the key folder.
@@ -58,7 +61,12 @@ func (h Home) ConfigFile() string { return filepath.Join(h.Dir, "keeper.toml") }
 
 // WriteConfig writes the config file, unless there is one.
 func (h Home) WriteConfig() error {
-	return config.Create(h.ConfigFile(),
-		map[string]string{"network": h.Public.Network(), "keys": string(h.Keys()), "data": h.Data},
-		map[string]string{"listen": h.Listen, "peer-listen": h.PeerListen})
+	paths := map[string]string{"network": h.Public.Network(), "keys": string(h.Keys()), "data": h.Data}
+	values := map[string]string{"listen": h.Listen, "peer-listen": h.PeerListen}
+	if h.Backup == "" || bucket.IsURL(h.Backup) {
+		values["backup"] = h.Backup
+	} else {
+		paths["backup"] = h.Backup
+	}
+	return config.Create(h.ConfigFile(), paths, values)
 }

@@ -33,10 +33,14 @@ func pinned(root *os.Root, err error) (Pinned, error) {
 	return Pinned{root: root, hosted: ifHosted(root), within: "."}, nil
 }
 
-// pinFolderOf opens the folder of a path, and if asked makes it. Root opens each folder on the way within the one before.
-// So a link that another user puts there after Target has looked leads nowhere that Target would have refused.
+// pinFolderOf is pinFolder for the folder of a path.
 func pinFolderOf(path string, create bool) (Pinned, error) {
-	folder := filepath.Dir(path)
+	return pinFolder(filepath.Dir(path), create)
+}
+
+// pinFolder opens a folder, and if asked makes it. Root opens each folder on the way within the one before.
+// So a link that another user puts there after Target has looked leads nowhere that Target would have refused.
+func pinFolder(folder string, create bool) (Pinned, error) {
 	if os.Geteuid() == 0 {
 		target, err := Target(folder)
 		if err != nil {
@@ -69,6 +73,23 @@ func pinStepwise(path string, create bool) (Pinned, error) {
 	}
 	folder, err := pinned(parent.root.OpenRoot(name))
 	return folder, parent.named(err)
+}
+
+// PinLink opens the folder that a link in this one leads to. It opens nothing if the name is missing, or is no link.
+func (p Pinned) PinLink(name string) (_ Pinned, isLink bool, _ error) {
+	info, err := p.root.Lstat(p.at(name))
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode()&fs.ModeSymlink == 0 {
+		return Pinned{}, false, nil
+	}
+	if err != nil {
+		return Pinned{}, false, p.named(err)
+	}
+	target, err := pinFolder(p.Path(name), false)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The cause is not wrapped: what is missing may be a volume, and nothing must be made in its place.
+		err = fmt.Errorf("%s is a link to a folder that is missing", p.Path(name))
+	}
+	return target, true, err
 }
 
 // Close lets go of the folder and its subfolders.

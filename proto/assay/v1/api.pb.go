@@ -1371,11 +1371,13 @@ type GetStatusResponse struct {
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
 	// Keepers that `roster` lacks, and that go on counting until their successor has caught up.
 	Leaving []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
-	// The backups that answers to orders wait for, and the last entry that decided an order or settled an epoch.
+	// The backups that are listed or fed, and the last entry that decided an order or settled an epoch.
 	Backups     []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	BookedIndex uint64    `protobuf:"varint,91,opt,name=booked_index,json=bookedIndex,proto3" json:"booked_index,omitempty"`
 	// Why this keeper cannot write its backup, if it cannot.
 	BackupTrouble string `protobuf:"bytes,92,opt,name=backup_trouble,json=backupTrouble,proto3" json:"backup_trouble,omitempty"`
+	// The ID of the backup that it last brought up to date, or 0 if it has not since it started.
+	FedBackup uint64 `protobuf:"varint,70100,opt,name=fed_backup,json=fedBackup,proto3" json:"fed_backup,omitempty"`
 	// Keepers that it has seen sign two histories, or a batch that the rules skip. Its data folder has the evidence.
 	SignedTwoHistories []uint64 `protobuf:"varint,110,rep,packed,name=signed_two_histories,json=signedTwoHistories,proto3" json:"signed_two_histories,omitempty"`
 	SignedUnsoundBatch []uint64 `protobuf:"varint,112,rep,packed,name=signed_unsound_batch,json=signedUnsoundBatch,proto3" json:"signed_unsound_batch,omitempty"`
@@ -1606,6 +1608,13 @@ func (x *GetStatusResponse) GetBackupTrouble() string {
 		return x.BackupTrouble
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetFedBackup() uint64 {
+	if x != nil {
+		return x.FedBackup
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetSignedTwoHistories() []uint64 {
@@ -4040,7 +4049,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\x89\b\n" +
+	"\x10GetStatusRequest\"\xaa\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -4076,7 +4085,9 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\aleaving\x18F \x03(\v2\x10.assay.v1.KeeperR\aleaving\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12!\n" +
 	"\fbooked_index\x18[ \x01(\x04R\vbookedIndex\x12%\n" +
-	"\x0ebackup_trouble\x18\\ \x01(\tR\rbackupTrouble\x120\n" +
+	"\x0ebackup_trouble\x18\\ \x01(\tR\rbackupTrouble\x12\x1f\n" +
+	"\n" +
+	"fed_backup\x18ԣ\x04 \x01(\x04R\tfedBackup\x120\n" +
 	"\x14signed_two_histories\x18n \x03(\x04R\x12signedTwoHistories\x120\n" +
 	"\x14signed_unsound_batch\x18p \x03(\x04R\x12signedUnsoundBatch\x12\x18\n" +
 	"\adeposed\x18o \x03(\x04R\adeposed\x12!\n" +

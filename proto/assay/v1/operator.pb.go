@@ -175,7 +175,7 @@ type GetSettingsResponse struct {
 	Order *PastOrder `protobuf:"bytes,62,opt,name=order,proto3" json:"order,omitempty"`
 	// Those that keys of other roles have given under it since.
 	OtherOrders []*PastOrder `protobuf:"bytes,70001,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
-	// The backups that answers to orders wait for.
+	// The backups that are listed or fed.
 	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The keepers whose last word on the record is that they know the next rules.
 	ReadyKeepers []uint64 `protobuf:"varint,100,rep,packed,name=ready_keepers,json=readyKeepers,proto3" json:"ready_keepers,omitempty"`

@@ -2320,7 +2320,7 @@ type Checkpoint struct {
 	Cutoffs []*Cutoff `protobuf:"bytes,61,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// The roster that comes into force once one of its new keepers joins.
 	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
-	// The last word on each backup, in ascending order of ID.
+	// Before rules 7, the last word on each backup, in ascending order of ID.
 	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	// As in Epoch.
 	UpgradeEpoch uint64 `protobuf:"varint,200,opt,name=upgrade_epoch,json=upgradeEpoch,proto3" json:"upgrade_epoch,omitempty"`
@@ -2334,8 +2334,12 @@ type Checkpoint struct {
 	PayoutDelayMs uint64 `protobuf:"varint,180,opt,name=payout_delay_ms,json=payoutDelayMs,proto3" json:"payout_delay_ms,omitempty"`
 	// The classes beside the main one, in order of name.
 	Classes []*Class `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
-	// No keeper's word adds a backup to the list.
+	// Before rules 7, no keeper's word adds to `backups`.
 	BackupsClosed bool `protobuf:"varint,162,opt,name=backups_closed,json=backupsClosed,proto3" json:"backups_closed,omitempty"`
+	// The backups that the operator has listed, in ascending order of ID.
+	ListedBackups []*ListedBackup `protobuf:"bytes,70100,rep,name=listed_backups,json=listedBackups,proto3" json:"listed_backups,omitempty"`
+	// Each keeper's last word on the backup that it feeds, in ascending order of keeper.
+	BackupWords []*Backup `protobuf:"bytes,70101,rep,name=backup_words,json=backupWords,proto3" json:"backup_words,omitempty"`
 	// What granted keys have lately added to the record.
 	Usage []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
 	// The key and the recent spending of each grant that was taken away, in ascending order of key.
@@ -2563,6 +2567,20 @@ func (x *Checkpoint) GetBackupsClosed() bool {
 	return false
 }
 
+func (x *Checkpoint) GetListedBackups() []*ListedBackup {
+	if x != nil {
+		return x.ListedBackups
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetBackupWords() []*Backup {
+	if x != nil {
+		return x.BackupWords
+	}
+	return nil
+}
+
 func (x *Checkpoint) GetUsage() []*Usage {
 	if x != nil {
 		return x.Usage
@@ -2577,24 +2595,84 @@ func (x *Checkpoint) GetFormerGrants() []*Grant {
 	return nil
 }
 
-// A keeper's word on how much of the record a backup holds durably.
+// A backup that answers to orders wait for.
+type ListedBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A keeper whose word alone shows how far it reaches. Otherwise that takes two keepers.
+	LoneFeeder    uint64 `protobuf:"varint,2,opt,name=lone_feeder,json=loneFeeder,proto3" json:"lone_feeder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedBackup) Reset() {
+	*x = ListedBackup{}
+	mi := &file_assay_v1_record_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedBackup) ProtoMessage() {}
+
+func (x *ListedBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedBackup.ProtoReflect.Descriptor instead.
+func (*ListedBackup) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListedBackup) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ListedBackup) GetLoneFeeder() uint64 {
+	if x != nil {
+		return x.LoneFeeder
+	}
+	return 0
+}
+
+// How much of the record a backup holds durably: in the log by one keeper's word, and in an answer as far as is confirmed.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 says that a backup has been set up, and has not worked yet.
+	// Before rules 7, 0 says that a backup has been set up, and has not worked yet.
 	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Keeper uint64 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// The last log entry that it holds, and that entry's stamp.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Stamp int64  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The last settled epoch that it holds.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The rest are only in answers. The keepers whose last word names this backup, in ascending order.
+	Feeders []uint64 `protobuf:"varint,70100,rep,packed,name=feeders,proto3" json:"feeders,omitempty"`
+	// No order has listed it.
+	Unlisted bool `protobuf:"varint,70101,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// As in ListedBackup.
+	LoneFeeder    uint64 `protobuf:"varint,70102,opt,name=lone_feeder,json=loneFeeder,proto3" json:"lone_feeder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2684,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2697,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2657,6 +2735,27 @@ func (x *Backup) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Backup) GetFeeders() []uint64 {
+	if x != nil {
+		return x.Feeders
+	}
+	return nil
+}
+
+func (x *Backup) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
+func (x *Backup) GetLoneFeeder() uint64 {
+	if x != nil {
+		return x.LoneFeeder
+	}
+	return 0
+}
+
 // A host's score and its commitment to the work behind it.
 type Claim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2678,7 +2777,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2789,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2802,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2791,7 +2890,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2902,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2915,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -2900,7 +2999,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3011,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3024,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -2969,7 +3068,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3080,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3093,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -3103,7 +3202,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3214,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3227,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -3204,7 +3303,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3315,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3328,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -3304,7 +3403,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3415,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3428,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -3414,7 +3513,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3525,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3538,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3474,7 +3573,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3585,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3598,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3532,7 +3631,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3544,7 +3643,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3557,7 +3656,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3604,7 +3703,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3715,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3728,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -3682,7 +3781,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3793,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3806,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3756,7 +3855,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3867,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3880,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3811,7 +3910,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3922,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3935,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -3877,7 +3976,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3988,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4001,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -3970,7 +4069,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4081,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4094,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -4099,8 +4198,10 @@ type Order struct {
 	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	// The class ends with the open epoch.
 	RetireClass bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
-	// Closes the list of backups, or opens it.
+	// Before rules 7, closes the list of backups to keepers, or opens it. Later it has no effect.
 	CloseBackups *bool `protobuf:"varint,162,opt,name=close_backups,json=closeBackups,proto3,oneof" json:"close_backups,omitempty"`
+	// Each replaces the listing of its ID. In ascending order of ID.
+	ListBackups []*ListedBackup `protobuf:"bytes,70100,rep,name=list_backups,json=listBackups,proto3" json:"list_backups,omitempty"`
 	// Leaves "operator key", "recovery" or "class NAME" as it stands, and so voids the earlier orders that would change it.
 	Keeps         string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4109,7 +4210,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4222,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4134,7 +4235,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Order) GetId() string {
@@ -4375,6 +4476,13 @@ func (x *Order) GetCloseBackups() bool {
 	return false
 }
 
+func (x *Order) GetListBackups() []*ListedBackup {
+	if x != nil {
+		return x.ListBackups
+	}
+	return nil
+}
+
 func (x *Order) GetKeeps() string {
 	if x != nil {
 		return x.Keeps
@@ -4395,7 +4503,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4515,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4528,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4450,7 +4558,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4570,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4583,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4521,7 +4629,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4641,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4654,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4612,7 +4720,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4624,7 +4732,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4637,7 +4745,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -4674,7 +4782,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4794,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4807,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -4739,7 +4847,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4859,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4872,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4819,7 +4927,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +4939,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +4952,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -4900,7 +5008,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5020,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4925,7 +5033,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -4975,7 +5083,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4987,7 +5095,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5000,7 +5108,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -5028,7 +5136,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5148,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5053,7 +5161,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -5087,7 +5195,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5207,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5220,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5195,7 +5303,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5207,7 +5315,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5220,7 +5328,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5347,7 +5455,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5359,7 +5467,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5372,7 +5480,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5412,7 +5520,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5424,7 +5532,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5437,7 +5545,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5490,7 +5598,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5502,7 +5610,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5515,7 +5623,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5599,7 +5707,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +5719,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +5732,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5701,7 +5809,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5713,7 +5821,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5726,7 +5834,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5766,7 +5874,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5778,7 +5886,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5791,7 +5899,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5880,7 +5988,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +6000,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +6013,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6202,7 +6310,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6214,7 +6322,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6227,7 +6335,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6270,7 +6378,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6282,7 +6390,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6295,7 +6403,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6352,7 +6460,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6364,7 +6472,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6377,7 +6485,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6418,7 +6526,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6430,7 +6538,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6443,7 +6551,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6516,7 +6624,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6528,7 +6636,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6541,7 +6649,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -6674,7 +6782,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6686,7 +6794,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6699,7 +6807,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6825,7 +6933,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6837,7 +6945,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6850,7 +6958,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7026,7 +7134,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7038,7 +7146,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7051,7 +7159,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7199,7 +7307,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7211,7 +7319,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7224,7 +7332,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7271,7 +7379,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7283,7 +7391,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7296,7 +7404,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7395,7 +7503,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7407,7 +7515,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7420,7 +7528,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7562,7 +7670,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7574,7 +7682,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7587,7 +7695,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -7743,7 +7851,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7755,7 +7863,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7768,7 +7876,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8077,7 +8185,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8089,7 +8197,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8102,7 +8210,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8277,7 +8385,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xdf\b\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xd7\t\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -8311,15 +8419,25 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\brecovery\x18\xa1\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12'\n" +
 	"\x0fpayout_delay_ms\x18\xb4\x01 \x01(\x04R\rpayoutDelayMs\x12*\n" +
 	"\aclasses\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\aclasses\x12&\n" +
-	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\x12&\n" +
+	"\x0ebackups_closed\x18\xa2\x01 \x01(\bR\rbackupsClosed\x12?\n" +
+	"\x0elisted_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\rlistedBackups\x125\n" +
+	"\fbackup_words\x18գ\x04 \x03(\v2\x10.assay.v1.BackupR\vbackupWords\x12&\n" +
 	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x126\n" +
-	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\"r\n" +
+	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\"?\n" +
+	"\fListedBackup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vlone_feeder\x18\x02 \x01(\x04R\n" +
+	"loneFeeder\"\xcf\x01\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xf1\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\afeeders\x18ԣ\x04 \x03(\x04R\afeeders\x12\x1c\n" +
+	"\bunlisted\x18գ\x04 \x01(\bR\bunlisted\x12!\n" +
+	"\vlone_feeder\x18֣\x04 \x01(\x04R\n" +
+	"loneFeeder\"\xf1\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x12\n" +
@@ -8439,7 +8557,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xea\t\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xa7\n" +
+	"\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -8478,7 +8597,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\falready_paid\x18\xb7\x01 \x01(\bR\valreadyPaid\x12\x15\n" +
 	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
 	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
-	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01\x12\x16\n" +
+	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01\x12;\n" +
+	"\flist_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\vlistBackups\x12\x16\n" +
 	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keepsB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
@@ -8974,7 +9094,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9004,57 +9124,58 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*TableOrigin)(nil),      // 25: assay.v1.TableOrigin
 	(*Class)(nil),            // 26: assay.v1.Class
 	(*Checkpoint)(nil),       // 27: assay.v1.Checkpoint
-	(*Backup)(nil),           // 28: assay.v1.Backup
-	(*Claim)(nil),            // 29: assay.v1.Claim
-	(*Opening)(nil),          // 30: assay.v1.Opening
-	(*Seat)(nil),             // 31: assay.v1.Seat
-	(*Ballot)(nil),           // 32: assay.v1.Ballot
-	(*Goodbye)(nil),          // 33: assay.v1.Goodbye
-	(*Receipt)(nil),          // 34: assay.v1.Receipt
-	(*Ruling)(nil),           // 35: assay.v1.Ruling
-	(*Call)(nil),             // 36: assay.v1.Call
-	(*Join)(nil),             // 37: assay.v1.Join
-	(*Heartbeat)(nil),        // 38: assay.v1.Heartbeat
-	(*Notes)(nil),            // 39: assay.v1.Notes
-	(*Closing)(nil),          // 40: assay.v1.Closing
-	(*Backlog)(nil),          // 41: assay.v1.Backlog
-	(*Finding)(nil),          // 42: assay.v1.Finding
-	(*Share)(nil),            // 43: assay.v1.Share
-	(*Transfer)(nil),         // 44: assay.v1.Transfer
-	(*Order)(nil),            // 45: assay.v1.Order
-	(*Upgrade)(nil),          // 46: assay.v1.Upgrade
-	(*Readiness)(nil),        // 47: assay.v1.Readiness
-	(*Grant)(nil),            // 48: assay.v1.Grant
-	(*Spending)(nil),         // 49: assay.v1.Spending
-	(*Usage)(nil),            // 50: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 51: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 52: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 53: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 54: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 55: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 56: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 57: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 58: assay.v1.MachineChange
-	(*Token)(nil),            // 59: assay.v1.Token
-	(*Enrolment)(nil),        // 60: assay.v1.Enrolment
-	(*Payee)(nil),            // 61: assay.v1.Payee
-	(*Held)(nil),             // 62: assay.v1.Held
-	(*Instruction)(nil),      // 63: assay.v1.Instruction
-	(*Command)(nil),          // 64: assay.v1.Command
-	(*Witness)(nil),          // 65: assay.v1.Witness
-	(*Batch)(nil),            // 66: assay.v1.Batch
-	(*Entry)(nil),            // 67: assay.v1.Entry
-	(*SealedClass)(nil),      // 68: assay.v1.SealedClass
-	(*Seal)(nil),             // 69: assay.v1.Seal
-	(*Fact)(nil),             // 70: assay.v1.Fact
-	(*Payout)(nil),           // 71: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 72: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 73: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 74: assay.v1.HostRecord
-	(*Counts)(nil),           // 75: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 76: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 77: assay.v1.Epoch
-	(*Refusal)(nil),          // 78: assay.v1.Refusal
+	(*ListedBackup)(nil),     // 28: assay.v1.ListedBackup
+	(*Backup)(nil),           // 29: assay.v1.Backup
+	(*Claim)(nil),            // 30: assay.v1.Claim
+	(*Opening)(nil),          // 31: assay.v1.Opening
+	(*Seat)(nil),             // 32: assay.v1.Seat
+	(*Ballot)(nil),           // 33: assay.v1.Ballot
+	(*Goodbye)(nil),          // 34: assay.v1.Goodbye
+	(*Receipt)(nil),          // 35: assay.v1.Receipt
+	(*Ruling)(nil),           // 36: assay.v1.Ruling
+	(*Call)(nil),             // 37: assay.v1.Call
+	(*Join)(nil),             // 38: assay.v1.Join
+	(*Heartbeat)(nil),        // 39: assay.v1.Heartbeat
+	(*Notes)(nil),            // 40: assay.v1.Notes
+	(*Closing)(nil),          // 41: assay.v1.Closing
+	(*Backlog)(nil),          // 42: assay.v1.Backlog
+	(*Finding)(nil),          // 43: assay.v1.Finding
+	(*Share)(nil),            // 44: assay.v1.Share
+	(*Transfer)(nil),         // 45: assay.v1.Transfer
+	(*Order)(nil),            // 46: assay.v1.Order
+	(*Upgrade)(nil),          // 47: assay.v1.Upgrade
+	(*Readiness)(nil),        // 48: assay.v1.Readiness
+	(*Grant)(nil),            // 49: assay.v1.Grant
+	(*Spending)(nil),         // 50: assay.v1.Spending
+	(*Usage)(nil),            // 51: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 52: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 53: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 54: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 55: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 56: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 57: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 58: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 59: assay.v1.MachineChange
+	(*Token)(nil),            // 60: assay.v1.Token
+	(*Enrolment)(nil),        // 61: assay.v1.Enrolment
+	(*Payee)(nil),            // 62: assay.v1.Payee
+	(*Held)(nil),             // 63: assay.v1.Held
+	(*Instruction)(nil),      // 64: assay.v1.Instruction
+	(*Command)(nil),          // 65: assay.v1.Command
+	(*Witness)(nil),          // 66: assay.v1.Witness
+	(*Batch)(nil),            // 67: assay.v1.Batch
+	(*Entry)(nil),            // 68: assay.v1.Entry
+	(*SealedClass)(nil),      // 69: assay.v1.SealedClass
+	(*Seal)(nil),             // 70: assay.v1.Seal
+	(*Fact)(nil),             // 71: assay.v1.Fact
+	(*Payout)(nil),           // 72: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 73: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 74: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 75: assay.v1.HostRecord
+	(*Counts)(nil),           // 76: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 77: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 78: assay.v1.Epoch
+	(*Refusal)(nil),          // 79: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -9067,9 +9188,9 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 7: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	20,  // 9: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	52,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	61,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	59,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	53,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	62,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	60,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	18,  // 13: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
 	18,  // 14: assay.v1.Class.params:type_name -> assay.v1.Params
 	25,  // 15: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
@@ -9081,87 +9202,90 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	25,  // 21: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
 	24,  // 22: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
 	17,  // 23: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	28,  // 24: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	48,  // 25: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	52,  // 26: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	29,  // 24: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	49,  // 25: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	53,  // 26: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
 	26,  // 27: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	50,  // 28: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	48,  // 29: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	31,  // 30: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 31: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 32: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	29,  // 33: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	54,  // 34: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 35: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	44,  // 36: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	21,  // 37: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	18,  // 38: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 39: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	54,  // 40: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	46,  // 41: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	48,  // 42: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	53,  // 43: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	3,   // 44: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	49,  // 45: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	51,  // 46: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	51,  // 47: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	51,  // 48: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	55,  // 49: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	23,  // 50: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	56,  // 51: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	53,  // 52: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	59,  // 53: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	58,  // 54: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	62,  // 55: assay.v1.Payee.held:type_name -> assay.v1.Held
-	29,  // 56: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	30,  // 57: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	32,  // 58: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	35,  // 59: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	43,  // 60: assay.v1.Command.share:type_name -> assay.v1.Share
-	45,  // 61: assay.v1.Command.order:type_name -> assay.v1.Order
-	33,  // 62: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	36,  // 63: assay.v1.Command.call:type_name -> assay.v1.Call
-	38,  // 64: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	57,  // 65: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	37,  // 66: assay.v1.Command.join:type_name -> assay.v1.Join
-	41,  // 67: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	40,  // 68: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	28,  // 69: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	63,  // 70: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	60,  // 71: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	47,  // 72: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	39,  // 73: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	64,  // 74: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	65,  // 75: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	66,  // 76: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	68,  // 77: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 78: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 79: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 80: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	35,  // 81: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	70,  // 82: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	70,  // 83: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	70,  // 84: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	42,  // 85: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 86: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	31,  // 87: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	72,  // 88: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	71,  // 89: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	73,  // 90: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	18,  // 91: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 92: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 93: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	18,  // 94: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	69,  // 95: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	75,  // 96: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 97: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	76,  // 98: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 99: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	28,  // 28: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
+	29,  // 29: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
+	51,  // 30: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	49,  // 31: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	32,  // 32: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 33: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 34: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	30,  // 35: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	55,  // 36: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 37: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	45,  // 38: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	21,  // 39: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	18,  // 40: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 41: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	55,  // 42: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	47,  // 43: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	49,  // 44: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	54,  // 45: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	28,  // 46: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	3,   // 47: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	50,  // 48: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	52,  // 49: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	52,  // 50: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	52,  // 51: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	56,  // 52: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	23,  // 53: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	57,  // 54: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	54,  // 55: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	60,  // 56: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	59,  // 57: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	63,  // 58: assay.v1.Payee.held:type_name -> assay.v1.Held
+	30,  // 59: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	31,  // 60: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	33,  // 61: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	36,  // 62: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	44,  // 63: assay.v1.Command.share:type_name -> assay.v1.Share
+	46,  // 64: assay.v1.Command.order:type_name -> assay.v1.Order
+	34,  // 65: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	37,  // 66: assay.v1.Command.call:type_name -> assay.v1.Call
+	39,  // 67: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	58,  // 68: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	38,  // 69: assay.v1.Command.join:type_name -> assay.v1.Join
+	42,  // 70: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	41,  // 71: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	29,  // 72: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	64,  // 73: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	61,  // 74: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	48,  // 75: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	40,  // 76: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	65,  // 77: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	66,  // 78: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	67,  // 79: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	69,  // 80: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 81: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 82: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 83: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	36,  // 84: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	71,  // 85: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	71,  // 86: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	71,  // 87: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	43,  // 88: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 89: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	32,  // 90: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	73,  // 91: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	72,  // 92: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	74,  // 93: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	18,  // 94: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 95: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 96: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	18,  // 97: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	70,  // 98: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	76,  // 99: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 100: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	77,  // 101: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 102: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9169,11 +9293,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[35].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[47].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[36].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[53].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[49].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[55].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9199,7 +9323,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

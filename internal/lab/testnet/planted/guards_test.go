@@ -32,8 +32,12 @@ var guards = map[string]map[string]bt.Mutation{
 		"an acknowledgement's test": bt.Always("test-acknowledgement"),
 		"the challenge":             bt.Rewrite("verify-challenge", "$err != nil", "false"),
 	},
-	"internal/operator/backup": {"a keeper's copy of a backup's file": bt.Never("same-as-keepers")},
-	"deploy":                   {"a keeper's own look at its backup": bt.Rewrite("own-backup", "!$lacks", "true || $lacks")},
+	"internal/operator/backup": {
+		"a keeper's copy of a backup's file": bt.Never("same-as-keepers"),
+		"its copy of each entry":             bt.Never("same-entries"),
+		"its copy of an epoch's ending":      bt.Rewrite("same-ending", "!$same", "false && $same"),
+	},
+	"deploy": {"a second feeder's word": bt.Rewrite("two-feeders", "$words >= $needed", "$words > 0")},
 }
 
 var guardsOfTheLog = map[string]bt.Mutation{

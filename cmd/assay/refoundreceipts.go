@@ -1,0 +1,98 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// mostNamed is how many orders a message names.
+const mostNamed = 5
+
+// checkEvidence refuses books that lack an order which the operator knows to have succeeded. It returns a sentence on what it has checked.
+func (r remains) checkEvidence(books *pb.Checkpoint) (string, error) {
+	var receipts []operator.Receipt
+	for _, path := range r.receipts {
+		found, err := readReceipts(path)
+		if err != nil {
+			return "", fmt.Errorf("--receipts: %w", err)
+		}
+		receipts = append(receipts, found...)
+	}
+	done := operator.IndexOrders(books)
+	var lacked []string
+	for _, receipt := range receipts {
+		if !done.HasDebit(receipt) {
+			lacked = append(lacked, receipt.ID)
+		}
+	}
+	for _, id := range r.confirmed {
+		if !done.Has(id) {
+			lacked = append(lacked, id)
+		}
+	}
+	switch {
+	case len(lacked) > 0:
+		return "", fmt.Errorf("%s\nIt lacks %d of the orders that succeeded, such as %q, so it is an older or a damaged copy. "+
+			"Use a later one, or add a --survivor. If there is neither, leave them out here, and repeat them in the new network",
+			describeReach(books), len(lacked), lacked[:min(len(lacked), mostNamed)])
+	case len(receipts)+len(r.confirmed) == 0:
+		return "It was checked against no receipt. Give --receipts or --confirmed to do that.\n", nil
+	}
+	return fmt.Sprintf("It has the debits of all %d receipts, and all %d orders named with --confirmed.\n", len(receipts), len(r.confirmed)), nil
+}
+
+// readReceipts returns the receipt at a path, or all in a folder and its subfolders. Only one with its ID beside it can be checked.
+func readReceipts(path string) (receipts []operator.Receipt, _ error) {
+	top, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	err = filepath.WalkDir(top, func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		id, err := os.ReadFile(file + idSuffix)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		text, unread := os.ReadFile(file)
+		if err := errors.Join(err, unread); err != nil {
+			return err
+		}
+		rows, isReceipt := weights.ParseReceipt(text)
+		if !isReceipt {
+			return fmt.Errorf("%s has an ID beside it, but is no receipt", file)
+		}
+		receipts = append(receipts, operator.Receipt{ID: strings.TrimRight(string(id), "\r\n"), Rows: rows})
+		return nil
+	})
+	if err == nil && len(receipts) == 0 {
+		err = fmt.Errorf("%s has no receipt of a debit with its %s file beside it", path, idSuffix)
+	}
+	return receipts, err
+}
+
+// describeReach says in one line where books end.
+func describeReach(books *pb.Checkpoint) string {
+	text := fmt.Sprintf("The copy reaches entry %d, in epoch %d", books.GetIndex(), books.GetEpoch())
+	if books.GetStamp() > 0 {
+		text += ", of " + utcText(books.GetStamp())
+	}
+	orders := books.GetOrders()
+	if len(orders) == 0 {
+		return text + ". It has no order of the operator's."
+	}
+	var last []string
+	for _, o := range orders[max(len(orders)-mostNamed, 0):] {
+		last = append(last, o.GetId())
+	}
+	return fmt.Sprintf("%s. It has %d orders of the operator's, which end with %q.", text, len(orders), last)
+}
