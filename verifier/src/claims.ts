@@ -1,9 +1,11 @@
 // Claims in the work phase, and the choice of those that are sealed.
 import type * as pb from "../gen/assay/v1/record_pb.js";
+import { threshold } from "./bls.js";
 import { isKnown, type Books } from "./books.js";
 import type { MachineClass } from "./classes.js";
 import { H, greatest, hex, least } from "./frame.js";
 import { paceOf } from "./money.js";
+import { isSameNote, mayHold, withHeld, type Held } from "./notes.js";
 import { MAX_SCORE } from "./puzzle.js";
 import { tickOf } from "./timetable.js";
 
@@ -43,6 +45,10 @@ export interface Selection {
 /** The claims of one attempt, with their stakes locked. */
 export class Pool {
   private readonly posted = new Map<string, { claim: pb.Claim; afterMs: bigint; quarter: bigint; posts: number }>();
+  /** The notes that keepers hold, by host in hex. */
+  private readonly held = new Map<string, Held[]>();
+  /** The last `seal_at` that each keeper has noted. */
+  readonly noted = new Map<bigint, bigint>();
 
   constructor(private readonly books: Books) {}
 
@@ -51,29 +57,57 @@ export class Pool {
   }
 
   /** Takes a claim for the work phase of the given epoch, unless the rules refuse it. */
-  post(claim: pb.Claim, { workAt, sealAt, wideOpenings }: pb.Epoch): void {
+  post(claim: pb.Claim, epoch: pb.Epoch): void {
+    const { now } = this.books;
+    this.plan(claim, epoch, greatest(least(now, epoch.sealAt), now - this.passageMs(epoch)), 1)?.();
+  }
+
+  /** Takes a keeper's word that it held a claim at some `seal_at`. */
+  note(claim: pb.Claim, epoch: pb.Epoch, keeper: bigint, sealAt: bigint): void {
+    const { books } = this;
+    const key = hex(claim.host);
+    const [held, word] = [this.held.get(key) ?? [], { keeper, sealAt, score: claim.score, root: claim.root }];
+    const replace = this.plan(claim, epoch, sealAt, 0);
+    if (!this.posted.has(key) || !replace || !mayHold(held, word)) return;
+    const seconded = held.some((other) => isSameNote(other, word) && books.isKeeper(other.keeper));
+    if (seconded || books.roster.keepers.length === 1) replace();
+    else this.held.set(key, withHeld(held, word));
+  }
+
+  private passageMs({ sealAt }: pb.Epoch): bigint {
+    const { rules, roster, clock, params } = this.books;
+    const done = roster.keepers.filter(
+      ({ id }) => clock.hasReported(id, sealAt) || (this.noted.get(id) ?? 0n) >= sealAt,
+    );
+    if (rules < 5 || (rules >= 7 && done.length >= threshold(roster.keepers.length))) return 0n;
+    return least(PASSAGE_TICKS * tickOf(params), MAX_PASSAGE_MS);
+  }
+
+  /** What takes a claim as of some time, and as so many posts, unless the rules refuse it. */
+  private plan(claim: pb.Claim, { workAt, wideOpenings }: pb.Epoch, countedAt: bigint, newPosts: number) {
     const { classes, accounts, rules, now } = this.books;
     const key = hex(claim.host);
     const [account, last] = [accounts.get(key), this.posted.get(key)];
     const params = classes.find(({ name }) => name === claim.class)?.params;
     const ownClass = account?.weight ? account.class : (last?.claim ?? claim).class;
-    if (!params || claim.class !== ownClass) return;
-    if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return;
+    if (!params || claim.class !== ownClass) return undefined;
+    if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return undefined;
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
-    const posts = last?.quarter === quarter ? last.posts : 0;
-    if (posts >= MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return;
-    const passageMs = rules >= 5 ? least(PASSAGE_TICKS * tickOf(params), MAX_PASSAGE_MS) : 0n;
-    const afterMs = greatest(least(now, sealAt), now - passageMs) - workAt;
+    const posts = (last?.quarter === quarter ? last.posts : 0) + newPosts;
+    if (posts > MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return undefined;
+    const afterMs = countedAt - workAt;
     const pace = (score: bigint, afterMs: bigint) => paceOf(score, params.workMs, greatest(afterMs, params.workMs));
     if (last && rules >= 4 && !wideOpenings) {
       const held = pace(last.claim.score, last.afterMs);
-      if (pace(claim.score, afterMs) < held - held / PACE_NOISE_PARTS) return;
+      if (pace(claim.score, afterMs) < held - held / PACE_NOISE_PARTS) return undefined;
     }
     const stake = stakeOf(rules, params, rules >= 5 ? pace(claim.score, afterMs) : claim.score);
-    if (account.balance + account.staked < stake) return;
-    account.balance += account.staked - stake;
-    account.staked = stake;
-    this.posted.set(key, { claim, afterMs, quarter, posts: posts + 1 });
+    if (account.balance + account.staked < stake) return undefined;
+    return () => {
+      account.balance += account.staked - stake;
+      account.staked = stake;
+      this.posted.set(key, { claim, afterMs, quarter, posts });
+    };
   }
 
   forgetPostCounts(): void {
@@ -82,6 +116,7 @@ export class Pool {
 
   refundAll(): void {
     for (const { claim } of this.posted.values()) this.refund(claim);
+    this.noted.clear();
   }
 
   /** Chooses and orders the sealed claims, and refunds the rest. */
@@ -122,5 +157,6 @@ export class Pool {
     account.balance += account.staked;
     account.staked = 0n;
     this.posted.delete(hex(claim.host));
+    this.held.delete(hex(claim.host));
   }
 }

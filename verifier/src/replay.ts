@@ -17,6 +17,7 @@ import { greatest, hex, same } from "./frame.js";
 import * as hashes from "./hashes.js";
 import { mayPost, signingKey } from "./keys.js";
 import { checkVersion } from "./limits.js";
+import { notedClaims } from "./notes.js";
 import { checkProof, isWide } from "./openings.js";
 import { carryOut, checkSignedOrder, recall } from "./orders.js";
 import { Owners, checkEnrolment, checkOwnerOrder } from "./owners.js";
@@ -256,6 +257,8 @@ export class Replay {
     switch (kind.case) {
       case "claim":
         return this.claim(kind.value);
+      case "notes":
+        return this.notes(kind.value);
       case "opening":
         return this.opening(kind.value);
       case "ballot":
@@ -308,6 +311,18 @@ export class Replay {
     );
     const inTime = this.stage.phase === "work" && same(claim.challenge, this.summary.challenge);
     if (inTime && mayPost(books, claim.host, claim)) this.pool.post(claim, this.summary);
+  }
+
+  private notes(notes: pb.Notes): void {
+    const { books, summary, pool } = this;
+    const { keeper, epoch, challenge, sealAt } = notes;
+    const claims = notedClaims(notes);
+    for (const claim of claims) this.demandSigned(claim.host, hashes.claimHash(books.networkId, claim), claim);
+    const current = this.stage.phase === "work" && epoch === books.epoch && same(challenge, summary.challenge);
+    const earliest = greatest(summary.workAt + books.params.workMs, pool.noted.get(keeper) ?? 0n);
+    if (!current || !books.isKeeper(keeper) || sealAt < earliest || sealAt > summary.sealAt) return;
+    pool.noted.set(keeper, sealAt);
+    for (const claim of claims) if (mayPost(books, claim.host, claim)) pool.note(claim, summary, keeper, sealAt);
   }
 
   private opening(opening: pb.Opening): void {

@@ -61,6 +61,10 @@ export class ServiceClock {
     for (const milestone of this.open) this.setDue(milestone, milestone.due);
   }
 
+  hasReported(keeper: bigint, ms: bigint): boolean {
+    return endOf(this.spans.get(keeper) ?? []) >= ms;
+  }
+
   hasServed(keeper: bigint, ms: bigint): boolean {
     return holds(this.spans.get(keeper) ?? [], ms);
   }

@@ -16,6 +16,7 @@ import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
 import { Market } from "./market.js";
+import { Notes } from "./notes.js";
 import { nextKeepers, order, orderAtOnce, release, rosterInBreach } from "./operator.js";
 import { PHASES, Reach, phaseOf, type Phase } from "./reach.js";
 import { Scene, type Kind } from "./scene.js";
@@ -69,6 +70,7 @@ export class Invention {
   readonly reach: Reach;
   readonly keyring?: Keyring;
   private readonly laterMarket?: Market;
+  private readonly notes: Notes;
   private readonly firstEpoch: bigint;
   /** The commands made so far for batches of each version. */
   private readonly posted: Kind[][] = [];
@@ -85,6 +87,7 @@ export class Invention {
       plan.market,
     );
     this.reach = new Reach(Math.max(lastRules, 2));
+    this.notes = new Notes(this.scene);
     if (plan.keys) this.keyring = new Keyring(this.scene);
     if (plan.market && this.keyring) this.laterMarket = new Market(this.scene, this.keyring);
     this.firstEpoch = this.scene.books.epoch;
@@ -204,7 +207,8 @@ export class Invention {
       .filter((kind) => kind !== undefined)
       .filter((kind) => !stopped || (kind.case !== "opening" && kind.case !== "ballot"))
       .map((kind) => this.market?.dress(kind) ?? kind);
-    const commands = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
+    const signed = this.keyring && version >= 3 ? this.keyring.extend(fresh) : fresh;
+    const commands = version >= 7 ? this.notes.divert(signed) : signed;
     commands.push(...(this.market?.commands() ?? []));
     const posted = (this.posted[version] ??= []);
     posted.push(...commands);

@@ -281,6 +281,13 @@ export const UNDER_A_MODULE: Situations = {
     epoch.dutiesExcused && hosts.some(({ payout }) => payout?.wrongVotes),
 };
 
+const WITH_NOTES: Record<string, (step: Step) => unknown> = {
+  "a note that raises a claim": ({ commands, replay }) =>
+    commands.some(
+      (c) => c.case === "notes" && c.value.claims.some(({ host, root }) => replay.pool.claimOf(host)?.root === root),
+    ),
+};
+
 const inASettlement = (rules: number) =>
   at([UNDER_RULES_2, UNDER_RULES_3, UNDER_RULES_4, UNDER_RULES_5], Math.min(rules, 5) - 2);
 
@@ -302,7 +309,8 @@ export function situations(rules: number): string[] {
   });
   const since5 = underRules5.filter((name) => !/older version|upgrade|^grace in|delayed/.test(name));
   if (rules === 5) return since5;
-  if (rules > 5) return since5.filter((name) => !/close-out|began again under rules 5/.test(name));
+  const since6 = since5.filter((name) => !/close-out|began again under rules 5/.test(name));
+  if (rules > 5) return rules === 6 ? since6 : [...since6, ...Object.keys(WITH_NOTES)];
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 
@@ -324,7 +332,14 @@ export class Reach {
     if (books.rules !== this.rules) return;
     const step = { books, replay, was, commands: entry.batch?.commands.map(({ kind }) => kind) ?? [] };
     this.note(
-      { ...IN_AN_ENTRY, ...IN_A_DISPUTE, ...WITH_CUTOFFS, ...IN_A_CHANGE_OF_KEEPERS, ...WITH_SIGNED_BATCHES },
+      {
+        ...IN_AN_ENTRY,
+        ...IN_A_DISPUTE,
+        ...WITH_CUTOFFS,
+        ...IN_A_CHANGE_OF_KEEPERS,
+        ...WITH_SIGNED_BATCHES,
+        ...WITH_NOTES,
+      },
       step,
     );
     if (replay.result) this.note({ ...inASettlement(books.rules), ...UNDER_A_MODULE }, replay.result, books.start);
