@@ -74,6 +74,7 @@ type endpoint struct {
 	beatenAt atomic.Pointer[time.Time]
 	// strangerAskedAt is when another server at its address was last asked for the list of relays.
 	strangerAskedAt atomic.Pointer[time.Time]
+	standby         standbyPace
 }
 
 // anyEndpoint stands in every URL. A call goes to the endpoint that is bound to its context.

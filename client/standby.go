@@ -63,6 +63,39 @@ func (p *paths) standbys(r *route) []*endpoint {
 	return slices.DeleteFunc(others, func(e *endpoint) bool { return !slices.Contains(p.servers, e) })
 }
 
+// standbyPace keeps polls from a standby that is behind with them. The home's answers set the pace of polls, so nothing
+// else would slow them down, and a crowd's copies would pile up for ever. journal/bug-124-standbys-piled-up.md has the trace.
+type standbyPace struct {
+	mu sync.Mutex
+	// owed has the time at which each copy that is under way falls due.
+	owed []time.Time
+	// restUntil follows an answer that came late.
+	restUntil time.Time
+}
+
+// await notes a copy that is sent. The caller must say when it has ended.
+func (p *standbyPace) await(dueAt time.Time) (ended func(answered bool)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.owed = append(p.owed, dueAt)
+	return func(answered bool) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		at := slices.Index(p.owed, dueAt)
+		p.owed = slices.Delete(p.owed, at, at+1)
+		if late := time.Since(dueAt); answered && late > probeAfter {
+			p.restUntil = time.Now().Add(hedge.Backlog(late))
+		}
+	}
+}
+
+func (p *standbyPace) isBehind() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	overdue := func(dueAt time.Time) bool { return time.Since(dueAt) > probeAfter }
+	return slices.ContainsFunc(p.owed, overdue) || time.Now().Before(p.restUntil)
+}
+
 // callUrgently is call, unless a standby has a good answer first. A standby that loses goes on, so that one which hangs is found out.
 func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto.Message, wait time.Duration,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
@@ -105,8 +138,13 @@ func callUrgently[R proto.Message](ctx context.Context, c *Client, request proto
 			if !e.connected() && (wait == 0 || !wake.Sleep(atHome, rand.N(1+min(hedge.AllDials(hosts), wait)), nil)) {
 				return
 			}
+			if wait > 0 && e.standby.isBehind() {
+				return
+			}
 			ctx, heard := speakers.With(aside)
+			ended := e.standby.await(dueAt)
 			answer, err := callOnce(ctx, c, e, request, max(time.Until(dueAt), 0), send)
+			ended(err == nil)
 			if err == nil && isNews(request, answer) {
 				outcomes <- outcome{answer, nil, heard.Keepers()}
 			}

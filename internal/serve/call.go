@@ -166,6 +166,9 @@ func Recognize(ctx context.Context, key admit.Key) {
 	}
 }
 
+// UnpackWork is what a client is charged for each block of the archive that its call unpacks.
+const UnpackWork = 250 * time.Microsecond
+
 // Charge charges a call's client for work that its request and answer do not show.
 func Charge(ctx context.Context, work time.Duration) {
 	if c := callOf(ctx); c != nil {

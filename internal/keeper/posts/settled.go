@@ -12,7 +12,11 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-const ballotReaders = 2
+const (
+	ballotReaders = 2
+	// ballotBlocks are unpacked to find a ballot in the archive: the summary, the salt and its row.
+	ballotBlocks = 3
+)
 
 // answer returns a post's result, unless that calls a copy of one too late which has counted.
 func (s *Intake) answer(ctx context.Context, p *post) ledger.Result {
@@ -68,9 +72,10 @@ func (s *Intake) loggedBallot(ctx context.Context, epoch uint64, hash [32]byte) 
 			return read()
 		})
 	}
-	if err := s.readers.Enter(ctx, serve.SourceOf(ctx)); err != nil {
+	if err := serve.EnterWithinShare(ctx, s.readers); err != nil {
 		return nil, err
 	}
 	defer s.readers.Leave()
+	serve.Charge(ctx, ballotBlocks*serve.UnpackWork)
 	return read()
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -17,9 +16,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// unpackWork is what a client is charged for a look-up in the archive, which unpacks a block.
-const unpackWork = 250 * time.Microsecond
 
 // Service is the RecordService, but for GetStatus.
 type Service struct {
@@ -57,7 +53,7 @@ func peek[T any](ctx context.Context, s *Service, number uint64, read func(epoch
 			return none, err
 		}
 		if s.Core.InMemory(number) == nil {
-			serve.Charge(ctx, unpackWork)
+			serve.Charge(ctx, serve.UnpackWork)
 		}
 		return read(epoch)
 	})

@@ -20,6 +20,8 @@ type Client struct {
 	hangUp  func()
 	// throttle takes the place of the address's once the client is known.
 	throttle *throttle
+	// usage is its part of the work that its address has been charged.
+	usage usage
 	// known is how many keys have it as their latest connection.
 	known atomic.Int64
 	// relay is set on a relay's connection, whose share does not depend on the keys that post through it.
@@ -47,12 +49,12 @@ func (m *Memory) Connect(from string, hangUp func()) *Client {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.addresses[from] == nil {
-		m.addresses[from] = &address{name: from, throttle: newThrottle()}
+		m.addresses[from] = &address{name: from, throttle: new(throttle)}
 		m.addressCount.Add(1)
 	}
 	a := m.addresses[from]
 	a.users++
-	return &Client{memory: m, address: a, hangUp: hangUp, throttle: newThrottle()}
+	return &Client{memory: m, address: a, hangUp: hangUp, throttle: new(throttle)}
 }
 
 // Close says that the connection has ended. Further calls do nothing.
@@ -125,11 +127,12 @@ func (c *Client) Charge(work time.Duration) {
 		c.throttle.charge(work, float64(keys)*c.memory.cores)
 		return
 	}
+	c.address.throttle.turns.add(&c.usage, work)
 	c.memory.chargeStranger(c.address, work)
 }
 
 // Wait returns once the client is within its share of the cores.
-func (c *Client) Wait(ctx context.Context) error { return c.pacer().wait(ctx, c.Charge) }
+func (c *Client) Wait(ctx context.Context) error { return c.pacer().wait(ctx, &c.usage, c.Charge) }
 
 // InDebt reports whether Wait would wait.
 func (c *Client) InDebt() bool { return c.pacer().debt() > 0 }

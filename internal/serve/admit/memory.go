@@ -84,7 +84,7 @@ type Hold struct {
 
 // NewMemory returns a memory with nothing taken.
 func NewMemory(capacity int64) *Memory {
-	m := &Memory{cores: coresOfOneAddress(), strangers: newThrottle(), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
+	m := &Memory{cores: coresOfOneAddress(), strangers: new(throttle), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
 	m.Resize(capacity)
 	return m
 }

@@ -18,16 +18,13 @@ const (
 // throttle keeps a client's work to a number of cores. Work is charged when it is
 // done, and the client then waits until that much time has passed.
 type throttle struct {
-	// turn lets waiters go on one at a time, in order of arrival.
-	turn chan struct{}
+	turns turns
 
 	mu sync.Mutex
 	// paidUntil is when the work so far will be paid for, with so many cores.
 	paidUntil time.Time
 	cores     float64
 }
-
-func newThrottle() *throttle { return &throttle{turn: make(chan struct{}, 1)} }
 
 // charge adds work. All that is still owed is paid with the given cores from now on.
 func (t *throttle) charge(work time.Duration, cores float64) {
@@ -52,16 +49,15 @@ func (t *throttle) debt() time.Duration {
 }
 
 // wait returns once there is no debt. One that has had to wait is charged for waking.
-func (t *throttle) wait(ctx context.Context, charge func(time.Duration)) error {
+func (t *throttle) wait(ctx context.Context, of *usage, charge func(time.Duration)) error {
 	if t.debt() <= 0 {
+		t.turns.skip(of)
 		return nil
 	}
-	select {
-	case t.turn <- struct{}{}:
-		defer func() { <-t.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := t.turns.take(ctx, of); err != nil {
+		return err
 	}
+	defer t.turns.pass()
 	for debt := t.debt(); debt > 0; debt = t.debt() {
 		select {
 		case <-time.After(min(debt, shareGap)):
